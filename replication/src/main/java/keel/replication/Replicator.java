@@ -1,11 +1,7 @@
 package keel.replication;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import keel.core.ByteReader;
 import keel.core.Edit;
@@ -23,19 +19,12 @@ public final class Replicator implements LinkListener {
 
   private static final long HEARTBEAT_MILLIS = 500;
   private static final long REPLACEMENT_GRACE_MILLIS = 50;
-  private static final long GOSSIP_MILLIS = 4000;
-  private static final int GOSSIP_MEMBER_COUNT = 128;
-  private static final int SMALL_TABLE_MEMBER_COUNT = 16;
-  private static final long MIN_SAVE_MILLIS = 1000;
-  private static final long SAVE_MILLIS = 30_000;
-  private static final long IDLE_SAVE_MILLIS = 600_000;
 
   private final Context context;
-  private final AddressStore addressStore;
   private final Overlay overlay;
-  private final ReadThrottle throttle;
+  private final MemberDirectory directory;
   private final Merger merger;
-  private final ExchangeGate exchangeGate;
+  private final MessageDispatcher dispatcher;
   private final UnsentEdits unsentEdits = new UnsentEdits();
   private final Heartbeats heartbeats;
   private final CheckpointServer checkpointServer;
@@ -48,10 +37,6 @@ public final class Replicator implements LinkListener {
   private @Nullable PeerAddress advertisedAddress;
   private boolean isOnline = true;
   private long heartbeatMillis;
-  private long gossipMillis;
-  private long savedMillis = -SAVE_MILLIS;
-  private long savedChangeCount;
-  private int savedMemberCount;
 
   /** Creates a replicator that opens no link until {@link #start}. */
   public Replicator(
@@ -61,22 +46,26 @@ public final class Replicator implements LinkListener {
       RandomGenerator random,
       ReplicationListener listener) {
     this.context = new Context(replica, scheduler, random, listener);
-    this.addressStore = addressStore;
     this.overlay = new Overlay(context, this::onNeighborRemoved);
-    this.throttle = new ReadThrottle(context);
+    ReadThrottle throttle = new ReadThrottle(context);
     this.merger = new Merger(context, throttle);
-    this.exchangeGate = new ExchangeGate(context, merger, this::startExchange);
+    this.directory = new MemberDirectory(context, overlay, unsentEdits, addressStore);
     this.heartbeats = new Heartbeats(context, unsentEdits);
     this.checkpointServer = new CheckpointServer(context);
     this.checkpointClient = new CheckpointClient(context, merger);
     this.history = new HistoryTransfer(context);
     this.ephemeral = new EphemeralBroadcast(context);
     this.timer = new Timer(context, this::runMaintenance);
-    try {
-      StoredState.decodeState(addressStore.readState(), overlay.table, unsentEdits);
-    } catch (MalformedDataException e) {
-      context.reportWarning("ignored the stored peer addresses: " + e.getMessage());
-    }
+    this.dispatcher =
+        new MessageDispatcher(
+            context,
+            merger,
+            throttle,
+            checkpointServer,
+            checkpointClient,
+            history,
+            ephemeral,
+            this::handleOverlayMessage);
     if (replica.hasManual()) {
       replica.getSendableVersion().forEachSite(context.version::raiseCounter);
       unsentEdits.countStoredEdits(context);
@@ -94,18 +83,7 @@ public final class Replicator implements LinkListener {
 
   /** As {@link #listStoredAddresses}, with each member's lag behind {@code idCount} ids. */
   public static List<ReplicationStatus.Member> listStoredMembers(byte[] state, long idCount) {
-    MemberTable table = new MemberTable();
-    StoredState.decodeState(state, table, new UnsentEdits());
-    return table.listByRecency().stream()
-        .map(
-            member ->
-                new ReplicationStatus.Member(
-                    member.deviceId,
-                    member.address,
-                    false,
-                    member.lastSeenMillis,
-                    Math.max(0, idCount - member.idCount)))
-        .toList();
+    return MemberDirectory.listStoredMembers(state, idCount);
   }
 
   /**
@@ -128,7 +106,7 @@ public final class Replicator implements LinkListener {
     transport = null;
     overlay.closeAll(false);
     checkpointClient.stop();
-    saveState();
+    directory.saveState();
   }
 
   /** Adds an address to try: from an invitation, the command line or discovery. */
@@ -158,7 +136,7 @@ public final class Replicator implements LinkListener {
   public void publishLocalEdit(Edit edit) {
     merger.addLocalEdit(edit);
     if (unsentEdits.addEdit(edit)) {
-      saveState();
+      directory.saveState();
     }
   }
 
@@ -168,10 +146,10 @@ public final class Replicator implements LinkListener {
     context.replica.getSendableVersion().forEachSite(context.version::raiseCounter);
     for (Connection connection : context.neighbors) {
       connection.send(heartbeats.encodeHeartbeat(connection));
-      startExchange(connection);
+      dispatcher.startExchange(connection);
     }
     merger.resume();
-    saveState();
+    directory.saveState();
     context.listener.onCheckpointInstalled();
   }
 
@@ -218,28 +196,7 @@ public final class Replicator implements LinkListener {
 
   /** Returns the other known devices, most recently seen first. */
   public List<ReplicationStatus.Member> listMembers() {
-    List<ReplicationStatus.Member> result = new ArrayList<>();
-    Set<Integer> deviceIds = new HashSet<>();
-    Set<Connection> listedLinks = new HashSet<>();
-    if (context.replica.hasManual()) {
-      deviceIds.add(context.replica.getDeviceId());
-    }
-    for (Member member : overlay.table.listByRecency()) {
-      Connection neighbor = overlay.findNeighbor(member);
-      boolean isConnected = neighbor != null && !neighbor.isSuspect();
-      // A device is listed at its latest address, and again only for a link to a clone of it.
-      boolean isNewLink = isConnected && listedLinks.add(neighbor);
-      if (deviceIds.add(member.deviceId) || isNewLink) {
-        result.add(
-            new ReplicationStatus.Member(
-                member.deviceId,
-                member.address,
-                isConnected,
-                member.lastSeenMillis,
-                Math.max(0, context.version.getIdCount() - member.idCount)));
-      }
-    }
-    return result;
+    return directory.listMembers();
   }
 
   @Override
@@ -297,7 +254,7 @@ public final class Replicator implements LinkListener {
     if (connection != null) {
       context.receivedByteCount += frame.length;
       connection.receivedMillis = context.getMillis();
-      handleFrame(connection, frame);
+      dispatcher.handleFrame(connection, frame);
     }
   }
 
@@ -315,98 +272,14 @@ public final class Replicator implements LinkListener {
     }
   }
 
-  /** Asks for a neighbour's version, and answers its question if that has been waiting. */
-  private void startExchange(Connection connection) {
-    connection.outbox.startExchange();
-    byte[] query = connection.deferredQuery;
-    connection.deferredQuery = null;
-    if (query != null) {
-      handleFrame(connection, query);
-    }
-    connection.flush();
-  }
-
-  private void handleFrame(Connection connection, byte[] frame) {
-    try {
-      byte[] message = connection.assembleMessage(frame);
-      if (message != null) {
-        handleMessage(connection, message);
-      }
-    } catch (MalformedDataException e) {
-      connection.fail(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private void handleMessage(Connection connection, byte[] message) {
-    ByteReader reader = new ByteReader(message);
-    MessageType type = MessageType.parse(reader.readByte());
-    if (type != MessageType.GOODBYE
-        && connection.state
-            != (type == MessageType.HELLO ? State.AWAITING_HELLO : State.ESTABLISHED)) {
-      throw new MalformedDataException("unexpected " + type + " in state " + connection.state);
-    }
-    if (!type.isLiveTraffic()) {
-      throttle.startBypass();
-    }
+  private void handleOverlayMessage(Connection connection, MessageType type, ByteReader reader) {
     switch (type) {
       case HELLO -> onHello(connection, reader);
       case HEARTBEAT -> heartbeats.readHeartbeat(connection, reader);
       case GOODBYE -> overlay.onGoodbye(connection);
       case MEMBERS -> onMembers(reader);
-      case FRAGMENT -> throw new MalformedDataException("truncated or nested fragment");
-      case QUERY -> {
-        if (context.replica.hasManual() && !exchangeGate.isWaiting(connection)) {
-          connection.send(VersionExchange.answerQuery(context.version, reader));
-        } else {
-          connection.deferredQuery = message;
-        }
-      }
-      case SUMMARY -> connection.outbox.onSummary(reader);
-      case EDITS -> merger.onEdits(requireManual(connection), message);
-      case ANNOUNCE -> {
-        merger.onAnnouncement(requireManual(connection), Batch.readAnnouncement(reader));
-        return; // The round that follows writes all fetches at once.
-      }
-      case FETCH -> connection.outbox.onFetch(reader.readVarint());
-      case BODY -> merger.onBody(connection, reader.readVarint(), readRest(reader, message));
-      case ACKNOWLEDGE -> connection.outbox.onAcknowledge(reader.readVarint());
-      case CHECKPOINT_ADVICE -> checkpointClient.onAdvice(connection);
-      case CHECKPOINT_REQUEST ->
-          checkpointServer.onRequest(
-              connection,
-              reader.readVarint(),
-              reader.readVarint(),
-              reader.readInt(Integer.MAX_VALUE));
-      case CHECKPOINT_OFFER ->
-          checkpointClient.onOffer(
-              connection,
-              reader.readVarint(),
-              reader.readVarint(),
-              reader.readInt(Integer.MAX_VALUE),
-              reader.readInt(Integer.MAX_VALUE));
-      case CHECKPOINT_CHUNK ->
-          checkpointClient.onChunk(connection, reader.readVarint(), readRest(reader, message));
-      case CHECKPOINT_CREDIT -> checkpointServer.onCredit(connection, reader.readVarint());
-      case CHECKPOINT_REFUSAL -> checkpointClient.onRefusal(connection, reader.readVarint());
-      case CHECKPOINT_CLOSE -> checkpointServer.onClose(connection, reader.readVarint());
-      case HISTORY_REQUEST -> history.onRequest(connection, reader);
-      case HISTORY_REPLY ->
-          history.onReply(
-              connection, reader.readInt(EditCodec.MAX_PAYLOAD_BYTES), readRest(reader, message));
-      case EPHEMERAL -> ephemeral.onMessage(connection, reader, message);
+      default -> throw new IllegalArgumentException(type + " is not an overlay message");
     }
-    connection.flush();
-  }
-
-  private static byte[] readRest(ByteReader reader, byte[] message) {
-    return Arrays.copyOfRange(message, reader.getPosition(), message.length);
-  }
-
-  private Connection requireManual(Connection connection) {
-    if (!context.replica.hasManual()) {
-      throw new MalformedDataException("edits arrived before this peer has joined");
-    }
-    return connection;
   }
 
   private void onHello(Connection connection, ByteReader reader) {
@@ -416,10 +289,10 @@ public final class Replicator implements LinkListener {
     }
     if (overlay.admit(connection, heartbeats.readHello(connection, reader, overlay.table))) {
       if (context.replica.hasManual()) {
-        exchangeGate.addNeighbor(connection);
+        dispatcher.addNeighbor(connection);
       }
       checkpointClient.maintainDownload();
-      if (savedMemberCount == 0) {
+      if (!directory.hasSavedMembers()) {
         timer.scheduleAt(0);
       }
     }
@@ -450,7 +323,8 @@ public final class Replicator implements LinkListener {
         overlay.discountPause(now - heartbeatMillis);
       }
       heartbeatMillis = now + HEARTBEAT_MILLIS;
-      sendHeartbeats(now);
+      directory.gossipMembers(now);
+      sendHeartbeats();
       history.maintainDownload(isCatchingUp());
     }
     timer.scheduleAt(heartbeatMillis);
@@ -459,62 +333,15 @@ public final class Replicator implements LinkListener {
       timer.scheduleAt(overlay.maintainLinks(activeTransport));
     }
     checkpointClient.maintainDownload();
-    saveStateIfDue(now);
+    directory.saveStateIfDue(now);
   }
 
-  private void sendHeartbeats(long now) {
-    if (now >= gossipMillis && !context.neighbors.isEmpty()) {
-      gossipMillis = now + context.addJitter(GOSSIP_MILLIS);
-      sendMembers(context.pickRandom(context.neighbors));
-    }
+  private void sendHeartbeats() {
     for (Connection connection : context.neighbors) {
-      // A neighbour with too few links may depend on this peer alone, as on its inviter.
-      if (connection.neighborCount < Overlay.MIN_NEIGHBOR_COUNT
-          && connection.gossipedMemberCount != overlay.table.countIdentified()) {
-        connection.gossipedMemberCount = overlay.table.countIdentified();
-        sendMembers(connection);
-      }
       if (connection.isWritable()) {
         connection.send(heartbeats.encodeHeartbeat(connection));
       }
       connection.flush();
     }
-  }
-
-  private void sendMembers(Connection connection) {
-    if (connection.isWritable()) {
-      connection.send(
-          overlay.table.encodeSample(
-              GOSSIP_MEMBER_COUNT, context.scheduler.getWallClockMillis(), context.random));
-    }
-  }
-
-  /** Saves soon while the stored table is small, since a crash could then isolate this peer. */
-  private void saveStateIfDue(long now) {
-    long intervalMillis = IDLE_SAVE_MILLIS;
-    if (savedMemberCount < SMALL_TABLE_MEMBER_COUNT
-        && overlay.table.countIdentified() > savedMemberCount) {
-      intervalMillis = MIN_SAVE_MILLIS;
-    } else if (getChangeCount() != savedChangeCount) {
-      intervalMillis = SAVE_MILLIS;
-    }
-    if (now - savedMillis >= intervalMillis) {
-      saveState();
-    }
-  }
-
-  private long getChangeCount() {
-    return overlay.table.getAdditionCount() + unsentEdits.getChangeCount();
-  }
-
-  private void saveState() {
-    MemberTable table = overlay.table;
-    table.pruneMembers(
-        member -> member.instanceId == overlay.instanceId || overlay.findNeighbor(member) != null);
-    savedMillis = context.getMillis();
-    savedChangeCount = getChangeCount();
-    savedMemberCount = table.countIdentified();
-    addressStore.writeState(
-        StoredState.encodeState(table, unsentEdits, context.scheduler.getWallClockMillis()));
   }
 }

@@ -8,19 +8,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Version;
 import keel.core.document.Document;
-import keel.core.document.PendingEdit;
 import keel.storage.StorageException.Code;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edit path of a replica; {@link Checkpointer} does its background work. Between calls, the
- * document holds exactly the edits of the checkpoint and the logs. Used on the owner thread.
+ * The parts of an open replica and their life cycle. {@link EditAppender} is its edit path, and
+ * {@link Checkpointer} does its background work. Between calls, the document holds exactly the
+ * edits of the checkpoint and the logs. Used on the owner thread.
  */
 final class DurableReplica implements Replica {
   private static final int SCRUB_INTERVAL_SECONDS = 6 * 60 * 60;
@@ -36,28 +35,19 @@ final class DurableReplica implements Replica {
   private final Checkpointer checkpointer;
   private final CheckpointServer server;
   private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
+  private final EditAppender appender;
   private final SalvageQueue salvage;
-
-  /** The latest local edit and all that were logged after it; at first, all replayed edits. */
-  private final SiteRanges dependencies = new SiteRanges();
 
   /** The first scrub is early, because a laptop may never run for a whole interval. */
   private int secondsUntilScrub = SCRUB_INTERVAL_SECONDS / 12;
 
   private Document document;
 
-  /** While a checkpoint is being installed: the local edits that the new document will need. */
-  private @Nullable List<Edit> editsDuringInstall;
-
   private @Nullable CheckpointDownload download;
   private @Nullable StorageException failure;
   private @Nullable CompletableFuture<Void> closed;
 
   private long gapRequestCount;
-
-  // The observed size of a counter, starting from a guess.
-  private long observedBytes = 40_000;
-  private long observedCounters = 1_000;
 
   /** Takes ownership of {@code lock} if it returns normally. */
   DurableReplica(
@@ -84,9 +74,10 @@ final class DurableReplica implements Replica {
         new Checkpointer(
             this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
     server = new CheckpointServer(environment, manifest, checkpointer);
+    appender = new EditAppender(this, environment, log, replies, commits, checkpointer);
     for (LogContent content : recovery.logs()) {
       content.replies().forEach(replies::addReply);
-      countEdits(content.edits());
+      appender.countEdits(content.edits());
     }
     salvage = new SalvageQueue(this, disk, environment, this::addSalvagedReply);
     var _ = disk.getDamage().thenAcceptAsync(this::reportDamage, environment.owner());
@@ -130,125 +121,12 @@ final class DurableReplica implements Replica {
   @Override
   public CompletableFuture<EditReceipt> submitEdit(
       String author, List<Operation> operations, @Nullable String idempotencyKey) {
-    try {
-      checkOpen();
-      EditReceipt first =
-          idempotencyKey == null
-              ? null
-              : replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
-      if (first == null) {
-        return applyLocalEdit(author, operations, idempotencyKey);
-      }
-      // The first request may still be waiting for its fsync.
-      return commits.isEmpty() ? CompletableFuture.completedFuture(first) : awaitSync(first);
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(Failures.translate(e));
-    } catch (RuntimeException e) {
-      failIfFatal(e);
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
-  private CompletableFuture<EditReceipt> applyLocalEdit(
-      String author, List<Operation> operations, @Nullable String idempotencyKey)
-      throws IOException {
-    long nowMillis = environment.clock().millis();
-    PendingEdit pending = document.prepareEdit(author, operations, nowMillis);
-    Edit edit = pending.getEdit();
-    List<Edit> edits = List.of(edit);
-    EditReceipt receipt = new EditReceipt(edit.getId(), pending.getCreated());
-    byte[] reply =
-        idempotencyKey == null ? null : ReplyIndex.encodeReply(idempotencyKey, receipt, nowMillis);
-    byte[] localFields = LogFormat.encodeLocalFields(dependencies, reply);
-    try {
-      log.reserveSpace(edits, localFields.length);
-      log.appendEdits(edits, localFields);
-    } catch (IOException | RuntimeException e) {
-      pending.abort();
-      throw e;
-    }
-    CompletableFuture<EditReceipt> future = commits.addWaiter(log.getLastTicket(), edit, receipt);
-    if (reply != null) {
-      replies.addReply(reply);
-    }
-    if (editsDuringInstall != null) {
-      editsDuringInstall.add(edit);
-    }
-    dependencies.clear();
-    countEdits(edits);
-    log.requestSync();
-    try {
-      pending.commit();
-    } catch (RuntimeException e) {
-      // The edit is logged, so an ordinary refusal, which promises no change, would be false.
-      fail(new StorageException(Code.FAILED, "committing " + edit + " failed: " + e, e));
-    }
-    return future;
+    return appender.submitEdit(author, operations, idempotencyKey);
   }
 
   @Override
   public void appendRemoteEdits(List<Edit> edits) {
-    checkOpen();
-    List<Edit> newEdits = removeDuplicates(edits);
-    if (newEdits.isEmpty()) {
-      return;
-    }
-    if (editsDuringInstall != null) {
-      throw new ArchiveUnavailableException("a checkpoint is being installed; retry after it");
-    }
-    try {
-      log.reserveSpace(newEdits, 0);
-    } catch (IOException e) {
-      throw Failures.translate(e);
-    }
-    try {
-      document.integrate(newEdits);
-    } catch (RuntimeException e) {
-      failIfFatal(e);
-      Version version = document.getVersion();
-      newEdits.removeIf(edit -> !version.contains(edit.getId()));
-      if (failure == null && !newEdits.isEmpty()) {
-        logRemoteEdits(newEdits);
-      }
-      throw e;
-    }
-    logRemoteEdits(newEdits);
-  }
-
-  private List<Edit> removeDuplicates(List<Edit> edits) {
-    Version version = document.getVersion();
-    SiteRanges seen = new SiteRanges();
-    List<Edit> newEdits = new ArrayList<>(edits.size());
-    for (Edit edit : edits) {
-      if (edit.lastCounter() > version.getCounter(edit.site())
-          && edit.lastCounter() > seen.getLastCounter(edit.site())) {
-        seen.addEdit(edit);
-        newEdits.add(edit);
-      }
-    }
-    return newEdits;
-  }
-
-  private void logRemoteEdits(List<Edit> edits) {
-    try {
-      log.appendEdits(edits, null);
-    } catch (StorageException e) {
-      fail(e);
-      throw e;
-    }
-    countEdits(edits);
-    notifyListeners(listener -> listener.onEditsSendable(edits, false));
-  }
-
-  private void countEdits(List<Edit> edits) {
-    long byteCount = 0;
-    for (Edit edit : edits) {
-      dependencies.addEdit(edit);
-      byteCount += edit.bytes().length;
-      observedCounters += edit.lastCounter() - edit.firstCounter() + 1;
-    }
-    observedBytes += byteCount;
-    checkpointer.addLogBytes(byteCount);
+    appender.appendRemoteEdits(edits);
   }
 
   @Override
@@ -263,8 +141,7 @@ final class DurableReplica implements Replica {
 
   @Override
   public long estimateEditBytes(Version from) {
-    double bytesPerCounter = observedBytes / (double) observedCounters;
-    return (long) Math.ceil(SiteRanges.subtract(commits, from).countCounters() * bytesPerCounter);
+    return appender.estimateBytes(SiteRanges.subtract(commits, from).countCounters());
   }
 
   @Override
@@ -358,21 +235,18 @@ final class DurableReplica implements Replica {
 
   /** Refuses remote edits until {@link #endInstall}. */
   void beginInstall() {
-    editsDuringInstall = new ArrayList<>();
+    appender.beginInstall();
   }
 
   /** Adds the local edits since {@link #beginInstall} to {@code next}, and switches to it. */
   void replaceDocument(Document next) {
-    if (editsDuringInstall != null && !editsDuringInstall.isEmpty()) {
-      next.integrate(editsDuringInstall);
-    }
-    editsDuringInstall = null;
+    next.integrate(appender.endInstall());
     document = next;
     notifyListeners(ReplicaListener::onDocumentReplaced);
   }
 
   void endInstall() {
-    editsDuringInstall = null;
+    appender.endInstall();
     notifyListeners(ReplicaListener::onRemoteEditsUnblocked);
   }
 
@@ -399,7 +273,8 @@ final class DurableReplica implements Replica {
     return log.isDurable() ? CompletableFuture.completedFuture(null) : awaitSync(null);
   }
 
-  private <T> CompletableFuture<T> awaitSync(@Nullable T result) {
+  /** Returns a future that yields {@code result} once the whole log is durable. */
+  <T> CompletableFuture<T> awaitSync(@Nullable T result) {
     CompletableFuture<T> future = commits.addWaiter(log.getLastTicket(), null, result);
     log.requestSync();
     return future;
@@ -471,6 +346,10 @@ final class DurableReplica implements Replica {
     return result;
   }
 
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   void checkOpen() {
     if (failure != null) {
       throw failure;
@@ -493,13 +372,6 @@ final class DurableReplica implements Replica {
                   throw e;
                 });
       }
-    }
-  }
-
-  /** On the edit path, a storage exception is a failed write or a corrupt table. */
-  private void failIfFatal(RuntimeException thrown) {
-    if (thrown instanceof StorageException cause && cause.getCode() != Code.CLOSED) {
-      fail(cause);
     }
   }
 
