@@ -257,7 +257,7 @@ paths:
       responses:
         "200":
           description: Success
-          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/TableReceipt" } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/anchors:
     get:
@@ -540,6 +540,13 @@ components:
       properties:
         edit: { type: string }
         created: { type: array, items: { type: string } }
+    TableReceipt:
+      type: object
+      required: [edit, created, edits]
+      properties:
+        edit: { type: string }
+        created: { type: array, items: { type: string } }
+        edits: { type: array, description: The edits that an undo reverts, items: { type: string } }
     Mark:
       type: object
       required: [from, to, type]

@@ -16,6 +16,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
+import keel.core.table.TablePlan;
 import keel.core.table.TablePlanner;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,9 +80,10 @@ class TableExportTest {
     assertTable(4, "|A0|B0|C0", "|A1 rowspan=2|B1 colspan=2", "|B2|C2", "|||");
   }
 
-  private Edit editTable(Document document, Function<TablePlanner, List<Operation>> plan) {
+  private Edit editTable(Document document, Function<TablePlanner, TablePlan> plan) {
     PendingEdit pending =
-        document.prepareEdit("", plan.apply(new TablePlanner(document, table, random)), 0);
+        document.prepareEdit(
+            "", plan.apply(new TablePlanner(document, table, random)).listOperations(), 0);
     pending.commit();
     return pending.getEdit();
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -93,6 +94,40 @@ class PageApiTest {
   }
 
   @Test
+  void longColumnIsDeletedInSeveralEditsThatUndoRestores() throws Exception {
+    String rows =
+        String.join(
+            ",", createSpanningRow(100), repeatRow(COVERED_ROW, 100), repeatRow(FULL_ROW, 500));
+    String table = insertSection("{'type':'table','children':[" + rows + "]}").get(1);
+    List<String> before = listCellTexts(table);
+    String command = "{\"command\":\"deleteColumn\",\"column\":\"1\"}";
+    JsonNode reply =
+        parseJson(
+            peer.sendRequest(
+                    peer.createRequest("/tables/" + table + "/edits")
+                        .POST(BodyPublishers.ofString(command)))
+                .body());
+    assertThat(listCellTexts(table)).hasSize(601).containsOnly("0:b");
+    assertThat(reply.get("edits").size()).isGreaterThan(1);
+    for (String edit : listStrings(reply.get("edits")).reversed()) {
+      peer.applyEdit("{'op':'undo','edit':'%s'}", edit);
+    }
+    assertThat(listCellTexts(table)).isEqualTo(before);
+  }
+
+  @Test
+  void rowIsInsertedAtItsIndexInLongTable() throws Exception {
+    String table =
+        insertSection("{'type':'table','children':[" + repeatRow(FULL_ROW, 400) + "]}").get(1);
+    List<String> rows = peer.getChildren(table);
+    String command = "{'command':'insertRow','row':'%s','offset':1}".formatted(rows.get(200));
+    assertThat(sendCommand(table, command)).isEqualTo(200);
+    List<String> newRows = new ArrayList<>(peer.getChildren(table));
+    newRows.remove(201);
+    assertThat(newRows).isEqualTo(rows);
+  }
+
+  @Test
   void anchorsResolveXmlIds() throws Exception {
     String node = insertSection("{'type':'para','attributes':{'xml:id':'pump'}}").get(1);
     assertThat(parseJson(peer.sendGet("/anchors?names=pump,absent").body()).get("items"))
@@ -118,6 +153,19 @@ class PageApiTest {
 
   private static JsonNode readPage(String pathSuffix) throws Exception {
     return parseJson(peer.sendGet("/pages/" + pathSuffix).body());
+  }
+
+  /** Returns "COLUMN_INDEX:TEXT" for each cell of a table of at most 1,000 rows. */
+  private static List<String> listCellTexts(String table) throws Exception {
+    JsonNode page = readPage(table + "?windowSize=500");
+    List<String> texts = new ArrayList<>();
+    for (JsonNode node : page.get("nodes")) {
+      for (JsonNode cell : node.path("cells")) {
+        JsonNode entry = findNode(page, cell.at("/entries/0").asText());
+        texts.add(cell.get("columnIndex") + ":" + entry.get("text").asText());
+      }
+    }
+    return texts;
   }
 
   private static JsonNode findNode(JsonNode page, String id) {

@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -19,12 +18,11 @@ import keel.core.table.TableSource.SourceEntry;
 import keel.core.table.TableSource.SourceRow;
 
 /**
- * Turns a table command into the operations of one ordinary edit. Indexes refer to {@link
- * #getGrid}, the table as it was when the planner was created; an invalid one throws {@link
- * InvalidOperationException}.
+ * Turns a table command into ordinary operations. Indexes refer to {@link #getGrid}, the table as
+ * it was when the planner was created; an invalid one throws {@link InvalidOperationException}.
  *
- * <p>A command that could shift an entry's implicit column first pins the entries. Peers pin an
- * entry to the same value, so concurrent pinning is no conflict.
+ * <p>A command that could shift an entry's implicit column first pins the entries of the rows
+ * concerned. Peers pin an entry to the same value, so concurrent pinning is no conflict.
  */
 public final class TablePlanner {
   /** The random digits of a position, which make a tie between two peers improbable. */
@@ -34,11 +32,26 @@ public final class TablePlanner {
   private final Grid grid;
   private final RandomGenerator random;
 
+  /** For each row index and the end, whether an earlier entry of the row's group spans to it. */
+  private final boolean[] isSpanned;
+
   /** Reads the plain table or CALS {@code tgroup} with the id {@code table}. */
   public TablePlanner(DocumentView document, Id table, RandomGenerator random) {
     source = new TableSource(document, table);
     grid = new GridBuilder(source).build();
     this.random = random;
+    isSpanned = new boolean[source.rows.size() + 1];
+    int spanEnd = 0;
+    for (int index = 0; index < source.rows.size(); index++) {
+      SourceRow row = source.rows.get(index);
+      if (index > 0 && !row.group().id().equals(source.rows.get(index - 1).group().id())) {
+        spanEnd = 0;
+      }
+      isSpanned[index] = index < spanEnd;
+      for (SourceEntry entry : row.entries()) {
+        spanEnd = Math.max(spanEnd, index + 1 + entry.moreRows());
+      }
+    }
   }
 
   public Grid getGrid() {
@@ -46,52 +59,51 @@ public final class TablePlanner {
   }
 
   /** Inserts a column at {@code columnIndex}. Its cells are missing until they are filled. */
-  public List<Operation> planInsertColumn(int columnIndex) {
+  public TablePlan planInsertColumn(int columnIndex) {
     checkRange("columnIndex", columnIndex, 0, grid.columns().size());
     String id = "n" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX);
-    return List.of(setPosition(id, grid.columns(), columnIndex));
+    return TablePlan.createUnpinned(setPosition(id, grid.columns(), columnIndex));
   }
 
   /** Moves a column so that its index becomes {@code newIndex}. */
-  public List<Operation> planMoveColumn(int columnIndex, int newIndex) {
+  public TablePlan planMoveColumn(int columnIndex, int newIndex) {
     Grid.Column column = getColumn(columnIndex);
     checkRange("newIndex", newIndex, 0, grid.columns().size() - 1);
     List<Grid.Column> others = new ArrayList<>(grid.columns());
     others.remove(columnIndex);
-    return List.of(setPosition(column.id(), others, newIndex));
+    return TablePlan.createUnpinned(setPosition(column.id(), others, newIndex));
   }
 
-  /** Deletes a column with its entries. A cell that spans other columns too becomes narrower. */
-  public List<Operation> planDeleteColumn(int columnIndex) {
+  /**
+   * Deletes a column with its entries. A cell that spans other columns too becomes narrower. The
+   * column is marked first, so after any prefix of the changes it is shown as retained.
+   */
+  public TablePlan planDeleteColumn(int columnIndex) {
     Grid.Column column = getColumn(columnIndex);
-    Map<Id, String> newColumns = new HashMap<>();
-    List<Operation> deletions = new ArrayList<>();
+    List<Operation> operations = new ArrayList<>();
+    operations.add(
+        new Operation.SetAttribute(
+            grid.table().id(), TableAttributes.DELETED + column.id(), "true"));
     for (Grid.Row row : grid.rows()) {
       for (Grid.Cell cell : row.cells()) {
         for (NodeView entry :
             cell.columnIndex() == columnIndex ? cell.entries() : List.<NodeView>of()) {
-          if (cell.columnSpan() > 1) {
-            newColumns.put(entry.id(), getColumn(columnIndex + 1).id());
-          } else {
-            newColumns.put(entry.id(), column.id());
-            deletions.add(new Operation.Delete(entry.id()));
-          }
+          operations.add(
+              cell.columnSpan() > 1
+                  ? new Operation.SetAttribute(
+                      entry.id(), TableAttributes.COLUMN, getColumn(columnIndex + 1).id())
+                  : new Operation.Delete(entry.id()));
         }
       }
     }
-    List<Operation> operations = pinEntries(newColumns);
-    operations.addAll(deletions);
-    operations.add(
-        new Operation.SetAttribute(
-            grid.table().id(), TableAttributes.DELETED + column.id(), "true"));
-    return operations;
+    return new TablePlan(pinRows(0, grid.rows().size()), operations);
   }
 
   /**
    * Inserts a row of empty entries at {@code rowIndex}, in the group of the row that is there now,
    * or else of the last row. A span across that index grows.
    */
-  public List<Operation> planInsertRow(int rowIndex) {
+  public TablePlan planInsertRow(int rowIndex) {
     List<Grid.Row> rows = grid.rows();
     checkRange("rowIndex", rowIndex, 0, rows.size());
     List<Operation> operations = new ArrayList<>();
@@ -103,9 +115,6 @@ public final class TablePlanner {
           Arrays.fill(isCovered, cell.columnIndex(), cell.columnIndex() + cell.columnSpan(), true);
         }
       }
-    }
-    if (!operations.isEmpty()) {
-      operations.addAll(pinEntries(Map.of()));
     }
     List<NodeContent> entries = new ArrayList<>();
     for (int index = 0; index < isCovered.length; index++) {
@@ -124,31 +133,31 @@ public final class TablePlanner {
     operations.add(
         new Operation.Insert(
             group, position, new NodeContent("row", "", "", Map.of(), List.of(), entries)));
-    return operations;
+    return new TablePlan(
+        isSpanned[rowIndex] ? pinRows(rowIndex, rowIndex + 1) : List.of(), operations);
   }
 
   /**
    * Deletes a row. A span across it shrinks, and a cell that spans from it moves to the next row.
    */
-  public List<Operation> planDeleteRow(int rowIndex) {
+  public TablePlan planDeleteRow(int rowIndex) {
     List<Grid.Row> rows = grid.rows();
     checkRange("rowIndex", rowIndex, 0, rows.size() - 1);
-    List<Operation> spanChanges = new ArrayList<>();
+    List<Operation> operations = new ArrayList<>();
     for (int index = 0; index <= rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
         if (cell.rowSpan() > 1 && index + cell.rowSpan() > rowIndex) {
-          spanChanges.add(setMoreRows(cell.entries().getFirst().id(), cell.rowSpan() - 2));
+          operations.add(setMoreRows(cell.entries().getFirst().id(), cell.rowSpan() - 2));
           for (NodeView entry : index == rowIndex ? cell.entries() : List.<NodeView>of()) {
-            spanChanges.add(
+            operations.add(
                 new Operation.Move(entry.id(), rows.get(index + 1).node().id(), Position.LAST));
           }
         }
       }
     }
-    List<Operation> operations = spanChanges.isEmpty() ? new ArrayList<>() : pinEntries(Map.of());
-    operations.addAll(spanChanges);
     operations.add(new Operation.Delete(rows.get(rowIndex).node().id()));
-    return operations;
+    boolean isInSpan = isSpanned[rowIndex] || isSpanned[rowIndex + 1];
+    return new TablePlan(isInSpan ? pinRows(rowIndex, rowIndex + 1) : List.of(), operations);
   }
 
   /** Returns the attributes that put a new entry in {@code column}. */
@@ -157,17 +166,17 @@ public final class TablePlanner {
   }
 
   /** Creates the entry of a missing cell. It goes last in its row, so that it shifts no other. */
-  public List<Operation> planFillCell(int rowIndex, int columnIndex, String text) {
+  public TablePlan planFillCell(int rowIndex, int columnIndex, String text) {
     if (!getCell(rowIndex, columnIndex).entries().isEmpty()) {
       throw createBadRequest(describeCell(rowIndex, columnIndex) + " has an entry already");
     }
-    return List.of(
+    return TablePlan.createUnpinned(
         new Operation.Insert(
             grid.rows().get(rowIndex).node().id(), Position.LAST, createEntry(columnIndex, text)));
   }
 
   /** Sets the size of a cell. The cells that it comes to cover must be empty, and are deleted. */
-  public List<Operation> planSetSpans(int rowIndex, int columnIndex, int rowSpan, int columnSpan) {
+  public TablePlan planSetSpans(int rowIndex, int columnIndex, int rowSpan, int columnSpan) {
     Grid.Cell anchor = getCell(rowIndex, columnIndex);
     if (anchor.entries().isEmpty()) {
       throw createBadRequest(describeCell(rowIndex, columnIndex) + " has no entry; fill it first");
@@ -179,7 +188,7 @@ public final class TablePlanner {
     }
     checkRange("rowSpan", rowSpan, 1, groupEnd - rowIndex);
     checkRange("columnSpan", columnSpan, 1, grid.columns().size() - columnIndex);
-    List<Operation> operations = pinEntries(Map.of());
+    List<Operation> operations = new ArrayList<>();
     for (int index = 0; index < rowIndex + rowSpan; index++) {
       for (Grid.Cell cell : grid.rows().get(index).cells()) {
         boolean overlaps =
@@ -198,7 +207,7 @@ public final class TablePlanner {
             TableAttributes.LAST_COLUMN,
             columnSpan == 1 ? null : getColumn(columnIndex + columnSpan - 1).id()));
     operations.add(setMoreRows(entry, rowSpan - 1));
-    return operations;
+    return new TablePlan(pinRows(rowIndex, rowIndex + rowSpan), operations);
   }
 
   private void deleteEmptyCell(int rowIndex, Grid.Cell cell, List<Operation> operations) {
@@ -215,20 +224,26 @@ public final class TablePlanner {
     }
   }
 
-  /** Makes each entry name its columns; {@code newColumns} overrides the first column by entry. */
-  private List<Operation> pinEntries(Map<Id, String> newColumns) {
+  /** Pins the rows from {@code from} to before {@code to}, and all that spans join to them. */
+  private List<Operation> pinRows(int from, int to) {
+    while (isSpanned[from]) {
+      from--;
+    }
+    while (isSpanned[to]) {
+      to++;
+    }
     List<Operation> operations = new ArrayList<>();
-    for (SourceRow row : source.rows) {
-      for (SourceEntry entry : row.entries()) {
+    for (SourceRow row : source.rows.subList(from, to).reversed()) {
+      for (SourceEntry entry : row.entries().reversed()) {
         Id id = entry.node().id();
-        String column = newColumns.getOrDefault(id, entry.column());
-        if (!entry.isPinned() || !column.equals(entry.column())) {
-          operations.add(new Operation.SetAttribute(id, TableAttributes.COLUMN, column));
+        if (entry.isPinned()) {
+          continue;
         }
-        if (!entry.isPinned() && !entry.lastColumn().equals(entry.column())) {
+        if (!entry.lastColumn().equals(entry.column())) {
           operations.add(
               new Operation.SetAttribute(id, TableAttributes.LAST_COLUMN, entry.lastColumn()));
         }
+        operations.add(new Operation.SetAttribute(id, TableAttributes.COLUMN, entry.column()));
       }
     }
     return operations;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of one table, with each entry assigned to a column id. An entry is <i>pinned</i> if it
- * names that id itself; any other is placed among the original columns by the CALS rules.
+ * names that id itself; any other is placed among the original columns by the CALS rules. A pinned
+ * entry's span displaces no other entry, so a span that a command creates cannot shift a value.
  */
 final class TableSource {
   /** An entry and the ids of its first and last column. */
@@ -28,7 +29,7 @@ final class TableSource {
 
   record SourceRow(NodeView node, NodeView group, List<SourceEntry> entries) {}
 
-  private static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
+  static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
 
   final NodeView table;
   final List<SourceRow> rows = new ArrayList<>();
@@ -120,7 +121,7 @@ final class TableSource {
       Map<Integer, Integer> coveredUntil) {
     int rowIndex = rows.size();
     List<NodeView> nodes = readChildren(row);
-    nodes.removeIf(node -> !node.type().equals("entry") && !node.type().equals("entrytbl"));
+    nodes.removeIf(node -> !isEntry(node));
     // A row with an entry for every column was written without knowledge of a span above it.
     boolean isComplete =
         nodes.stream()
@@ -149,10 +150,10 @@ final class TableSource {
         lastColumn =
             Integer.toString(Math.max(number, numbers.getOrDefault(span.get("nameend"), 0)));
       }
-      int moreRows = TableAttributes.parseNumber(node.attributes().get(TableAttributes.MORE_ROWS));
+      int moreRows = getMoreRows(node);
       int firstNumber = getNumber(column);
       int endNumber = Math.max(firstNumber, getNumber(lastColumn));
-      for (int number = firstNumber; firstNumber > 0 && number <= endNumber; number++) {
+      for (int number = firstNumber; !isPinned && number <= endNumber; number++) {
         coveredUntil.put(number, rowIndex + moreRows);
       }
       lastNumber = Math.max(lastNumber, endNumber);
@@ -164,6 +165,14 @@ final class TableSource {
     }
     originalColumnCount = Math.max(originalColumnCount, lastNumber);
     rows.add(new SourceRow(row, group, entries));
+  }
+
+  static boolean isEntry(NodeView node) {
+    return node.type().equals("entry") || node.type().equals("entrytbl");
+  }
+
+  static int getMoreRows(NodeView entry) {
+    return TableAttributes.parseNumber(entry.attributes().get(TableAttributes.MORE_ROWS));
   }
 
   /** Returns the number of an original column, or 0 for an inserted one. */

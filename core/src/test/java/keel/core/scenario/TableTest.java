@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.InvalidOperationException.Code;
@@ -22,7 +23,9 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.CalsAttributes;
 import keel.core.table.Grid;
+import keel.core.table.TablePlan;
 import keel.core.table.TablePlanner;
+import keel.core.table.TableSlicer;
 import org.junit.jupiter.api.Test;
 
 /** Column identities. A grid is written as rows between bars, with {@code _} for an empty cell. */
@@ -161,6 +164,67 @@ class TableTest {
   }
 
   @Test
+  void undoKeepsThePinsThatLaterCommandsRelyOn() {
+    Peer peer = new Peer(Map.of(), 0);
+    insertRoot(
+        peer, createNode("table", Map.of(), createRow("A", "", "C"), createRow("a", "b", "c")));
+    Id merge = applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 1));
+    applyPlan(peer, planner -> planner.planDeleteColumn(1));
+    peer.undoEdit(merge);
+    assertThat(renderGrid(peer)).isEqualTo("A C|a c");
+  }
+
+  @Test
+  void newSpanShiftsNoValueWhenItsRowIsDeletedConcurrently() {
+    Consumer<Peer> insertTable =
+        peer ->
+            insertRoot(
+                peer,
+                createNode(
+                    "table", Map.of(), createRow("A", "B"), createRow("", "b"), createRow("a2")));
+    assertGrid(
+        new Scenario(insertTable)
+            .editOffline(peer -> applyPlan(peer, planner -> planner.planSetSpans(0, 0, 2, 1)))
+            .editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteRow(1))),
+        "A B|a2 _");
+  }
+
+  @Test
+  void slicesHaveTheLayoutOfTheWholeTable() {
+    for (int seed = 0; seed < 10; seed++) {
+      Random random = new Random(seed);
+      int[] spanEnds = new int[3];
+      NodeContent[] rows = new NodeContent[700];
+      for (int index = 0; index < rows.length; index++) {
+        List<NodeContent> entries = new ArrayList<>();
+        for (int column = 0; column < spanEnds.length; column++) {
+          if (spanEnds[column] <= index) {
+            int moreRows = random.nextInt(60) > 0 ? 0 : random.nextInt(1 << random.nextInt(9));
+            spanEnds[column] = index + 1 + moreRows;
+            entries.add(createEntry("x", Map.of("morerows", Integer.toString(moreRows))));
+          }
+        }
+        rows[index] = createNode("row", Map.of(), entries.toArray(NodeContent[]::new));
+      }
+      Peer peer = new Peer(Map.of(), 0);
+      insertRoot(peer, createNode("table", Map.of(), rows));
+      Grid grid = readGrid(peer);
+      Id table = grid.table().id();
+      TableSlicer slicer = new TableSlicer(peer.document.createSnapshot(), table);
+      List<Grid.Row> slicedRows = new ArrayList<>();
+      slicer
+          .iterateSlices()
+          .forEachRemaining(slice -> slicedRows.addAll(Grid.read(slice, table).rows()));
+      assertThat(slicedRows).as("seed %d", seed).isEqualTo(grid.rows());
+      for (int index = 0; index < rows.length; index += 70) {
+        Grid.Row row = grid.rows().get(index);
+        DocumentView slice = slicer.sliceAround(row.node().id(), 0);
+        assertThat(Grid.read(slice, table).rows()).contains(row).isSubsetOf(grid.rows());
+      }
+    }
+  }
+
+  @Test
   void exportKeepsColumnWidthsAndDropsIdentities() {
     new Scenario(TableTest::insertCalsTable)
         .editOffline(_ -> {})
@@ -185,7 +249,7 @@ class TableTest {
         .editOffline(_ -> {})
         .forEachOutcome(
             peers -> {
-              List<Function<TablePlanner, List<Operation>>> plans =
+              List<Function<TablePlanner, TablePlan>> plans =
                   List.of(
                       planner -> planner.planInsertColumn(4),
                       planner -> planner.planMoveColumn(0, 3),
@@ -255,7 +319,7 @@ class TableTest {
     Grid grid = planner.getGrid();
     int columnCount = grid.columns().size();
     if (columnCount == 0) {
-      peer.commitEdit(planner.planInsertColumn(0));
+      commitPlan(peer, planner.planInsertColumn(0));
       return;
     }
     int row = random.nextInt(grid.rows().size());
@@ -266,18 +330,22 @@ class TableTest {
             .flatMap(other -> other.cells().stream())
             .anyMatch(cell -> cell.columnIndex() == column && cell.columnSpan() > 1);
     try {
-      peer.commitEdit(
+      commitPlan(
+          peer,
           switch (random.nextInt(9)) {
             case 0 -> planner.planInsertColumn(column);
             case 1 -> planner.planMoveColumn(column, random.nextInt(columnCount));
-            case 2 -> startsSpan ? List.of() : planner.planDeleteColumn(column);
+            case 2 ->
+                startsSpan ? planner.planInsertRow(row + 1) : planner.planDeleteColumn(column);
             case 3 -> planner.planInsertRow(row);
             case 4 ->
-                List.of(
-                    new Operation.Insert(
-                        grid.table().id(),
-                        new Position.After(grid.rows().get(row).node().id()),
-                        createRow("1", "2", "3")));
+                new TablePlan(
+                    List.of(),
+                    List.of(
+                        new Operation.Insert(
+                            grid.table().id(),
+                            new Position.After(grid.rows().get(row).node().id()),
+                            createRow("1", "2", "3"))));
             case 5, 6 -> planner.planFillCell(row, column, grid.columns().get(column).id());
             default ->
                 planner.planSetSpans(row, column, 1 + random.nextInt(2), 1 + random.nextInt(2));
@@ -323,11 +391,17 @@ class TableTest {
     applyPlan(peer, planner -> planner.planFillCell(0, index, heading));
   }
 
-  private static Id applyPlan(Peer peer, Function<TablePlanner, List<Operation>> plan) {
-    return peer.commitEdit(
-            plan.apply(new TablePlanner(peer.document, peer.document.getRootId(), peer.random)))
-        .getEdit()
-        .getId();
+  private static Id applyPlan(Peer peer, Function<TablePlanner, TablePlan> plan) {
+    return commitPlan(
+        peer, plan.apply(new TablePlanner(peer.document, peer.document.getRootId(), peer.random)));
+  }
+
+  /** Returns the edit that an undo of the command names. */
+  private static Id commitPlan(Peer peer, TablePlan plan) {
+    if (!plan.pins().isEmpty()) {
+      peer.commitEdit(plan.pins());
+    }
+    return peer.commitEdit(plan.changes()).getEdit().getId();
   }
 
   private static Grid readGrid(Peer peer) {

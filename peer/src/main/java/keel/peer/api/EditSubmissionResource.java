@@ -1,11 +1,13 @@
 package keel.peer.api;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import keel.core.Id;
 import keel.formats.NodeJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
+import keel.storage.EditReceipt;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /edits}: applies an edit, and replies once it is durable. */
@@ -48,20 +50,22 @@ final class EditSubmissionResource implements Handler {
   }
 
   void submitEdit(Exchange exchange, EditRequest request, @Nullable String key) {
-    long startNanos = System.nanoTime();
     exchange.sendJsonWhenDone(
-        context
-            .replica()
-            .submitEdit(request.author(), request.operations(), key)
-            .whenComplete(
-                (_, error) ->
-                    context
-                        .editMetrics()
-                        .recordSave(System.nanoTime() - startNanos, error == null)),
+        saveEdit(request, key),
         receipt ->
             json -> {
               json.writeStringField("edit", receipt.edit().toString());
               NodeJson.writeIds(json, "created", receipt.created());
             });
+  }
+
+  CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String key) {
+    long startNanos = System.nanoTime();
+    return context
+        .replica()
+        .submitEdit(request.author(), request.operations(), key)
+        .whenComplete(
+            (_, error) ->
+                context.editMetrics().recordSave(System.nanoTime() - startNanos, error == null));
   }
 }

@@ -1,37 +1,30 @@
 package keel.peer.api;
 
-import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Set;
+import java.util.function.Consumer;
 import keel.core.DocumentView;
 import keel.core.Id;
-import keel.core.InvalidOperationException;
 import keel.core.Operation;
-import keel.core.document.CachingView;
-import keel.core.table.Grid;
-import keel.core.table.TablePlanner;
+import keel.core.table.TablePlan;
 import keel.formats.JsonReader;
+import keel.formats.NodeJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.storage.EditReceipt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code POST /tables/{id}/edits}: a row, column or span command. A worker plans it from a
- * snapshot, as that reads every cell; the plan is then an ordinary edit. Rows and columns are named
- * by id, so a command means the same after others' edits.
+ * snapshot, one slice of rows at a time. The plan is applied as edits of bounded size, each after
+ * the previous one is durable, so other saves run between them.
  */
 final class TableEditResource implements Handler {
-  private static final String COMMANDS =
-      "insertRow, deleteRow, insertColumn, deleteColumn, moveColumn, setSpans";
-
-  private static final class Command {
-    String author = "";
-    String name = "";
-    String row = "";
-    String column = "";
-    int offset;
-    int rowSpan = 1;
-    int columnSpan = 1;
-  }
+  /** About 2 ms of the event loop. */
+  private static final int MAX_OPERATION_COUNT = 256;
 
   private final ApiContext context;
 
@@ -47,90 +40,102 @@ final class TableEditResource implements Handler {
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
-          EditRequest request;
           try (JsonReader reader = new JsonReader(exchange.openBody())) {
-            Command command = readCommand(reader);
-            TablePlanner planner =
-                new TablePlanner(new CachingView(snapshot), table, new SplittableRandom());
-            request = new EditRequest(command.author, planCommand(planner, command, reader));
+            new Execution(exchange, new TableCommand(table, reader), snapshot, key).planNextSlice();
           }
-          exchange.runStepOn(
-              exchange.getEventLoop(),
-              _ -> new EditSubmissionResource(context).submitEdit(exchange, request, key));
         });
   }
 
-  private static Command readCommand(JsonReader reader) throws IOException {
-    Command command = new Command();
-    reader.nextDocument();
-    reader.expectObject();
-    for (String name = reader.nextField(); name != null; name = reader.nextField()) {
-      switch (name) {
-        case "author" -> command.author = EditRequest.readAuthor(reader);
-        case "command" -> command.name = reader.readString();
-        case "row" -> command.row = reader.readString();
-        case "column" -> command.column = reader.readString();
-        case "offset" -> command.offset = reader.readClampedInt();
-        case "rowSpan" -> command.rowSpan = reader.readClampedInt();
-        case "columnSpan" -> command.columnSpan = reader.readClampedInt();
-        default ->
-            throw reader.createUnknownFieldError(
-                "author, command, row, column, offset, rowSpan, columnSpan");
-      }
+  /** One command in progress. Its steps run one at a time, on a worker or the event loop. */
+  private final class Execution {
+    private final Exchange exchange;
+    private final TableCommand command;
+    private final Iterator<DocumentView> slices;
+    private final @Nullable String idempotencyKey;
+
+    /** A set, because each slice's plan marks a deleted column. */
+    private final Set<Operation> changes = new LinkedHashSet<>();
+
+    Execution(
+        Exchange exchange,
+        TableCommand command,
+        DocumentView snapshot,
+        @Nullable String idempotencyKey) {
+      this.exchange = exchange;
+      this.command = command;
+      this.idempotencyKey = idempotencyKey;
+      slices = command.iterateSlices(snapshot);
     }
-    reader.expectEnd();
-    return command;
-  }
 
-  private static List<Operation> planCommand(
-      TablePlanner planner, Command command, JsonReader reader) throws IOException {
-    Grid grid = planner.getGrid();
-    return switch (command.name) {
-      case "insertRow" -> planner.planInsertRow(findRow(grid, command) + command.offset);
-      case "deleteRow" -> planner.planDeleteRow(findRow(grid, command));
-      case "insertColumn" -> planner.planInsertColumn(findColumn(grid, command) + command.offset);
-      case "deleteColumn" -> planner.planDeleteColumn(findColumn(grid, command));
-      case "moveColumn" -> {
-        int columnIndex = findColumn(grid, command);
-        yield planner.planMoveColumn(columnIndex, columnIndex + command.offset);
+    /** Runs on a worker. All pins precede all changes, so that the changes stay undoable. */
+    void planNextSlice() {
+      while (slices.hasNext()) {
+        TablePlan plan = command.planSlice(slices.next());
+        if (plan == null) {
+          continue;
+        }
+        changes.addAll(plan.changes());
+        if (!plan.pins().isEmpty()) {
+          submitEdits(
+              plan.pins(),
+              null,
+              new ArrayList<>(),
+              _ -> exchange.runStepOn(context.requestWorker(), _ -> planNextSlice()));
+          return;
+        }
       }
-      case "setSpans" ->
-          planner.planSetSpans(
-              findRow(grid, command),
-              findColumn(grid, command),
-              command.rowSpan,
-              command.columnSpan);
-      default ->
-          throw reader.createError(
-              "has command "
-                  + JsonReader.quoteValue(command.name)
-                  + ", expected one of: "
-                  + COMMANDS);
-    };
-  }
-
-  private static int findRow(Grid grid, Command command) {
-    Id row = Id.parse(command.row);
-    for (int index = 0; index < grid.rows().size(); index++) {
-      if (grid.rows().get(index).node().id().equals(row)) {
-        return index;
+      if (changes.isEmpty()) {
+        throw command.createMissingColumnError();
       }
+      submitEdits(List.copyOf(changes), idempotencyKey, new ArrayList<>(), this::sendReply);
     }
-    throw createNotFound(grid, "row", command.row);
-  }
 
-  private static int findColumn(Grid grid, Command command) {
-    for (int index = 0; index < grid.columns().size(); index++) {
-      if (grid.columns().get(index).id().equals(command.column)) {
-        return index;
-      }
+    /** Only the last edit has {@code key}: a retry before it plans the remainder again. */
+    private void submitEdits(
+        List<Operation> operations,
+        @Nullable String key,
+        List<EditReceipt> receipts,
+        Consumer<List<EditReceipt>> onDone) {
+      int count = Math.min(operations.size(), MAX_OPERATION_COUNT);
+      List<Operation> remainder = operations.subList(count, operations.size());
+      submitEdit(
+          operations.subList(0, count),
+          remainder.isEmpty() ? key : null,
+          receipt -> {
+            receipts.add(receipt);
+            if (remainder.isEmpty()) {
+              onDone.accept(receipts);
+            } else {
+              submitEdits(remainder, key, receipts, onDone);
+            }
+          });
     }
-    throw createNotFound(grid, "column", command.column);
-  }
 
-  private static InvalidOperationException createNotFound(Grid grid, String field, String value) {
-    return new InvalidOperationException(
-        InvalidOperationException.Code.UNKNOWN_NODE,
-        "table " + grid.table().id() + " has no " + field + " " + JsonReader.quoteValue(value));
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback turns a failure into the reply.
+    private void submitEdit(
+        List<Operation> operations, @Nullable String key, Consumer<EditReceipt> onDurable) {
+      exchange.runStepOn(
+          exchange.getEventLoop(),
+          _ ->
+              new EditSubmissionResource(context)
+                  .saveEdit(new EditRequest(command.getAuthor(), operations), key)
+                  .whenComplete(
+                      (receipt, error) -> {
+                        if (error != null) {
+                          exchange.sendError(error);
+                        } else {
+                          exchange.runStep(_ -> onDurable.accept(receipt));
+                        }
+                      }));
+    }
+
+    private void sendReply(List<EditReceipt> receipts) {
+      exchange.sendJson(
+          json -> {
+            json.writeStringField("edit", receipts.getLast().edit().toString());
+            NodeJson.writeIds(json, "created", receipts.getLast().created());
+            NodeJson.writeIds(json, "edits", receipts.stream().map(EditReceipt::edit).toList());
+          });
+    }
   }
 }

@@ -1,0 +1,139 @@
+package keel.core.table;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.core.document.CachingView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a table into views that hide all but a range of its rows, so that a command reads the cells
+ * of those rows only. No row span crosses the edge of a slice, so its rows have the same layout as
+ * in the whole table. It belongs to the thread of its snapshot.
+ */
+public final class TableSlicer {
+  /** The least number of rows in a slice, and on each side of the row that a command names. */
+  private static final int MIN_ROW_COUNT = 64;
+
+  private final DocumentView snapshot;
+  private final Id table;
+  private final List<Id> rows = new ArrayList<>();
+  private final Map<Id, Integer> rowIndexes = new HashMap<>();
+
+  /** Lists the rows of the plain table or CALS {@code tgroup} with the id {@code table}. */
+  public TableSlicer(DocumentView snapshot, Id table) {
+    this.snapshot = snapshot;
+    this.table = table;
+    snapshot.walkSubtree(
+        table,
+        (node, depth) -> {
+          if (depth > 0 && node.type().equals("row")) {
+            rowIndexes.put(node.id(), rows.size());
+            rows.add(node.id());
+          }
+          return depth == 0 || (depth == 1 && TableSource.GROUP_TYPES.contains(node.type()));
+        });
+  }
+
+  /** Returns consecutive slices, which are read on demand. Each row is in exactly one. */
+  public Iterator<DocumentView> iterateSlices() {
+    return Stream.iterate(
+            sliceFrom(0),
+            slice -> slice.from == 0 || slice.from < rows.size(),
+            slice -> sliceFrom(slice.to))
+        .<DocumentView>map(slice -> slice)
+        .iterator();
+  }
+
+  /**
+   * Returns a slice with more than {@code distance} rows on each side of {@code row}, or of the
+   * first row if the table lacks {@code row}.
+   */
+  public DocumentView sliceAround(@Nullable Id row, long distance) {
+    int rowIndex = rowIndexes.getOrDefault(row, 0);
+    int margin = MIN_ROW_COUNT + Math.clamp(distance, 0, rows.size());
+    int from = findStart(Math.max(0, rowIndex - margin));
+    return new Slice(from, findEnd(from, rowIndex + margin));
+  }
+
+  private Slice sliceFrom(int from) {
+    return new Slice(from, findEnd(from, from + MIN_ROW_COUNT));
+  }
+
+  /** Returns the last index up to {@code rowIndex} that no span from an earlier row reaches. */
+  private int findStart(int rowIndex) {
+    if (rowIndex == 0) {
+      return 0;
+    }
+    long originalColumnCount =
+        Grid.read(new Slice(0, MIN_ROW_COUNT), table).columns().stream()
+            .filter(column -> !column.isRetained() && TableSource.getNumber(column.id()) > 0)
+            .count();
+    int start = rowIndex;
+    for (int index = rowIndex; index >= 0; index--) {
+      List<NodeView> entries = readEntries(index);
+      if (index + getMoreRows(entries) >= start) {
+        start = index;
+      }
+      // No span passes a row that has an entry in every column.
+      if (entries.stream().filter(TableSlicer::isInOriginalColumn).count() >= originalColumnCount) {
+        break;
+      }
+    }
+    return start;
+  }
+
+  /** Returns the first index from {@code minimum} on that no span from {@code from} on reaches. */
+  private int findEnd(int from, int minimum) {
+    int end = minimum;
+    for (int index = from; index < Math.min(end, rows.size()); index++) {
+      end = Math.max(end, index + 1 + getMoreRows(readEntries(index)));
+    }
+    return end;
+  }
+
+  private List<NodeView> readEntries(int rowIndex) {
+    return snapshot.getChildren(rows.get(rowIndex)).stream()
+        .map(snapshot::getNode)
+        .filter(TableSource::isEntry)
+        .toList();
+  }
+
+  private static int getMoreRows(List<NodeView> entries) {
+    return entries.stream().mapToInt(TableSource::getMoreRows).max().orElse(0);
+  }
+
+  private static boolean isInOriginalColumn(NodeView entry) {
+    String column = TableAttributes.getColumnId(entry, TableAttributes.COLUMN);
+    return column == null || TableSource.getNumber(column) > 0;
+  }
+
+  private final class Slice extends CachingView {
+    private final int from;
+    private final int to;
+
+    Slice(int from, int to) {
+      super(snapshot);
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public List<Id> getChildren(Id id) {
+      List<Id> children = new ArrayList<>();
+      for (Id child : super.getChildren(id)) {
+        Integer rowIndex = rowIndexes.get(child);
+        if (rowIndex == null || (from <= rowIndex && rowIndex < to)) {
+          children.add(child);
+        }
+      }
+      return children;
+    }
+  }
+}
