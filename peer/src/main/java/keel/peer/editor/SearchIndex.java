@@ -19,9 +19,9 @@ import keel.core.NodeView;
  */
 final class SearchIndex {
   /** Searched first, so that a common word finds the sections about it. */
-  private final SignatureTable labelledNodes = new SignatureTable();
+  private final WordTable labelledNodes = new WordTable();
 
-  private final SignatureTable otherNodes = new SignatureTable();
+  private final WordTable otherNodes = new WordTable();
 
   SearchIndex(DocumentView snapshot) {
     snapshot.walkSubtree(

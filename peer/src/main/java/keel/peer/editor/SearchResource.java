@@ -37,10 +37,16 @@ final class SearchResource implements Handler, EventStream.Observer {
   private static final int EXCERPT_LENGTH = 160;
   private static final int EXCERPT_LEAD_LENGTH = 40;
 
+  /** An index without outdated entries, and the nodes that have changed since its snapshot. */
+  private record Rebuild(CompletableFuture<SearchIndex> index, Set<Id> changedNodes) {}
+
   private final ApiContext context;
 
   /** Completes when the last task has ended. Null if the next task must build a new index. */
   private @Nullable CompletableFuture<SearchIndex> index;
+
+  /** Present while a replacement is being built; searches use the old index meanwhile. */
+  private @Nullable Rebuild rebuild;
 
   private Set<Id> changedNodes = new HashSet<>();
   private int outdatedEntryCount;
@@ -88,6 +94,7 @@ final class SearchResource implements Handler, EventStream.Observer {
   @Override
   public void onReset() {
     index = null;
+    rebuild = null;
     changedNodes = new HashSet<>();
   }
 
@@ -112,26 +119,39 @@ final class SearchResource implements Handler, EventStream.Observer {
     Set<Id> ids = changedNodes;
     changedNodes = new HashSet<>();
     outdatedEntryCount += ids.size();
-    CompletableFuture<SearchIndex> updated;
-    if (index == null
-        || index.isCompletedExceptionally()
-        || outdatedEntryCount > MIN_OUTDATED_COUNT + snapshot.getNodeCount() / 4) {
-      outdatedEntryCount = 0;
-      updated =
-          CompletableFuture.supplyAsync(() -> new SearchIndex(snapshot), context.requestWorker());
-    } else {
-      updated =
-          index.thenApplyAsync(
-              previous -> {
-                previous.addNodes(snapshot, ids);
-                return previous;
-              },
-              context.requestWorker());
+    if (index == null || index.isCompletedExceptionally()) {
+      index = buildIndex(snapshot);
+      rebuild = null;
+    } else if (rebuild != null) {
+      rebuild.changedNodes().addAll(ids);
+      if (rebuild.index().isDone()) {
+        index = rebuild.index();
+        ids = rebuild.changedNodes();
+        rebuild = null;
+      }
+    } else if (outdatedEntryCount > MIN_OUTDATED_COUNT + snapshot.getNodeCount() / 4) {
+      // A snapshot is used by one thread at a time, so the rebuild needs its own.
+      rebuild =
+          new Rebuild(
+              buildIndex(context.replica().getDocument().createSnapshot()), new HashSet<>());
     }
+    Set<Id> addedNodes = ids;
+    CompletableFuture<SearchIndex> updated =
+        index.thenApplyAsync(
+            previous -> {
+              previous.addNodes(snapshot, addedNodes);
+              return previous;
+            },
+            context.requestWorker());
     CompletableFuture<T> result =
         updated.thenApplyAsync(current -> task.apply(current, snapshot), context.requestWorker());
     index = result.thenCompose(_ -> updated);
     return result;
+  }
+
+  private CompletableFuture<SearchIndex> buildIndex(DocumentView snapshot) {
+    outdatedEntryCount = 0;
+    return CompletableFuture.supplyAsync(() -> new SearchIndex(snapshot), context.requestWorker());
   }
 
   private static JsonFields encodeHits(
