@@ -61,7 +61,12 @@ public final class Document extends StateView {
   private int siteIndex = NO_SITE;
   private boolean isEditPending;
 
-  private Document(Header header, NodeStore store, int deviceId, RandomGenerator random) {
+  private Document(
+      Header header,
+      NodeStore store,
+      int deviceId,
+      RandomGenerator random,
+      @Nullable Consumer<Step> observer) {
     super(header);
     if (deviceId < 0) {
       throw new IllegalArgumentException(
@@ -73,7 +78,7 @@ public final class Document extends StateView {
     nodes = new NodeTable(header.sites, records);
     uncachedNodes = nodes.createUncachedSource();
     tree = new TreeResolver(nodes, header.summary);
-    integrator = new IndexedIntegrator(nodes, tree);
+    integrator = new IndexedIntegrator(nodes, tree, observer);
     workspace =
         new EditBuilder.Workspace(
             nodes,
@@ -93,7 +98,7 @@ public final class Document extends StateView {
    * @param random the source of site ids
    */
   public static Document open(NodeStore store, int deviceId, RandomGenerator random) {
-    return new Document(Header.decode(store.readHeader()), store, deviceId, random);
+    return new Document(Header.decode(store.readHeader()), store, deviceId, random, null);
   }
 
   /**
@@ -103,9 +108,7 @@ public final class Document extends StateView {
    */
   public static Document createObserved(
       SiteTable sites, int deviceId, RandomGenerator random, Consumer<Step> observer) {
-    Document document = new Document(new Header(sites), MemoryNodeStore.EMPTY, deviceId, random);
-    document.integrator.setObserver(observer);
-    return document;
+    return new Document(new Header(sites), MemoryNodeStore.EMPTY, deviceId, random, observer);
   }
 
   /** Returns the nodes that the steps of {@code edit} name; for text, the first of its family. */

@@ -18,6 +18,8 @@ public enum EntryKind {
   /** Held in a {@link Text}, not in the entry array. */
   CHARACTER;
 
+  public static final int ALL_MASK = -1;
+
   private static final EntryKind[] VALUES = values();
 
   public static EntryKind fromOrdinal(int ordinal) {

@@ -149,6 +149,11 @@ public final class Node {
     return (Entry.Placement) entries[getStart(EntryKind.INITIAL)];
   }
 
+  /** Returns the kind of the entry at {@code index}. */
+  public EntryKind getKind(int index) {
+    return EntryKind.fromOrdinal(getKindAt(index));
+  }
+
   public boolean hasKind(EntryKind kind) {
     return (kindMask & kind.getMask()) != 0;
   }
