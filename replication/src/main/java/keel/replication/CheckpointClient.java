@@ -55,6 +55,7 @@ final class CheckpointClient {
     final Connection source;
     final long number;
     boolean isOffered;
+    boolean isWitnessed;
     int unstoredCount;
     long progressMillis;
 
@@ -197,6 +198,13 @@ final class CheckpointClient {
     progress.source = connection.member;
   }
 
+  void onWitnessed(Connection connection, long number) {
+    Download current = findDownload(connection, number);
+    if (current != null) {
+      current.isWitnessed = true;
+    }
+  }
+
   void onChunk(Connection connection, long number, byte[] chunk) {
     Download current = findDownload(connection, number);
     Progress received = progress;
@@ -213,8 +221,12 @@ final class CheckpointClient {
     }
     received.partByteCount += chunk.length;
     current.unstoredCount++;
+    if (received.chunkCount == received.liveChunkCount && !current.isWitnessed) {
+      received.sink.deferCommit();
+    }
     boolean delaysMemoryArea =
-        received.chunkCount == received.liveChunkCount
+        current.isWitnessed
+            && received.chunkCount == received.liveChunkCount
             && received.totalChunkCount - received.liveChunkCount
                 > CheckpointServer.WINDOW_CHUNK_COUNT
             && !context.replica.hasManual();

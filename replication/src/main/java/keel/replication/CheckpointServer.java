@@ -3,6 +3,7 @@ package keel.replication;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class CheckpointServer {
   /** The chunks of one upload that workers compress at once. */
   private static final int MAX_READ_COUNT = 2;
 
+  /** A memory area this many times smaller than the live part is not worth a second commit. */
+  private static final int SMALL_MEMORY_AREA_RATIO = 16;
+
   private static final class Upload {
     final Connection connection;
     final long number;
@@ -27,6 +31,10 @@ final class CheckpointServer {
     Replica.@Nullable CheckpointSource source;
     int sentCount;
     int storedCount;
+    boolean awaitsWitnesses;
+
+    /** Whether the receiver may commit the live part alone. */
+    boolean isWitnessed;
 
     Upload(Connection connection, long number) {
       this.connection = connection;
@@ -34,11 +42,14 @@ final class CheckpointServer {
     }
   }
 
+  final CheckpointWitnesses witnesses;
+
   private final Context context;
   private final Map<Connection, Upload> uploads = new HashMap<>();
 
   CheckpointServer(Context context) {
     this.context = context;
+    this.witnesses = new CheckpointWitnesses(context);
   }
 
   void onRequest(Connection connection, long number, long resumedId, int resumedIndex) {
@@ -60,10 +71,39 @@ final class CheckpointServer {
             connection.sendNow(
                 MessageType.CHECKPOINT_OFFER.encodeMessage(
                     number, source.getId(), source.getLiveChunkCount(), source.getChunkCount()));
+            requestWitnesses(upload, source);
             readChunks(upload);
           }
         },
         failure -> failUpload(upload, failure));
+  }
+
+  /** Holds back the last live chunk until it is known whether a joiner may edit after it. */
+  private void requestWitnesses(Upload upload, Replica.CheckpointSource source) {
+    int liveChunkCount = source.getLiveChunkCount();
+    if (upload.connection.hasManual
+        || source.getChunkCount() - liveChunkCount
+            <= 1 + liveChunkCount / SMALL_MEMORY_AREA_RATIO) {
+      return;
+    }
+    upload.awaitsWitnesses = true;
+    context.awaitResult(
+        witnesses.requestConfirmation(),
+        isWitnessed -> {
+          upload.awaitsWitnesses = false;
+          upload.isWitnessed = isWitnessed;
+          if (isWitnessed) {
+            upload.connection.sendNow(
+                MessageType.CHECKPOINT_WITNESSED.encodeMessage(upload.number));
+          }
+          sendChunks(upload);
+        },
+        failure -> failUpload(upload, failure));
+  }
+
+  private static boolean isHeldBack(Upload upload) {
+    return upload.awaitsWitnesses
+        && upload.sentCount + 1 == Objects.requireNonNull(upload.source).getLiveChunkCount();
   }
 
   void onCredit(Connection connection, long number) {
@@ -96,7 +136,8 @@ final class CheckpointServer {
     }
     // The memory area waits until the live part is stored, so that it never delays the first edit.
     int endIndex =
-        upload.storedCount < source.getLiveChunkCount()
+        (upload.awaitsWitnesses || upload.isWitnessed)
+                && upload.storedCount < source.getLiveChunkCount()
             ? source.getLiveChunkCount()
             : source.getChunkCount();
     for (int index = upload.sentCount + upload.reads.size();
@@ -112,6 +153,7 @@ final class CheckpointServer {
 
   private void sendChunks(Upload upload) {
     while (isActive(upload)
+        && !isHeldBack(upload)
         && !upload.reads.isEmpty()
         && upload.reads.element().state() == Future.State.SUCCESS) {
       upload.sentCount++;

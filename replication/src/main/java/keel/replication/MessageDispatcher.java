@@ -122,6 +122,12 @@ final class MessageDispatcher {
       case CHECKPOINT_CREDIT -> checkpointServer.onCredit(connection, reader.readVarint());
       case CHECKPOINT_REFUSAL -> checkpointClient.onRefusal(connection, reader.readVarint());
       case CHECKPOINT_CLOSE -> checkpointServer.onClose(connection, reader.readVarint());
+      case CHECKPOINT_WITNESSED -> checkpointClient.onWitnessed(connection, reader.readVarint());
+      case WITNESS_REQUEST ->
+          checkpointServer.witnesses.onRequest(
+              connection, reader.readVarint(), Counters.readFrom(reader));
+      case WITNESS_REPLY ->
+          checkpointServer.witnesses.onConfirmation(connection, reader.readVarint());
       case HISTORY_REQUEST -> history.onRequest(connection, reader);
       case HISTORY_REPLY ->
           history.onReply(

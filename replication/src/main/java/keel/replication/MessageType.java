@@ -59,7 +59,13 @@ enum MessageType {
   /** Size, then edits as one Zstandard frame; size 0 if the sender has no more of the range. */
   HISTORY_REPLY,
   /** A random message id, then the payload. */
-  EPHEMERAL;
+  EPHEMERAL,
+  /** An inquiry number of {@link CheckpointWitnesses}, and the counters to confirm. */
+  WITNESS_REQUEST,
+  /** Inquiry number; the sender has the memory area, and has synced the edits of the request. */
+  WITNESS_REPLY,
+  /** Transfer number; witnesses hold the checkpoint's edits. Precedes the last live chunk. */
+  CHECKPOINT_WITNESSED;
 
   private static final MessageType[] VALUES = values();
 

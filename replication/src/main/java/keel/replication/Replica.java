@@ -39,6 +39,9 @@ public interface Replica {
     /** Queues the next chunk; yields true once the whole checkpoint is in use. */
     CompletableFuture<Boolean> acceptChunk(byte[] chunk);
 
+    /** Makes a join wait for the whole checkpoint. Call it before the last live chunk. */
+    void deferCommit();
+
     void close();
   }
 
@@ -70,6 +73,9 @@ public interface Replica {
    * @throws keel.core.ArchiveUnavailableException if an edit needs the unfetched memory area
    */
   void mergeEdits(List<Edit> edits);
+
+  /** Completes once every edit so far is durable. */
+  CompletableFuture<Void> flush();
 
   /** Returns a reader of {@code range}, or null if some of its edits are not stored. */
   @Nullable EditReader openEditReader(EditRange range);

@@ -77,7 +77,7 @@ class CheckpointTransferTest {
     int interruptedIndex = isMemoryArea ? 105 : 30;
     cluster.network.runUntil(() -> joiner.replica.storedChunkCount >= interruptedIndex, 1000);
     assertThat(joiner.replica.storedChunkCount).isLessThan(chunkCount - 10);
-    assertThat(joiner.replica.hasManual).isEqualTo(isMemoryArea);
+    assertThat(joiner.replica.hasManual).as("editable without a witness").isFalse();
 
     cluster.restartPeer(founder, false);
     cluster.network.runUntil(() -> joiner.replica.hasMemoryArea, 10_000);
@@ -85,6 +85,20 @@ class CheckpointTransferTest {
     assertThat(joiner.replica.storedChunkCount).isEqualTo(chunkCount);
     cluster.awaitConvergence();
     assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinerEditsBeforeTheMemoryAreaOnlyIfAWitnessHasSyncedTheEdits(boolean isWitnessBehind) {
+    SimulatedCluster cluster = new SimulatedCluster(7, 2);
+    SimulatedPeer source = cluster.peers.getFirst();
+    SimulatedPeer witness = cluster.peers.getLast();
+    witness.replica.isDiskFull = isWitnessBehind;
+    source.makeEdits(100, 2000);
+    SimulatedPeer joiner = cluster.joinPeer(source);
+    cluster.network.runUntil(() -> joiner.replica.hasManual, 5000);
+    assertThat(joiner.replica.hasMemoryArea).isEqualTo(isWitnessBehind);
+    assertThat(witness.replica.flushCount).isEqualTo(isWitnessBehind ? 0 : 1);
   }
 
   @Test

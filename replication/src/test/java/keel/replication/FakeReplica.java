@@ -45,6 +45,7 @@ final class FakeReplica implements Replica {
   int servedCheckpointCount;
   int storedChunkCount;
   int historyPartCount;
+  int flushCount;
   long estimatedEditBytes;
 
   private final int deviceId;
@@ -145,6 +146,11 @@ final class FakeReplica implements Replica {
   }
 
   @Override
+  public CompletableFuture<Void> flush() {
+    return CompletableFuture.runAsync(() -> flushCount++, getWorker());
+  }
+
+  @Override
   public EditReader openEditReader(EditRange range) {
     List<Edit> selected = new ArrayList<>();
     for (Edit edit : edits) {
@@ -239,12 +245,19 @@ final class FakeReplica implements Replica {
     List<Edit> received = new ArrayList<>();
     boolean isJoin = !hasManual;
     return new CheckpointSink() {
+      private boolean isCommitDeferred;
+
+      @Override
+      public void deferCommit() {
+        isCommitDeferred = true;
+      }
+
       @Override
       public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
         storedChunkCount++;
         if (chunk[0] == 0) {
           received.addAll(EditCodec.decodeEdits(Arrays.copyOfRange(chunk, 1, chunk.length)));
-        } else if (isJoin ? !hasManual : chunk[0] == 2) {
+        } else if ((isJoin && !isCommitDeferred) ? !hasManual : chunk[0] == 2) {
           installCheckpoint(received);
         }
         hasMemoryArea |= chunk[0] == 2;

@@ -39,6 +39,7 @@ final class CheckpointDownload implements CheckpointReceiver {
   private @Nullable StorageException failure;
   private @Nullable CompletableFuture<Void> drained;
   private boolean isCommitting;
+  private boolean isCommitDeferred;
   private double progress;
 
   CheckpointDownload(
@@ -73,7 +74,8 @@ final class CheckpointDownload implements CheckpointReceiver {
   private CompletableFuture<Boolean> commitPart(ChunkDecoder.Result result) {
     checkUsable();
     progress = decoder.getProgress();
-    if (result == ChunkDecoder.Result.NOTHING) {
+    if (result == ChunkDecoder.Result.NOTHING
+        || (result == ChunkDecoder.Result.LIVE_PART && isCommitDeferred)) {
       return CompletableFuture.completedFuture(false);
     }
     TableStore store = decoder.getStore();
@@ -96,6 +98,11 @@ final class CheckpointDownload implements CheckpointReceiver {
               }
             })
         .thenApply(_ -> isLast);
+  }
+
+  @Override
+  public void deferCommit() {
+    isCommitDeferred = true;
   }
 
   @Override

@@ -16,6 +16,12 @@ public interface CheckpointReceiver extends AutoCloseable {
   CompletableFuture<Boolean> acceptChunk(byte[] chunk);
 
   /**
+   * Makes a join commit once, after the last chunk. Call it before the last live chunk, unless a
+   * peer other than the source could supply the memory area.
+   */
+  void deferCommit();
+
+  /**
    * Returns a future of the replica, which completes when the checkpoint can be edited: after the
    * live part in a join, and after the last chunk otherwise.
    */

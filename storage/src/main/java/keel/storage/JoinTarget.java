@@ -3,7 +3,6 @@ package keel.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,11 +36,9 @@ final class JoinTarget implements CheckpointDownload.Target {
 
   @Override
   public CompletableFuture<Replica> commitLivePart(TableStore store, CheckpointDownload download) {
-    RandomGenerator random = new SplittableRandom(environment.random().nextLong());
-    return Tasks.callOnWorker(environment, () -> createReplica(store, random))
+    return commitFirstCheckpoint(store)
         .thenApply(
             created -> {
-              replica = created;
               created.setDownload(download);
               return created;
             });
@@ -49,7 +46,10 @@ final class JoinTarget implements CheckpointDownload.Target {
 
   @Override
   public CompletableFuture<Replica> commitCheckpoint(TableStore store) {
-    DurableReplica joined = Objects.requireNonNull(replica);
+    DurableReplica joined = replica;
+    if (joined == null) {
+      return commitFirstCheckpoint(store).thenApply(created -> created);
+    }
     return joined.getCheckpointer().attachMemoryArea(store.memorySegments()).thenApply(_ -> joined);
   }
 
@@ -59,6 +59,16 @@ final class JoinTarget implements CheckpointDownload.Target {
       isReleased = true;
       DiskFiles.closeQuietly(lock);
     }
+  }
+
+  private CompletableFuture<DurableReplica> commitFirstCheckpoint(TableStore store) {
+    RandomGenerator random = new SplittableRandom(environment.random().nextLong());
+    return Tasks.callOnWorker(environment, () -> createReplica(store, random))
+        .thenApply(
+            created -> {
+              replica = created;
+              return created;
+            });
   }
 
   private DurableReplica createReplica(TableStore store, RandomGenerator random)

@@ -81,6 +81,11 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public CompletableFuture<Void> flush() {
+    return getReplica().flush();
+  }
+
+  @Override
   public @Nullable EditReader openEditReader(EditRange range) {
     return getReplica().canReadEdits(range.from(), range.to())
         ? getReplica().readEdits(range.from(), range.to())::readBatch
@@ -149,6 +154,11 @@ final class StorageAdapter implements keel.replication.Replica {
     @Override
     public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
       return receiver.acceptChunk(chunk);
+    }
+
+    @Override
+    public void deferCommit() {
+      receiver.deferCommit();
     }
 
     @Override
