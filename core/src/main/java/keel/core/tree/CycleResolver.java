@@ -1,11 +1,9 @@
 package keel.core.tree;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import keel.core.MalformedDataException;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -19,80 +17,98 @@ import org.jspecify.annotations.Nullable;
  * cycle, the node on it with the latest candidate takes its next one. Cycles are disjoint, so the
  * order of visiting them does not matter.
  *
- * <p>The tree was valid before, so a cycle must pass through a node whose candidates changed or
- * that had rejected one. Only those are walked: the cost is their number times the depth.
+ * <p>By the same argument, a rejection stays valid until a member of its cycle changes its
+ * candidates or its children's parent, or loses a rejection of its own. Only the changed nodes and
+ * the rejections that depend on them start over, and a new cycle must pass through one of those.
+ * The cost is their number times the depth.
  */
 @SuppressWarnings("ReferenceEquality")
 final class CycleResolver {
-  /** A node whose placement was set, with the one that it had before. */
-  record Relocation(Node node, Entry.Placement previous) {}
-
   private final NodeTable nodes;
   private final TreeSummary summary;
   private final EntryOrder order;
+  private final Consumer<Node> beforeRelocation;
+  private final RejectionIndex rejections = new RejectionIndex();
 
-  CycleResolver(NodeTable nodes, TreeSummary summary) {
+  /** Calls {@code beforeRelocation} with a node whose placement is about to change. */
+  CycleResolver(NodeTable nodes, TreeSummary summary, Consumer<Node> beforeRelocation) {
     this.nodes = nodes;
     this.summary = summary;
     this.order = new EntryOrder(nodes.sites);
+    this.beforeRelocation = beforeRelocation;
   }
 
-  /** Resolves after the candidates of {@code movedNodes} changed. Names each node at most once. */
-  Collection<Relocation> resolve(List<Node> movedNodes) {
-    Long2ObjectLinkedOpenHashMap<Relocation> relocations =
-        new Long2ObjectLinkedOpenHashMap<>(movedNodes.size() + summary.rejectingNodes.length);
-    List<Node> worklist = new ArrayList<>(movedNodes);
-    for (long id : summary.rejectingNodes) {
-      worklist.add(nodes.getNode(id));
+  /**
+   * Resolves after the nodes of {@code worklist} changed, and appends the others that it visits.
+   */
+  void resolve(List<Node> worklist) {
+    if (!rejections.isCurrent(summary.rejectingNodes)) { // After a restart or a rollback.
+      rejections.clear();
+      for (long id : summary.rejectingNodes) {
+        worklist.add(nodes.getNode(id));
+      }
     }
-    for (Node node : worklist) {
-      setPlacement(node, Candidates.getFirst(node), relocations);
+    for (int index = 0; index < worklist.size(); index++) {
+      Node node = worklist.get(index);
+      setPlacement(node, Candidates.getFirst(node));
+      LongArrayList dependents = rejections.removeNode(node.id);
+      for (int dependent = 0; dependents != null && dependent < dependents.size(); dependent++) {
+        worklist.add(nodes.getNode(dependents.getLong(dependent)));
+      }
     }
-    int rootedStamp = nodes.createVisitStamp();
+    int firstStamp = nodes.createVisitStamp();
     for (int index = 0; index < worklist.size(); index++) {
       Node start = worklist.get(index);
-      for (Node member = findCycle(start, rootedStamp);
+      for (Node member = findCycle(start, firstStamp);
           member != null;
-          member = findCycle(start, rootedStamp)) {
-        Node loser = findLatest(member);
-        setPlacement(loser, Candidates.getNext(loser, loser.placement), relocations);
-        worklist.add(loser);
+          member = findCycle(start, firstStamp)) {
+        worklist.add(breakCycle(start, member));
       }
     }
-    LongArrayList rejecting = new LongArrayList();
-    for (Relocation relocation : relocations.values()) {
-      if (relocation.node().placement != Candidates.getFirst(relocation.node())) {
-        rejecting.add(relocation.node().id);
-      }
+    summary.rejectingNodes = rejections.getRejectingNodes();
+  }
+
+  private void setPlacement(Node node, Entry.Placement candidate) {
+    if (candidate.id() != node.placement.id()) {
+      nodes.touch(node);
+      beforeRelocation.accept(node);
+      node.setPlacement(candidate);
     }
-    summary.rejectingNodes = rejecting.toLongArray();
-    return relocations.values();
   }
 
-  private void setPlacement(
-      Node node, Entry.Placement candidate, Long2ObjectLinkedOpenHashMap<Relocation> relocations) {
-    nodes.touch(node);
-    relocations.putIfAbsent(node.id, new Relocation(node, node.placement));
-    node.setPlacement(candidate);
-  }
-
-  /** Returns a node of the cycle that {@code start} leads to, or marks its path as rooted. */
-  private @Nullable Node findCycle(Node start, int rootedStamp) {
+  /**
+   * Returns a node of the cycle that {@code start} leads to, or null if it leads to the root.
+   * Stamps its path; a stamp above {@code firstStamp} from an earlier call means that a node is
+   * rooted.
+   */
+  private @Nullable Node findCycle(Node start, int firstStamp) {
     int pathStamp = nodes.createVisitStamp();
-    for (Node node = start;
-        node != null && node.visitStamp != rootedStamp;
-        node = nodes.getParent(node)) {
-      if (node.visitStamp == pathStamp) {
-        return node;
-      }
+    Node node = start;
+    while (node != null && node.visitStamp <= firstStamp) {
       node.visitStamp = pathStamp;
+      node = nodes.getParent(node);
     }
+    return node != null && node.visitStamp == pathStamp ? node : null;
+  }
+
+  /**
+   * Moves the latest node on the cycle of {@code member} to its next candidate, and returns it.
+   * Clears the stamps of the path from {@code start}, which is not rooted.
+   */
+  private Node breakCycle(Node start, Node member) {
     for (Node node = start;
-        node != null && node.visitStamp == pathStamp;
-        node = nodes.getParent(node)) {
-      node.visitStamp = rootedStamp;
+        node.visitStamp != 0;
+        node = Objects.requireNonNull(nodes.getParent(node))) {
+      node.visitStamp = 0;
     }
-    return null;
+    Node loser = findLatest(member);
+    Node node = member;
+    do {
+      rejections.addMember(loser.id, node.id);
+      node = Objects.requireNonNull(nodes.getParent(node));
+    } while (node != member);
+    setPlacement(loser, Candidates.getNext(loser, loser.placement));
+    return loser;
   }
 
   private Node findLatest(Node member) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Updates {@link Node#state} and {@link Node#isListed} after placements or delete markers changed.
- * The cost is the depth of each changed node plus the size of the subtrees that are not live before
- * or after, so moving a live chapter does not visit its content.
+ * A move or an inserted leaf under a live parent takes constant time. Any other change costs its
+ * depth plus the size of the subtrees that are not live before or after.
  */
 final class LivenessResolver {
   private record Visit(Node node, Node[] reachingParent) {}
@@ -24,7 +24,9 @@ final class LivenessResolver {
   /**
    * The nodes that have changed between retained and deleted, which their children may not have.
    */
-  private final List<Node> toggledParents = new ArrayList<>();
+  private final ArrayList<Node> toggledParents = new ArrayList<>();
+
+  private final ArrayList<Node> nonLiveNodes = new ArrayList<>();
 
   LivenessResolver(NodeTable nodes, TreeSummary summary, ChildLists childLists) {
     this.nodes = nodes;
@@ -35,40 +37,47 @@ final class LivenessResolver {
   /** All of {@code changedNodes} are listed; each of {@code formerParents} lost a child. */
   void resolve(List<Node> changedNodes, List<Node> formerParents) {
     int stamp = nodes.createVisitStamp();
-    List<Node> nonLiveNodes = new ArrayList<>();
-    for (Node node : changedNodes) {
+    for (int index = 0; index < changedNodes.size(); index++) {
+      Node node = changedNodes.get(index);
       if (node.visitStamp != stamp) {
-        Node parent = nodes.getParent(node);
-        // Walks to the root, as the states of the ancestors may not be updated yet.
-        Node[] reachingParent = Deletions.findReaching(nodes, parent);
-        if (reachingParent.length > 0
-            || node.state != NodeState.LIVE
-            || node.hasKind(EntryKind.DELETE)) {
-          updateSubtree(new Visit(node, reachingParent), stamp, nonLiveNodes);
-        }
-        updateAncestors(parent, node.state.isVisible(), nonLiveNodes);
+        resolveNode(node, stamp);
       }
     }
-    for (Node parent : formerParents) {
-      updateAncestors(parent, false, nonLiveNodes);
+    for (int index = 0; index < formerParents.size(); index++) {
+      updateAncestors(formerParents.get(index), false);
     }
-    for (Node node : nonLiveNodes) {
+    for (int index = 0; index < nonLiveNodes.size(); index++) {
+      Node node = nonLiveNodes.get(index);
       Node parent = nodes.getParent(node);
       if (node.state == NodeState.DELETED && parent != null && parent.state == NodeState.LIVE) {
         childLists.detach(node, parent);
       }
     }
-    updatePins(nonLiveNodes);
+    updatePins();
   }
 
-  /** Recomputes {@link Node#isPinned} from {@code worklist} down, and consumes that list. */
-  private void updatePins(List<Node> worklist) {
-    for (Node parent : toggledParents) {
-      addChildren(parent, worklist);
+  private void resolveNode(Node node, int stamp) {
+    Node parent = nodes.getParent(node);
+    if (parent != null
+        && parent.state == NodeState.LIVE
+        && !node.hasKind(EntryKind.DELETE)
+        && (node.state == NodeState.LIVE || node.getChildCount() == 0)) {
+      // The node gets no stamp: if a deletion in this batch reaches the parent, it visits the node.
+      setState(node, NodeState.LIVE);
+      return;
     }
-    toggledParents.clear();
-    while (!worklist.isEmpty()) {
-      Node node = worklist.removeLast();
+    // Walks to the root, as the states of the ancestors may not be updated yet.
+    updateSubtree(new Visit(node, Deletions.findReaching(nodes, parent)), stamp);
+    updateAncestors(parent, node.state.isVisible());
+  }
+
+  /** Recomputes {@link Node#isPinned} from {@link #nonLiveNodes} down. */
+  private void updatePins() {
+    for (int index = 0; index < toggledParents.size(); index++) {
+      addChildren(toggledParents.get(index), nonLiveNodes);
+    }
+    for (int index = 0; index < nonLiveNodes.size(); index++) {
+      Node node = nonLiveNodes.get(index);
       boolean isPinned =
           node.state == NodeState.DELETED
               && node.isListed
@@ -76,7 +85,7 @@ final class LivenessResolver {
       if (isPinned != node.isPinned) {
         touchWithFamilies(node);
         node.isPinned = isPinned;
-        addChildren(node, worklist);
+        addChildren(node, nonLiveNodes);
       }
     }
   }
@@ -87,12 +96,13 @@ final class LivenessResolver {
     }
   }
 
-  /** Forgets what a failed call of {@link #resolve} has left. */
+  /** Forgets what a call of {@link #resolve} has left. */
   void discardPending() {
-    toggledParents.clear();
+    TreeResolver.clearList(toggledParents);
+    TreeResolver.clearList(nonLiveNodes);
   }
 
-  private void updateSubtree(Visit root, int stamp, List<Node> nonLiveNodes) {
+  private void updateSubtree(Visit root, int stamp) {
     int firstIndex = nonLiveNodes.size();
     List<Visit> stack = new ArrayList<>();
     stack.add(root);
@@ -129,8 +139,7 @@ final class LivenessResolver {
   /**
    * Updates {@code first} and its ancestors up to a live one, after one of its children changed.
    */
-  private void updateAncestors(
-      @Nullable Node first, boolean isFirstChildVisible, List<Node> nonLiveNodes) {
+  private void updateAncestors(@Nullable Node first, boolean isFirstChildVisible) {
     boolean isChildVisible = isFirstChildVisible;
     for (Node node = first;
         node != null && node.state != NodeState.LIVE;

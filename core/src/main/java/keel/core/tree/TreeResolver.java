@@ -1,7 +1,7 @@
 package keel.core.tree;
 
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import keel.core.MalformedDataException;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -16,20 +16,22 @@ import keel.core.state.PackedIds;
  * #resolve} then does the work once for the whole batch: cycles, child lists, liveness.
  */
 public final class TreeResolver {
+  private static final int MAX_REUSED_LIST_SIZE = 4096;
+
   private final NodeTable nodes;
   private final TreeSummary summary;
   private final ChildLists childLists;
   private final CycleResolver cycles;
   private final LivenessResolver liveness;
-  private List<Node> pendingNodes = new ArrayList<>();
-  private final List<Node> movedNodes = new ArrayList<>();
-  private final List<Node> formerParents = new ArrayList<>();
+  private final ArrayList<Node> pendingNodes = new ArrayList<>();
+  private final ArrayList<Node> movedNodes = new ArrayList<>();
+  private final ArrayList<Node> formerParents = new ArrayList<>();
 
   public TreeResolver(NodeTable nodes, TreeSummary summary) {
     this.nodes = nodes;
     this.summary = summary;
     childLists = new ChildLists(nodes);
-    cycles = new CycleResolver(nodes, summary);
+    cycles = new CycleResolver(nodes, summary, this::detachNode);
     liveness = new LivenessResolver(nodes, summary, childLists);
   }
 
@@ -82,6 +84,7 @@ public final class TreeResolver {
             KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, boundary.key(), nodes.sites));
     childLists.splitChildren(owner, boundary.key(), member);
     formerParents.add(owner);
+    movedNodes.add(owner); // A cycle through it may no longer exist.
     movedNodes.add(member); // Each parent pointer that the boundary changes leads to the member.
   }
 
@@ -90,20 +93,10 @@ public final class TreeResolver {
       return;
     }
     if (!movedNodes.isEmpty()) {
-      for (CycleResolver.Relocation relocation : cycles.resolve(movedNodes)) {
-        Node node = relocation.node();
-        if (node.placement.id() != relocation.previous().id()) {
-          addPending(node);
-          if (node.isListed) {
-            Node formerParent = nodes.getOwner(relocation.previous());
-            childLists.detach(node, formerParent);
-            formerParents.add(formerParent);
-          }
-        }
-      }
+      cycles.resolve(movedNodes);
     }
-    for (Node node : pendingNodes) {
-      childLists.attach(node);
+    for (int index = 0; index < pendingNodes.size(); index++) {
+      childLists.attach(pendingNodes.get(index));
     }
     liveness.resolve(pendingNodes, formerParents);
     discardPending();
@@ -111,13 +104,33 @@ public final class TreeResolver {
 
   /** Forgets the reported changes, after they were resolved or rolled back. */
   public void discardPending() {
-    for (Node node : pendingNodes) {
-      node.isPending = false;
+    for (int index = 0; index < pendingNodes.size(); index++) {
+      pendingNodes.get(index).isPending = false;
     }
-    pendingNodes = new ArrayList<>();
     liveness.discardPending();
-    movedNodes.clear();
-    formerParents.clear();
+    clearList(pendingNodes);
+    clearList(movedNodes);
+    clearList(formerParents);
+  }
+
+  /** Empties a reused list, and frees its array if one large batch has grown it. */
+  @SuppressWarnings("NonApiType") // Only an ArrayList can be trimmed.
+  static void clearList(ArrayList<Node> list) {
+    boolean wasLarge = list.size() > MAX_REUSED_LIST_SIZE;
+    list.clear();
+    if (wasLarge) {
+      list.trimToSize();
+    }
+  }
+
+  /** Takes {@code node} out of its child list, before its placement changes. */
+  private void detachNode(Node node) {
+    addPending(node);
+    if (node.isListed) {
+      Node formerParent = Objects.requireNonNull(nodes.getParent(node));
+      childLists.detach(node, formerParent);
+      formerParents.add(formerParent);
+    }
   }
 
   private void addPending(Node node) {

@@ -1,0 +1,179 @@
+package keel.benchmarks.core;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import keel.core.document.PendingEdit;
+import keel.storage.DataDirectory;
+
+/**
+ * Times tree operations on awkward shapes inside one process, without network or log. One document
+ * makes each edit and another integrates it; both start from the same checkpoint.
+ *
+ * <pre>
+ * table|nesting|parts DIR SIZE
+ * </pre>
+ *
+ * <p>SIZE is the number of rows, the depth, or the number of nodes in a part. The manual is created
+ * in the new directory DIR. With {@code -Dlistener=true}, both documents compute executed forms.
+ */
+public final class TreeBenchmark {
+  private static final int EDIT_COUNT = 10_000;
+  private static final int PART_COUNT = 8;
+  private static final int PART_EDIT_COUNT = 48;
+  private static final NodeContent PARAGRAPH =
+      NodeContent.of("para", "", "Tighten the flange bolts crosswise to 50 Nm.");
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Document author;
+  private final Document receiver;
+
+  private TreeBenchmark(Path directory, NodeContent manual) throws IOException {
+    DataDirectory data = new DataDirectory(Files.createDirectory(directory).resolve("peer"));
+    data.create(manual);
+    author = data.openReadOnly().document();
+    receiver = data.openReadOnly().document();
+    if (Boolean.getBoolean("listener")) {
+      author.setChangeListener((_, _) -> {});
+      receiver.setChangeListener((_, _) -> {});
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 3) {
+      throw new IllegalArgumentException("expected: table|nesting|parts DIR SIZE");
+    }
+    Path directory = Path.of(arguments[1]);
+    int size = Integer.parseInt(arguments[2]);
+    switch (arguments[0]) {
+      case "table" -> new TreeBenchmark(directory, createTable(size)).timeTable();
+      case "nesting" -> new TreeBenchmark(directory, createNesting(size)).timeNesting();
+      case "parts" -> new TreeBenchmark(directory, createParts(size)).timeParts();
+      default -> throw new IllegalArgumentException("unknown shape " + arguments[0]);
+    }
+  }
+
+  private void timeTable() {
+    Id table = author.getChildren(author.getRootId()).getFirst();
+    List<Id> rows = author.getChildren(table);
+    for (int round = 0; round < 2; round++) {
+      timeEdits(
+          "insert row",
+          rows.size() / 10,
+          _ -> new Operation.Insert(table, new Position.After(pickId(rows)), PARAGRAPH));
+      timeEdits(
+          "move row",
+          EDIT_COUNT,
+          _ -> new Operation.Move(pickId(rows), table, new Position.After(pickId(rows))));
+    }
+  }
+
+  private void timeNesting() {
+    List<Id> path = new ArrayList<>();
+    for (Id id = author.getRootId(); !author.getChildren(id).isEmpty(); ) {
+      path.add(id);
+      id = author.getChildren(id).getLast();
+    }
+    Id paragraph = author.getChildren(path.getLast()).getFirst();
+    List<Id> deepest = path.subList(path.size() - 2, path.size());
+    for (int round = 0; round < 2; round++) {
+      timeEdits(
+          "move",
+          EDIT_COUNT,
+          index -> new Operation.Move(paragraph, deepest.get(index % 2), Position.FIRST));
+    }
+    timeEdits("insert", 200, _ -> new Operation.Insert(pickId(deepest), Position.LAST, PARAGRAPH));
+  }
+
+  private void timeParts() {
+    List<Id> parts = author.getChildren(author.getRootId());
+    timeEdits(
+        "move part",
+        EDIT_COUNT,
+        _ ->
+            new Operation.Move(
+                pickId(parts), author.getRootId(), new Position.After(pickId(parts))));
+    for (String name : List.of("first delete and restore", "repeated delete and restore")) {
+      timeEdits(
+          name,
+          name.startsWith("first") ? 2 * PART_COUNT : PART_EDIT_COUNT,
+          index ->
+              index % 2 == 0
+                  ? new Operation.Delete(parts.get(index / 2 % PART_COUNT))
+                  : new Operation.Restore(parts.get(index / 2 % PART_COUNT)));
+    }
+  }
+
+  private void timeEdits(String name, int editCount, IntFunction<Operation> operations) {
+    long[] localNanos = new long[editCount];
+    long[] remoteNanos = new long[editCount];
+    for (int index = 0; index < editCount; index++) {
+      List<Operation> edit = List.of(operations.apply(index));
+      long startNanos = System.nanoTime();
+      PendingEdit pending = author.prepareEdit("engineer", edit, System.currentTimeMillis());
+      pending.commit();
+      localNanos[index] = System.nanoTime() - startNanos;
+      startNanos = System.nanoTime();
+      receiver.integrate(List.of(Edit.parse(pending.getEdit().bytes())));
+      remoteNanos[index] = System.nanoTime() - startNanos;
+    }
+    if (author.getTreeHash() != receiver.getTreeHash()) {
+      throw new IllegalStateException("the tree hashes differ after " + name);
+    }
+    System.out.printf(
+        "%s: local %s; remote %s%n", name, formatTimes(localNanos), formatTimes(remoteNanos));
+  }
+
+  private Id pickId(List<Id> ids) {
+    return ids.get(random.nextInt(ids.size()));
+  }
+
+  private static String formatTimes(long[] nanos) {
+    Arrays.sort(nanos);
+    return String.format(
+        Locale.ROOT,
+        "median %.1f, mean %.1f, p99 %.1f us",
+        nanos[nanos.length / 2] / 1e3,
+        Arrays.stream(nanos).average().orElseThrow() / 1e3,
+        nanos[nanos.length * 99 / 100] / 1e3);
+  }
+
+  private static NodeContent createTable(int rowCount) {
+    NodeContent row = createParent("row", Collections.nCopies(3, PARAGRAPH));
+    return createParent("book", List.of(createParent("tbody", Collections.nCopies(rowCount, row))));
+  }
+
+  private static NodeContent createNesting(int depth) {
+    NodeContent content = PARAGRAPH;
+    for (int level = 0; level < depth; level++) {
+      content = createParent("section", List.of(PARAGRAPH, content));
+    }
+    return content;
+  }
+
+  /** A chapter has 100 sections of 9 paragraphs, so about 1,000 nodes. */
+  private static NodeContent createParts(int partNodeCount) {
+    NodeContent section = createParent("section", Collections.nCopies(9, PARAGRAPH));
+    NodeContent chapter = createParent("chapter", Collections.nCopies(100, section));
+    NodeContent part = createParent("part", Collections.nCopies(partNodeCount / 1000, chapter));
+    return createParent("book", Collections.nCopies(PART_COUNT, part));
+  }
+
+  private static NodeContent createParent(String type, List<NodeContent> children) {
+    return new NodeContent(type, "Cooling water", "", Map.of(), List.of(), children);
+  }
+}
