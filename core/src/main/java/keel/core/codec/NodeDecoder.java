@@ -11,6 +11,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 import keel.core.state.Text;
+import keel.core.state.WordChanges;
 
 /** Decodes what {@link NodeEncoder} wrote. */
 public final class NodeDecoder extends EntryDecoder {
@@ -50,29 +51,30 @@ public final class NodeDecoder extends EntryDecoder {
     int firstIndex = initial == null ? 0 : 1;
     boolean hasRuns = (flags & NodeEncoder.HAS_RUNS) != 0;
     int changeCount = hasRuns ? input.readCount() : 0;
-    int changeStart = firstIndex + input.readCount();
-    Entry[] entries = new Entry[changeStart + changeCount];
-    for (int index = firstIndex; index < changeStart; index++) {
+    Entry[] entries = new Entry[firstIndex + input.readCount()];
+    for (int index = firstIndex; index < entries.length; index++) {
       entries[index] = readEntry();
     }
     if (initial != null) {
       entries[0] = initial;
     }
-    if (!(entries[initial == null ? input.readInt(changeStart - 1) : 0]
+    if (!(entries[initial == null ? input.readInt(entries.length - 1) : 0]
         instanceof Entry.Placement placement)) {
       throw new MalformedDataException("node " + sites.unpack(id) + " has no valid placement");
     }
     long[] children = (flags & NodeEncoder.HAS_CHILDREN) != 0 ? new long[input.readCount()] : null;
     int[][] childKeys = children == null ? null : readChildren(children);
     Text text;
+    WordChanges wordChanges = WordChanges.EMPTY;
     if (hasRuns) {
       RunDecoder runDecoder = new RunDecoder(this);
       text = Text.fromRuns(characters, runDecoder.readRuns(characters.length()));
-      runDecoder.readWordChanges(entries, changeStart, text);
+      wordChanges = WordChanges.fromSorted(runDecoder.readWordChanges(changeCount, text));
     } else {
       text = Text.createInitial(characters);
     }
     Node node = new Node(id, type, childFamily, textFamily, entries, placement, text);
+    node.wordChanges = wordChanges;
     node.isPinned = (flags & NodeEncoder.STATE_MASK) == NodeEncoder.PINNED_STATE;
     node.state = node.isPinned ? NodeState.DELETED : STATES[flags & NodeEncoder.STATE_MASK];
     node.isListed = (flags & NodeEncoder.IS_LISTED) != 0;

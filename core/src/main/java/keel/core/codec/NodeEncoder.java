@@ -72,9 +72,7 @@ public final class NodeEncoder extends EntryEncoder {
     Entry[] entries = node.getEntries();
     boolean isMember = node.childFamily != node.id || node.textFamily != node.id;
     boolean isUnmoved = entries[0].kind() == EntryKind.INITIAL;
-    int changeStart =
-        node.hasKind(EntryKind.WORD_CHANGE) ? node.getStart(EntryKind.WORD_CHANGE) : entries.length;
-    boolean hasRuns = !node.text.isInitial() || changeStart < entries.length;
+    boolean hasRuns = !node.text.isInitial() || node.wordChanges.size() > 0;
     output.writeByte(
         (node.isPinned ? PINNED_STATE : node.state.ordinal())
             | (node.isListed ? IS_LISTED : 0)
@@ -95,10 +93,10 @@ public final class NodeEncoder extends EntryEncoder {
     }
     int firstIndex = isUnmoved ? 1 : 0;
     if (hasRuns) {
-      output.writeVarint(entries.length - changeStart);
+      output.writeVarint(node.wordChanges.size());
     }
-    output.writeVarint(changeStart - firstIndex);
-    for (int index = firstIndex; index < changeStart; index++) {
+    output.writeVarint(entries.length - firstIndex);
+    for (int index = firstIndex; index < entries.length; index++) {
       writeEntry(entries[index]);
     }
     if (!isUnmoved) {
@@ -109,7 +107,7 @@ public final class NodeEncoder extends EntryEncoder {
     }
     if (hasRuns) {
       runEncoder.writeRuns(node.text.getRuns());
-      runEncoder.writeWordChanges(entries, changeStart, node.text);
+      runEncoder.writeWordChanges(node.listAllEntries(), entries.length, node.text);
     }
     return output.toByteArray();
   }

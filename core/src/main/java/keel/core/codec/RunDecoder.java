@@ -36,14 +36,14 @@ final class RunDecoder {
     return runs;
   }
 
-  /** Fills {@code entries} from {@code start} on. */
-  void readWordChanges(Entry[] entries, int start, Text text) {
+  Entry.WordChange[] readWordChanges(int count, Text text) {
+    Entry.WordChange[] changes = new Entry.WordChange[count];
     Run[] runs = text.getRuns();
     String characters = text.getCharacters();
     int runIndex = 0;
     int runStart = 0;
     int from = 0;
-    for (int index = start; index < entries.length; index++) {
+    for (int index = 0; index < count; index++) {
       int flags = input.readByte();
       from += input.readInt(characters.length() - from);
       while (runIndex < runs.length && runStart + runs[runIndex].length() <= from) {
@@ -63,8 +63,9 @@ final class RunDecoder {
               : readKeyAfter(text, to - 1);
       String word =
           (flags & RunEncoder.IS_SHOWN) != 0 ? characters.substring(from, to) : input.readString();
-      entries[index] = new Entry.WordChange(readChangeId(flags, runs, runIndex), first, last, word);
+      changes[index] = new Entry.WordChange(readChangeId(flags, runs, runIndex), first, last, word);
     }
+    return changes;
   }
 
   private long readChangeId(int flags, Run[] runs, int runIndex) {

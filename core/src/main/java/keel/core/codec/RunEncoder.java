@@ -51,6 +51,7 @@ final class RunEncoder {
   static final Run START = new Run(new int[] {0, SiteTable.INITIAL_SITE, 0}, 1, Run.ORIGINAL_ONLY);
 
   private static final int MAX_ID_DISTANCE = 1 << 13;
+  private static final int MAX_SCANNED_RUN_COUNT = 16;
 
   private final NodeEncoder encoder;
   private final ByteWriter output;
@@ -112,13 +113,13 @@ final class RunEncoder {
     int previousFrom = 0;
     for (int index = start; index < entries.length; index++) {
       Entry.WordChange change = (Entry.WordChange) entries[index];
-      int from = findCharacter(runs, runIndex, runStart, change.first());
+      int from = findCharacter(text, runs, runIndex, runStart, change.first());
       int flags = from >= 0 ? HAS_FIRST_CHARACTER : 0;
       from = from >= 0 ? from : text.getRank(change.first(), sites);
       while (runIndex < runs.length && runStart + runs[runIndex].length() <= from) {
         runStart += runs[runIndex++].length();
       }
-      int to = findCharacter(runs, runIndex, runStart, change.last()) + 1;
+      int to = findCharacter(text, runs, runIndex, runStart, change.last()) + 1;
       flags |= to > from ? HAS_LAST_CHARACTER : 0;
       to = to > from ? to : Math.max(from, text.getRankAfter(change.last(), sites));
       boolean isShown =
@@ -178,10 +179,14 @@ final class RunEncoder {
   }
 
   /** Returns the index of the character with {@code key} in the runs from one on, or -1. */
-  private static int findCharacter(Run[] runs, int firstRun, int firstStart, int[] key) {
+  private int findCharacter(Text text, Run[] runs, int firstRun, int firstStart, int[] key) {
     int last = key.length - 1;
     int start = firstStart;
     for (int index = firstRun; index < runs.length; index++) {
+      if (index == firstRun + MAX_SCANNED_RUN_COUNT) {
+        int rank = text.getRank(key, sites);
+        return text.getRankAfter(key, sites) > rank ? rank : -1;
+      }
       Run run = runs[index];
       long distance = (long) key[last] - run.getOffset();
       if (distance >= 0

@@ -8,6 +8,7 @@ import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.EntryOrder;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
@@ -119,12 +120,15 @@ final class StateMerger {
   }
 
   private void mergeEntries(Node ourNode, Node theirNode) {
-    for (Entry entry : ourNode.getEntries()) {
-      if (theirVersion.containsPacked(entry.id()) && theirNode.findEntry(entry.id()) < 0) {
+    EntryOrder order = new EntryOrder(sites);
+    for (Entry entry : ourNode.listAllEntries()) {
+      if (theirVersion.containsPacked(entry.id())
+          && theirNode.findEntry(entry.id()) < 0
+          && theirNode.wordChanges.findIndex(entry.id(), order) < 0) {
         steps.removeEntry(theirNode.id, entry.id());
       }
     }
-    for (Entry entry : theirNode.getEntries()) {
+    for (Entry entry : theirNode.listAllEntries()) {
       if (entry.kind() != EntryKind.INITIAL && !ourVersion.containsPacked(entry.id())) {
         steps.insertEntry(theirNode.id, entry);
       }
@@ -133,11 +137,12 @@ final class StateMerger {
 
   private void removeDeletedText(Node ourNode, Node theirNode) {
     long family = theirNode.id;
+    Text theirText = theirNode.text.toIndexed();
     for (Run run : ourNode.text.getRuns()) {
       for (long copy : run.copies()) {
         Run seen = selectCharacters(run, copy, family, theirVersion, true);
         if (seen != null) {
-          removeMissingCharacters(family, seen, copy, theirNode.text);
+          removeMissingCharacters(family, seen, copy, theirText);
         }
       }
     }
@@ -153,10 +158,7 @@ final class StateMerger {
         if (unseen != null) {
           int from = start + (unseen.getOffset() - run.getOffset()) / OrderKeys.OFFSET_STEP;
           steps.insertText(
-              family,
-              unseen.key(),
-              theirText.getCharacters().substring(from, from + unseen.length()),
-              copy);
+              family, unseen.key(), theirText.substring(from, from + unseen.length()), copy);
         }
       }
       start += run.length();
@@ -165,28 +167,24 @@ final class StateMerger {
 
   /** Removes the characters of {@code run} of which {@code theirText} lacks {@code copy}. */
   private void removeMissingCharacters(long family, Run run, long copy, Text theirText) {
-    int offset = run.getOffset();
-    int end = offset + OrderKeys.OFFSET_STEP * run.length();
-    for (Run kept : theirText.getRuns()) {
-      int keptEnd = kept.getOffset() + OrderKeys.OFFSET_STEP * kept.length();
-      if (kept.getSiteIndex() == run.getSiteIndex()
-          && kept.hasCopy(copy)
-          && keptEnd > offset
-          && kept.getOffset() < end) {
-        if (kept.getOffset() > offset) {
-          steps.removeText(
-              family,
-              run.getSiteIndex(),
-              offset,
-              (kept.getOffset() - offset) / OrderKeys.OFFSET_STEP,
-              copy);
-        }
-        offset = keptEnd;
+    int siteIndex = run.getSiteIndex();
+    long end = run.getEndOffset();
+    long offset = run.getOffset();
+    for (Text.Piece kept = theirText.findPiece(siteIndex, offset, end, sites);
+        kept != null;
+        kept = theirText.findPiece(siteIndex, kept.run().getEndOffset(), end, sites)) {
+      if (kept.run().hasCopy(copy)) {
+        removeOffsets(family, siteIndex, offset, kept.run().getOffset(), copy);
+        offset = kept.run().getEndOffset();
       }
     }
-    if (offset < end) {
+    removeOffsets(family, siteIndex, offset, end, copy);
+  }
+
+  private void removeOffsets(long family, int siteIndex, long start, long end, long copy) {
+    if (start < end) {
       steps.removeText(
-          family, run.getSiteIndex(), offset, (end - offset) / OrderKeys.OFFSET_STEP, copy);
+          family, siteIndex, (int) start, (int) ((end - start) / OrderKeys.OFFSET_STEP), copy);
     }
   }
 

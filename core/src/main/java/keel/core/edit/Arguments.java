@@ -44,7 +44,7 @@ final class Arguments {
   }
 
   /** Checks a range of {@code text}; {@code to} is a long so that a sum cannot overflow. */
-  static void checkRange(String text, int from, long to) {
+  static void checkRange(CharSequence text, int from, long to) {
     if (from < 0 || to < from || to > text.length()) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.BAD_RANGE,
@@ -54,7 +54,7 @@ final class Arguments {
     checkNotInsidePair(text, (int) to);
   }
 
-  static void checkMarkRange(String text, int from, int to) {
+  static void checkMarkRange(CharSequence text, int from, int to) {
     checkRange(text, from, to);
     if (from == to) {
       throw new InvalidOperationException(
@@ -67,7 +67,7 @@ final class Arguments {
     return new InvalidOperationException(InvalidOperationException.Code.BAD_REQUEST, message);
   }
 
-  private static void checkNotInsidePair(String text, int offset) {
+  private static void checkNotInsidePair(CharSequence text, int offset) {
     if (offset < text.length() && Character.isLowSurrogate(text.charAt(offset))) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.BAD_RANGE,

@@ -22,7 +22,7 @@ final class DeleteContexts {
     LongArrayList stack = LongArrayList.of(root.id);
     while (!stack.isEmpty()) {
       Node node = nodes.getNode(stack.popLong());
-      for (Entry entry : node.getEntries()) {
+      for (Entry entry : node.listAllEntries()) {
         context.addId(entry.id());
       }
       Text text = nodes.getTextFamily(node).text;

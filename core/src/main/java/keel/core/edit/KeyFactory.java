@@ -30,7 +30,7 @@ public final class KeyFactory {
   private static final int BOUNDARY_DIGIT = -(1 << 13);
 
   /** Beside this many of a device's newest keys, a key may be {@link #MAX_EXTRA_LENGTH} longer. */
-  private static final int RECENT_KEY_COUNT = 16;
+  static final int RECENT_KEY_COUNT = 16;
 
   private static final int MAX_EXTRA_LENGTH = 3 * OrderKeys.SEGMENT_LENGTH;
   private static final int[] NO_KEY = {};
@@ -189,8 +189,13 @@ public final class KeyFactory {
     return !list.hasId(other -> isNewerOwn(other, id) && ++newerCount[0] > maxNewerCount);
   }
 
+  /** Returns whether the site at {@code index} belongs to this device. */
+  boolean isOwnSite(int index) {
+    return sites.getDeviceId(index) == sites.getDeviceId(siteIndex);
+  }
+
   private boolean isOwn(long id) {
-    return sites.getDeviceId(PackedIds.getSiteIndex(id)) == sites.getDeviceId(siteIndex);
+    return isOwnSite(PackedIds.getSiteIndex(id));
   }
 
   private boolean isNewerOwn(long id, long ownId) {

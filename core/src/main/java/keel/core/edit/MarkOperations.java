@@ -102,7 +102,7 @@ final class MarkOperations {
   private Span findSpan(Node node, int from, int to, @Nullable String revisionName) {
     TextSlice slice = TextSlice.of(edit.nodes, node);
     RevisionCache.Revision revision = revisions.getRevision(node.id, slice, revisionName);
-    Arguments.checkMarkRange(revision.getCharacters(), from, to);
+    Arguments.checkMarkRange(revision, from, to);
     return new Span(
         slice.family(),
         revision.familyText().getKey(revision.start() + from),

@@ -88,8 +88,7 @@ record TextCursor(long member, TextSlice slice, int index) {
                 isInsert,
                 family,
                 isInsert ? index + count : index,
-                new Entry.CodeUnit(
-                    Run.ORIGINAL, run.getKey(inRun), text.getCharacters().charAt(count))));
+                new Entry.CodeUnit(Run.ORIGINAL, run.getKey(inRun), text.charAt(count))));
       }
     }
   }

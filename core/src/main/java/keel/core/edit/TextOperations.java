@@ -3,7 +3,6 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +10,9 @@ import java.util.Map;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.EntryOrder;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
@@ -48,7 +49,7 @@ final class TextOperations {
   TextCursor findCursor(Node node, int offset, @Nullable String revisionName) {
     TextSlice slice = TextSlice.of(edit.nodes, node);
     RevisionCache.Revision revision = revisions.getRevision(node.id, slice, revisionName);
-    Arguments.checkRange(revision.getCharacters(), offset, offset);
+    Arguments.checkRange(revision, offset, offset);
     return TextCursor.transformOffset(slice.family(), revision, offset, false, edit.sites);
   }
 
@@ -57,47 +58,22 @@ final class TextOperations {
     TextSlice slice = TextSlice.of(edit.nodes, node);
     Node family = slice.family();
     RevisionCache.Revision revision = revisions.getRevision(node.id, slice, revisionName);
-    Arguments.checkRange(revision.getCharacters(), offset, (long) offset + deleteCount);
+    Arguments.checkRange(revision, offset, (long) offset + deleteCount);
     Text before = family.text;
+    int start = revision.start() + offset;
     Run insertedRun = null;
     // The insertion comes first, so that its keys precede those of the text that it replaces.
     if (!Arguments.checkText("insert", insert).isEmpty()) {
       TextCursor cursor =
           TextCursor.transformOffset(family, revision, offset, deleteCount > 0, edit.sites);
-      int[] left = cursor.getLeftKey();
-      int[] right = cursor.getRightKey();
-      // The revision's neighbours bound the key too, even if they have been removed since.
-      int index = revision.start() + offset;
-      if (revisionName != null && index > revision.start()) {
-        int[] seen = revision.familyText().getKey(index - 1);
-        left = left == null || OrderKeys.compare(left, seen, edit.sites) < 0 ? seen : left;
-      }
-      if (revisionName != null && index < revision.end()) {
-        int[] seen = revision.familyText().getKey(index);
-        right = right == null || OrderKeys.compare(seen, right, edit.sites) < 0 ? seen : right;
-      }
-      int counter = PackedIds.getCounter(edit.createIds(insert.length()));
-      int[] key =
-          edit.keys.createKey(
-              left,
-              right,
-              counter,
-              insert.length(),
-              test -> {
-                for (Run run : before.getRuns()) {
-                  if (test.test(run.getNewestId())) {
-                    return true;
-                  }
-                }
-                return false;
-              });
-      edit.insertText(family.id, key, insert, Run.ORIGINAL);
-      insertedRun = new Run(key, insert.length(), Run.ORIGINAL_ONLY);
+      insertedRun =
+          createRun(cursor, revisionName == null ? null : revision, start, insert.length());
+      edit.insertText(family.id, insertedRun.key(), insert, Run.ORIGINAL);
     }
-    int start = revision.start() + offset;
-    removeRange(family, revision.familyText(), start, start + deleteCount);
-    LongSet unseen =
-        revisionName == null ? LongSets.EMPTY_SET : findUnseenChanges(family, revision);
+    Text removed = revision.familyText().slice(start, start + deleteCount);
+    removeCharacters(family, removed, List.of());
+    List<Entry.WordChange> unseen =
+        revisionName == null ? List.of() : findUnseenChanges(family, revision);
     if (revisionName == null || unseen.isEmpty()) {
       finishChange(family, before);
       return;
@@ -105,39 +81,62 @@ final class TextOperations {
     // Changes that the client has not seen are concurrent with its own, so the words are recorded
     // as they stand in the client's text, and beside those changes.
     Text clientBefore = clientTexts.getOrDefault(revisionName, revision.familyText());
-    Text clientAfter = clientBefore;
-    if (deleteCount > 0) {
-      int from = clientAfter.getRank(revision.familyText().getKey(start), edit.sites);
-      int to =
-          clientAfter.getRankAfter(
-              revision.familyText().getKey(start + deleteCount - 1), edit.sites);
-      clientAfter = clientAfter.replace(from, to - from, null, "");
-    }
-    if (insertedRun != null) {
-      clientAfter =
-          clientAfter.replace(
-              clientAfter.getRank(insertedRun.key(), edit.sites), 0, insertedRun, insert);
-    }
+    Text clientAfter = applySplice(clientBefore, removed, insertedRun, insert);
     clientTexts.put(revisionName, clientAfter);
     for (TextDifference splice : TextDifference.compute(clientBefore, clientAfter, edit.sites)) {
       Node clientView = family.copy();
       clientView.text = clientAfter;
-      for (int index = clientView.getEntries().length - 1; index >= 0; index--) {
-        if (unseen.contains(clientView.getEntries()[index].id())) {
-          clientView.removeEntry(index);
-        }
-      }
+      clientView.wordChanges = family.wordChanges.exclude(unseen, new EntryOrder(edit.sites));
       new WordChangeRecorder(edit, clientView, clientBefore, splice, ownChanges).record();
     }
     addInverses(family, before, TextDifference.compute(before, family.text, edit.sites));
   }
 
-  /** Returns the ids of the word changes that other edits have made since {@code revision}. */
-  private LongSet findUnseenChanges(Node family, RevisionCache.Revision revision) {
-    LongSet unseen = new LongOpenHashSet();
-    family.getList(EntryKind.WORD_CHANGE).forEach(change -> unseen.add(change.id()));
-    revision.wordChanges().forEach(change -> unseen.remove(change.id()));
-    unseen.removeAll(ownChanges);
+  /**
+   * Returns {@code length} new keys at {@code cursor}. The neighbours of {@code index} in the
+   * client's {@code revision} bound them too, even if they have been removed since.
+   */
+  private Run createRun(
+      TextCursor cursor, RevisionCache.@Nullable Revision revision, int index, int length) {
+    int[] left = cursor.getLeftKey();
+    int[] right = cursor.getRightKey();
+    if (revision != null && index > revision.start()) {
+      int[] seen = revision.familyText().getKey(index - 1);
+      left = left == null || OrderKeys.compare(left, seen, edit.sites) < 0 ? seen : left;
+    }
+    if (revision != null && index < revision.end()) {
+      int[] seen = revision.familyText().getKey(index);
+      right = right == null || OrderKeys.compare(seen, right, edit.sites) < 0 ? seen : right;
+    }
+    Text text = cursor.slice().family().text;
+    int[] key =
+        edit.keys.createKey(
+            left,
+            right,
+            PackedIds.getCounter(edit.createIds(length)),
+            length,
+            test -> text.hasRecentId(edit.keys::isOwnSite, KeyFactory.RECENT_KEY_COUNT, test));
+    return new Run(key, length, Run.ORIGINAL_ONLY);
+  }
+
+  /** Returns {@code text} without the key range of {@code removed}, and with {@code inserted}. */
+  private Text applySplice(Text text, Text removed, @Nullable Run inserted, String characters) {
+    Text result = text;
+    if (removed.length() > 0) {
+      int from = text.getRank(removed.getKey(0), edit.sites);
+      int to = text.getRankAfter(removed.getKey(removed.length() - 1), edit.sites);
+      result = text.replace(from, to - from, null, "");
+    }
+    return inserted == null
+        ? result
+        : result.replace(result.getRank(inserted.key(), edit.sites), 0, inserted, characters);
+  }
+
+  /** Returns the word changes that other edits have made since {@code revision}. */
+  private List<Entry.WordChange> findUnseenChanges(Node family, RevisionCache.Revision revision) {
+    List<Entry.WordChange> unseen =
+        family.wordChanges.listAddedSince(revision.wordChanges(), new EntryOrder(edit.sites));
+    unseen.removeIf(change -> ownChanges.contains(change.id()));
     return unseen;
   }
 
@@ -147,7 +146,7 @@ final class TextOperations {
       return;
     }
     NodeView tail = NodeViews.createView(edit.nodes, sibling);
-    int length = TextSlice.of(edit.nodes, node).getCharacters().length();
+    int length = TextSlice.of(edit.nodes, node).getText().length();
     spliceText(node, length, 0, tail.text(), null);
     if (!tail.text().isEmpty()) {
       Text joined = TextSlice.of(edit.nodes, node).getText();
@@ -164,12 +163,6 @@ final class TextOperations {
           null);
     }
     moves.deleteNode(sibling);
-  }
-
-  private void removeRun(Node family, Run run) {
-    for (long copy : run.copies()) {
-      edit.removeText(family.id, run.getSiteIndex(), run.getOffset(), run.length(), copy);
-    }
   }
 
   /** Records the changed words, drops emptied marks, and remembers how to revert the change. */
@@ -205,7 +198,7 @@ final class TextOperations {
     for (TextDifference splice : TextDifference.compute(before, removed, edit.sites)) {
       int index = splice.newIndex();
       for (Run run : removed.slice(index, index + splice.insertCount()).getRuns()) {
-        String characters = removed.getCharacters().substring(index, index + run.length());
+        String characters = removed.substring(index, index + run.length());
         TextJoin join = findJoin(family, run.key(), joins);
         if (join == null) {
           edit.insertText(family.id, run.key(), characters, edit.createId());
@@ -224,22 +217,27 @@ final class TextOperations {
     }
     for (Text target : targets) {
       for (Text part : TextDifference.findCommonParts(before, target, before, edit.sites)) {
-        removeOutsideJoins(family, part, joins);
+        removeCharacters(family, part, joins);
       }
     }
     finishChange(family, before);
     copyInsertions.reversed().forEach(Runnable::run);
   }
 
-  private void removeOutsideJoins(Node family, Text text, List<TextJoin> joins) {
+  /** Removes the characters of {@code text}, except those in the source of one of {@code joins}. */
+  private void removeCharacters(Node family, Text text, List<TextJoin> joins) {
     for (Run run : text.getRuns()) {
       // A run that starts before a boundary may end behind it.
       int length = run.length();
-      while (length > 0 && findJoin(family, run.getKey(length - 1), joins) != null) {
+      while (length > 0
+          && !joins.isEmpty()
+          && findJoin(family, run.getKey(length - 1), joins) != null) {
         length--;
       }
       if (length > 0) {
-        removeRun(family, run.slice(0, length));
+        for (long copy : run.copies()) {
+          edit.removeText(family.id, run.getSiteIndex(), run.getOffset(), length, copy);
+        }
       }
     }
   }
@@ -274,11 +272,5 @@ final class TextOperations {
 
   private long findMember(Node family, int[] key) {
     return KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites);
-  }
-
-  private void removeRange(Node family, Text text, int from, int to) {
-    for (Run run : text.slice(from, to).getRuns()) {
-      removeRun(family, run);
-    }
   }
 }

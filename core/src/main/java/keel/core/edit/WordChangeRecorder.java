@@ -1,16 +1,18 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.EntryOrder;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.state.WordChanges;
 import keel.core.tree.ConflictFinder;
 import keel.core.tree.TextDifference;
 import keel.core.tree.TextSlice;
@@ -65,16 +67,16 @@ final class WordChangeRecorder {
     // A word at an end of the splice is unchanged if a separator adjoined it and still does.
     boolean changesLeftWord = isWordAfter(from - 1) && (isWordBefore(oldFrom) || isWordAfter(from));
     boolean changesRightWord = isWordAfter(to) && (isWordBefore(oldTo - 1) || isWordAfter(to - 1));
-    from = changesLeftWord ? Words.findStart(after.getCharacters(), from, slice.start()) : from;
-    to = changesRightWord ? Words.findEnd(after.getCharacters(), to, slice.end()) : to;
+    from = changesLeftWord ? Words.findStart(after, from, slice.start()) : from;
+    to = changesRightWord ? Words.findEnd(after, to, slice.end()) : to;
     coverWords(before, oldFrom, oldTo);
     boolean replacesWord = changesLeftWord || changesRightWord || !coveredKeys.isEmpty();
     coverWords(after, from, to);
-    List<Entry.WordChange> seen = findChangesBetween(from, to);
     if (coveredKeys.isEmpty()) {
       return;
     }
-    if (seen.removeAll(findDisputedChanges(seen)) && !replacesWord) {
+    List<Entry.WordChange> seen = findChangesBetween(from, to);
+    if (removeDisputedChanges(seen) && !replacesWord) {
       return; // Typing beside a conflict is no part of it.
     }
     for (Entry.WordChange change : seen) {
@@ -84,8 +86,8 @@ final class WordChangeRecorder {
       from = Math.clamp(after.getRank(change.first(), sites), slice.start(), from);
       to = Math.clamp(after.getRankAfter(change.last(), sites), to, slice.end());
     }
-    from = Words.skipSeparators(after.getCharacters(), from, to);
-    insertChanges(from, Words.skipSeparatorsBackward(after.getCharacters(), to, from));
+    from = Words.skipSeparators(after, from, to);
+    insertChanges(from, Words.skipSeparatorsBackward(after, to, from));
   }
 
   private void insertChanges(int from, int to) {
@@ -117,14 +119,12 @@ final class WordChangeRecorder {
 
   private void insertChange(int[] first, int[] last, int from, int to) {
     int end = Math.min(to, from + MAX_WORD_LENGTH);
-    if (end < to && Character.isLowSurrogate(after.getCharacters().charAt(end))) {
+    if (end < to && Character.isLowSurrogate(after.charAt(end))) {
       end++;
     }
     long id = edit.createId();
     ownChanges.add(id);
-    edit.insertEntry(
-        family.id,
-        new Entry.WordChange(id, first, last, after.getCharacters().substring(from, end)));
+    edit.insertEntry(family.id, new Entry.WordChange(id, first, last, after.substring(from, end)));
   }
 
   /** Returns the changes that reach between the characters on both sides of the range. */
@@ -132,83 +132,97 @@ final class WordChangeRecorder {
     List<Entry.WordChange> changes = new ArrayList<>();
     int[] lower = from > slice.start() ? after.getKey(from - 1) : slice.range().lower();
     int[] upper = to < slice.end() ? after.getKey(to) : slice.range().upper();
-    for (Entry.WordChange change : family.<Entry.WordChange>getList(EntryKind.WORD_CHANGE)) {
+    WordChanges all = family.wordChanges;
+    for (int index = all.findEndingAfter(lower, 0, sites);
+        index < all.size();
+        index = all.findEndingAfter(lower, index + 1, sites)) {
+      Entry.WordChange change = all.get(index);
       if (upper != null && OrderKeys.compare(change.first(), upper, sites) >= 0) {
         break;
       }
-      if (lower == null || OrderKeys.compare(change.last(), lower, sites) > 0) {
-        changes.add(change);
-      }
+      changes.add(change);
     }
     return changes;
   }
 
   /**
-   * Returns those of {@code changes} that are sides of an open conflict which this splice does not
-   * resolve. Typing a word in front of a number touches the number until the space is typed, so
-   * only removing one of the disputed characters counts as a resolution.
+   * Removes those of {@code changes} that are sides of an open conflict which this splice does not
+   * resolve, and returns whether there were any. Typing a word in front of a number touches the
+   * number until the space is typed, so only removing a disputed character counts as a resolution.
    */
-  private List<Entry.WordChange> findDisputedChanges(List<Entry.WordChange> changes) {
-    if (changes.isEmpty()) {
-      return List.of();
+  private boolean removeDisputedChanges(List<Entry.WordChange> changes) {
+    if (changes.isEmpty() || family.wordChanges.size() < 2) {
+      return false;
     }
     Node unchanged = family.copy();
     unchanged.text = before;
-    List<Entry.WordChange> disputed = new ArrayList<>();
-    for (WordConflicts.Collision collision :
-        WordConflicts.findCollisions(TextSlice.of(unchanged, member, sites), sites)) {
-      if (Collections.disjoint(collision.changes(), changes)
-          || removesDisputedCharacter(collision)
-          || ConflictFinder.isDismissed(edit.nodes.getNode(member), collision, sites)) {
+    EntryOrder order = new EntryOrder(sites);
+    List<WordConflicts.Collision> collisions =
+        WordConflicts.findCollisionsNear(
+            TextSlice.of(unchanged, member, sites),
+            family.wordChanges.search(changes.getFirst(), order),
+            family.wordChanges.search(changes.getLast(), order),
+            sites);
+    if (collisions.isEmpty()) {
+      return false;
+    }
+    LongSet disputedIds = new LongOpenHashSet();
+    for (WordConflicts.Collision collision : collisions) {
+      String shown = before.substring(collision.from(), collision.to());
+      if (removesDisputedCharacter(collision, shown) || isDismissed(collision)) {
         continue;
       }
       // A side that only repeats a shown word is superseded, so keystrokes do not pile up sides.
-      String shown = " " + before.getCharacters().substring(collision.from(), collision.to()) + " ";
+      String shownWords = " " + shown + " ";
       List<Entry.WordChange> hidden = new ArrayList<>(collision.changes());
       hidden.removeIf(
-          change -> !change.word().isEmpty() && shown.contains(" " + change.word() + " "));
-      disputed.addAll(hidden.isEmpty() ? collision.changes() : hidden);
+          change -> !change.word().isEmpty() && shownWords.contains(" " + change.word() + " "));
+      for (Entry.WordChange change : hidden.isEmpty() ? collision.changes() : hidden) {
+        disputedIds.add(change.id());
+      }
     }
-    return disputed;
+    return changes.removeIf(change -> disputedIds.contains(change.id()));
   }
 
-  private boolean removesDisputedCharacter(WordConflicts.Collision collision) {
+  private boolean isDismissed(WordConflicts.Collision collision) {
+    Node owner = edit.nodes.getNode(member);
+    return owner.hasKind(EntryKind.DISMISSAL)
+        && ConflictFinder.isDismissed(owner, collision, sites);
+  }
+
+  private boolean removesDisputedCharacter(WordConflicts.Collision collision, String shown) {
+    if (splice.deleteCount() == 0) {
+      return false;
+    }
+    int oldEnd = splice.oldIndex() + splice.deleteCount();
     for (Entry.WordChange change : collision.changes()) {
       int from = Math.max(splice.oldIndex(), before.getRank(change.first(), sites));
-      int to =
-          Math.min(
-              splice.oldIndex() + splice.deleteCount(), before.getRankAfter(change.last(), sites));
-      String shown = before.getCharacters().substring(collision.from(), collision.to());
+      int to = Math.min(oldEnd, before.getRankAfter(change.last(), sites));
       for (int index = from; index < to && !shown.equals(change.word()); index++) {
-        if (change.word().indexOf(before.getCharacters().charAt(index)) >= 0) {
+        if (change.word().indexOf(before.charAt(index)) >= 0) {
           return true;
         }
       }
     }
     // Removing all that is shown resolves a conflict whose other side is a deletion.
-    return collision.from() < collision.to()
-        && splice.oldIndex() <= collision.from()
-        && collision.to() <= splice.oldIndex() + splice.deleteCount();
+    return !shown.isEmpty() && splice.oldIndex() <= collision.from() && collision.to() <= oldEnd;
   }
 
   private void coverWords(Text text, int from, int to) {
-    int start = Words.skipSeparators(text.getCharacters(), from, to);
+    int start = Words.skipSeparators(text, from, to);
     if (start < to) {
       coveredKeys.add(text.getKey(start));
-      coveredKeys.add(
-          text.getKey(Words.skipSeparatorsBackward(text.getCharacters(), to, start) - 1));
+      coveredKeys.add(text.getKey(Words.skipSeparatorsBackward(text, to, start) - 1));
     }
   }
 
   private boolean isWordBefore(int index) {
     return index >= slice.range().getStart(before, sites)
         && index < slice.range().getEnd(before, sites)
-        && !Words.isSeparator(before.getCharacters().charAt(index));
+        && !Words.isSeparator(before.charAt(index));
   }
 
   private boolean isWordAfter(int index) {
-    return index >= slice.start()
-        && index < slice.end()
-        && !Words.isSeparator(after.getCharacters().charAt(index));
+    return index >= slice.start() && index < slice.end() && !Words.isSeparator(after.charAt(index));
   }
 }

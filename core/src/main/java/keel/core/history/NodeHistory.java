@@ -160,7 +160,7 @@ public final class NodeHistory {
     @Override
     public void insertEntry(long nodeId, Entry entry) {
       Node node = touchNode(nodeId);
-      if (node != null) {
+      if (node != null && entry.kind() != EntryKind.WORD_CHANGE) { // No version shows them.
         node.insertEntry(~Arrays.binarySearch(node.getEntries(), entry, order), entry);
       }
     }

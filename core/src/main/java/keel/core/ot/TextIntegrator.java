@@ -7,14 +7,11 @@ import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
+import keel.core.state.Text.Piece;
 import org.jspecify.annotations.Nullable;
 
 /** Transforms and applies steps on the characters of one node; see {@link IndexedIntegrator}. */
 final class TextIntegrator {
-  /** The characters of {@code run} are at {@code index} of the text. */
-  private record Piece(int index, Run run) {}
-
   private final SiteTable sites;
   private final @Nullable Consumer<Step> observer;
 
@@ -47,9 +44,9 @@ final class TextIntegrator {
 
   void removeText(Node family, int siteIndex, int offset, int length, long copy) {
     long end = offset + (long) OrderKeys.OFFSET_STEP * length;
-    for (Piece piece = findPiece(family.text, siteIndex, offset, end);
+    for (Piece piece = family.text.findPiece(siteIndex, offset, end, sites);
         piece != null;
-        piece = findPiece(family.text, siteIndex, getEndOffset(piece.run()), end)) {
+        piece = family.text.findPiece(siteIndex, piece.run().getEndOffset(), end, sites)) {
       Run run = piece.run();
       if (run.hasCopy(copy)) {
         reportCharacters(false, family, piece, copy);
@@ -73,7 +70,8 @@ final class TextIntegrator {
   private void restoreRun(Node family, Run run, String characters) {
     long copy = run.copies()[0];
     int index = family.text.getRank(run.key(), sites);
-    Piece present = findPiece(family.text, run.getSiteIndex(), run.getOffset(), getEndOffset(run));
+    Piece present =
+        family.text.findPiece(run.getSiteIndex(), run.getOffset(), run.getEndOffset(), sites);
     if (present != null && present.run().length() == run.length()) {
       LongArrayList copies = new LongArrayList(present.run().copies());
       copies.add(copy);
@@ -97,31 +95,8 @@ final class TextIntegrator {
             piece.index(),
             length,
             run,
-            family.text.getCharacters().substring(piece.index(), piece.index() + length));
+            family.text.substring(piece.index(), piece.index() + length));
     return new Piece(piece.index(), run);
-  }
-
-  /** Returns the first characters that a site numbered from {@code start} to before {@code end}. */
-  private static @Nullable Piece findPiece(Text text, int siteIndex, long start, long end) {
-    if (start >= end) {
-      return null;
-    }
-    int index = 0;
-    for (Run run : text.getRuns()) {
-      if (run.getSiteIndex() == siteIndex) {
-        long from = Math.max(0, (start - run.getOffset()) / OrderKeys.OFFSET_STEP);
-        long to = Math.min(run.length(), (end - run.getOffset()) / OrderKeys.OFFSET_STEP);
-        if (from < to) {
-          return new Piece(index + (int) from, run.slice((int) from, (int) to));
-        }
-      }
-      index += run.length();
-    }
-    return null;
-  }
-
-  private static long getEndOffset(Run run) {
-    return run.getOffset() + (long) OrderKeys.OFFSET_STEP * run.length();
   }
 
   /** Reports a step for each character of {@code piece}, which the text holds with {@code copy}. */
@@ -136,8 +111,7 @@ final class TextIntegrator {
     }
     for (int index = 0; index < run.length(); index++) {
       Entry character =
-          new Entry.CodeUnit(
-              copy, run.getKey(index), family.text.getCharacters().charAt(piece.index() + index));
+          new Entry.CodeUnit(copy, run.getKey(index), family.text.charAt(piece.index() + index));
       observer.accept(new Step(isInsert, family.id, listIndex, character));
       listIndex += run.copies().length - (isInsert ? 0 : 1);
     }

@@ -14,6 +14,7 @@ public enum EntryKind {
   CHILD_BOUNDARY,
   TEXT_BOUNDARY,
   MARK,
+  /** Held in {@link WordChanges}, not in the entry array. */
   WORD_CHANGE,
   /** Held in a {@link Text}, not in the entry array. */
   CHARACTER;

@@ -29,6 +29,7 @@ public final class Node {
   public final long textFamily;
 
   public Text text;
+  public WordChanges wordChanges = WordChanges.EMPTY;
 
   /** The placement in effect. */
   public Entry.Placement placement;
@@ -125,6 +126,7 @@ public final class Node {
     entryTags = source.entryTags;
     kindMask = source.kindMask;
     text = source.text;
+    wordChanges = source.wordChanges;
     placement = source.placement;
     placementFamily = null;
     state = source.state;
@@ -136,9 +138,14 @@ public final class Node {
     childCount = source.childCount;
   }
 
-  /** Returns all entries but the characters, in {@link EntryOrder}; not to be modified. */
+  /** Returns the entries before the word changes, in {@link EntryOrder}; not to be modified. */
   public Entry[] getEntries() {
     return entries;
+  }
+
+  /** Returns all entries but the characters, in {@link EntryOrder}; not to be modified. */
+  public Entry[] listAllEntries() {
+    return wordChanges.size() == 0 ? entries : wordChanges.appendTo(entries);
   }
 
   public boolean isVisibleOrPinned() {

@@ -1,6 +1,7 @@
 package keel.core.state;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive characters whose keys differ only in the last offset, which rises by {@link
@@ -25,6 +26,11 @@ public record Run(int[] key, int length, long[] copies) {
 
   public int getOffset() {
     return OrderKeys.getOffset(key);
+  }
+
+  /** Returns the offset that a character which continues this run has. */
+  public long getEndOffset() {
+    return getOffset() + (long) OrderKeys.OFFSET_STEP * length;
   }
 
   public int[] getKey(int index) {
@@ -61,13 +67,34 @@ public record Run(int[] key, int length, long[] copies) {
         && Arrays.equals(copies, next.copies);
   }
 
-  /** Returns how many characters precede {@code other}, which is greater than {@link #key}. */
-  int countBefore(int[] other) {
+  /** Returns this run with the characters of {@code next}, which continues it. */
+  Run append(Run next) {
+    return new Run(key, length + next.length, copies);
+  }
+
+  /**
+   * Returns how many keys are less than {@code bound}, or at most {@code bound} if it is inclusive.
+   * The first key must be one of them.
+   */
+  public int countKeys(int[] bound, boolean isInclusive) {
     int last = key.length - 1;
-    if (other.length < key.length || !Arrays.equals(key, 0, last, other, 0, last)) {
+    if (bound.length < key.length
+        || bound[last - 1] != key[last - 1]
+        || !Arrays.equals(key, 0, last, bound, 0, last)) {
       return length;
     }
-    long distance = (long) other[last] - key[last] + (other.length > key.length ? 1 : 0);
+    long distance = (long) bound[last] - key[last];
+    distance += isInclusive || bound.length > key.length ? 1 : 0;
     return (int) Math.min(length, Math.ceilDiv(distance, OrderKeys.OFFSET_STEP));
+  }
+
+  /**
+   * Returns the characters with the offsets from {@code start} to before {@code end}, given that
+   * this run is at {@code index} of its text.
+   */
+  Text.@Nullable Piece findPiece(int index, long start, long end) {
+    long from = Math.max(0, (start - getOffset()) / OrderKeys.OFFSET_STEP);
+    long to = Math.min(length, (end - getOffset()) / OrderKeys.OFFSET_STEP);
+    return from < to ? new Text.Piece(index + (int) from, slice((int) from, (int) to)) : null;
   }
 }

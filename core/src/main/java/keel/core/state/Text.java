@@ -1,174 +1,108 @@
 package keel.core.state;
 
-import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import keel.core.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable character list of a text family: a string, and its keys as maximal runs in key
- * order. It keeps no tombstones. An update takes time linear in the length, which suits paragraphs.
+ * The immutable character list of a text family: its characters, and their keys as maximal runs in
+ * key order. It keeps no tombstones. It is a {@link FlatText} until it is changed while long, and
+ * then a {@link TreeText}, so the cost of an update is at most logarithmic in its size. The two
+ * give the same results. All versions of a text belong to one thread.
  */
-public final class Text {
-  public static final Text EMPTY = new Text("", null);
+public abstract sealed class Text permits FlatText, TreeText {
+  /** The characters of {@code run} are at {@code index} of a text. */
+  public record Piece(int index, Run run) {}
 
-  private static final Run[] NO_RUNS = {};
+  /** Identifies the versions of a long text that share most of their memory. */
+  public static final class Lineage {
+    public final int initialLength;
 
-  private static final int MAX_SUMMED_RUN_COUNT = 32;
-
-  private final String characters;
-
-  /** Null while the text is the one that its node was created with. */
-  private final Run @Nullable [] runs;
-
-  /**
-   * The index of each run's first character, so that finding conflicts is not quadratic in the
-   * runs.
-   */
-  private int @Nullable [] runStarts;
-
-  private Text(String characters, Run @Nullable [] runs) {
-    this.characters = characters;
-    this.runs = runs;
+    Lineage(int initialLength) {
+      this.initialLength = initialLength;
+    }
   }
 
+  @SuppressWarnings("ClassInitializationDeadlock") // Only this class creates the first FlatText.
+  public static final Text EMPTY = new FlatText("", null);
+
   public static Text createInitial(String characters) {
-    return characters.isEmpty() ? EMPTY : new Text(characters, null);
+    return characters.isEmpty() ? EMPTY : new FlatText(characters, null);
   }
 
   /** Keeps {@code runs}, which must be maximal, sorted and as long as {@code characters}. */
   public static Text fromRuns(String characters, Run[] runs) {
-    return new Text(characters, runs);
+    return new FlatText(characters, runs);
   }
 
-  public String getCharacters() {
-    return characters;
+  public abstract int length();
+
+  /** Returns whether this is the text that its node was created with. */
+  public abstract boolean isInitial();
+
+  /** Returns all characters, in linear time. */
+  public final String getCharacters() {
+    return substring(0, length());
   }
 
-  public int length() {
-    return characters.length();
-  }
+  public abstract char charAt(int index);
 
-  public boolean isInitial() {
-    return runs == null;
-  }
+  public abstract String substring(int from, int to);
 
-  /** Returns the runs; the caller must not modify the array. */
-  public Run[] getRuns() {
-    if (runs != null) {
-      return runs;
-    }
-    return characters.isEmpty()
-        ? NO_RUNS
-        : new Run[] {new Run(OrderKeys.getInitialKey(0), length(), Run.ORIGINAL_ONLY)};
-  }
+  /** Returns the runs, in linear time; the caller must not modify the array. */
+  public abstract Run[] getRuns();
+
+  public abstract ListCursor<Run> openRunCursor();
 
   /** Returns the key of the character at {@code index}. */
-  public int[] getKey(int index) {
-    int rest = index;
-    for (Run run : getRuns()) {
-      if (rest < run.length()) {
-        return run.getKey(rest);
-      }
-      rest -= run.length();
-    }
-    throw new IndexOutOfBoundsException("index " + index + ", length " + length());
-  }
+  public abstract int[] getKey(int index);
 
   /** Returns the number of characters whose key is less than {@code key}. */
-  public int getRank(int[] key, SiteTable sites) {
-    Run[] all = getRuns();
-    int low = 0;
-    int high = all.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (OrderKeys.compare(all[middle].key(), key, sites) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    int rank = low == 0 ? 0 : all[low - 1].countBefore(key);
-    if (low > MAX_SUMMED_RUN_COUNT) {
-      return rank + getRunStarts()[low - 1];
-    }
-    for (int index = 0; index < low - 1; index++) {
-      rank += all[index].length();
-    }
-    return rank;
-  }
-
-  private int[] getRunStarts() {
-    if (runStarts == null) {
-      Run[] all = getRuns();
-      int[] starts = new int[all.length];
-      for (int index = 1; index < all.length; index++) {
-        starts[index] = starts[index - 1] + all[index - 1].length();
-      }
-      runStarts = starts;
-    }
-    return runStarts;
+  public final int getRank(int[] key, SiteTable sites) {
+    return countKeys(key, false, sites);
   }
 
   /** Returns the number of characters whose key is at most {@code key}. */
-  public int getRankAfter(int[] key, SiteTable sites) {
-    return getRank(OrderKeys.getBoundAfter(key), sites);
+  public final int getRankAfter(int[] key, SiteTable sites) {
+    return countKeys(key, true, sites);
   }
+
+  /**
+   * Returns the characters of one run that a site numbered from the offset {@code start} to before
+   * {@code end}; of several such runs, the one with the lowest offsets.
+   */
+  public abstract @Nullable Piece findPiece(int siteIndex, long start, long end, SiteTable sites);
+
+  /**
+   * Returns whether {@code test} holds for the newest id of a run. It is given each run at most
+   * once, and at least the {@code count} newest of each site that passes {@code siteFilter}.
+   */
+  public abstract boolean hasRecentId(IntPredicate siteFilter, int count, LongPredicate test);
 
   /** Returns the characters from {@code from} (inclusive) to {@code to} (exclusive). */
-  public Text slice(int from, int to) {
-    if (to - from == length()) {
-      return this;
-    }
-    Run[] all = getRuns();
-    Run[] result = new Run[all.length];
-    return new Text(
-        characters.substring(from, to),
-        Arrays.copyOf(result, appendRange(all, from, to, result, 0)));
-  }
+  public abstract Text slice(int from, int to);
 
   /** Replaces {@code count} characters at {@code index} by those of {@code run}, if it is given. */
-  public Text replace(int index, int count, @Nullable Run run, String replacement) {
-    Run[] all = getRuns();
-    Run[] result = new Run[all.length + 2];
-    int size = appendRange(all, 0, index, result, 0);
-    if (run != null) {
-      size = appendRun(run, result, size);
-    }
-    size = appendRange(all, index + count, length(), result, size);
-    String updated =
-        new StringBuilder(length() - count + replacement.length())
-            .append(characters, 0, index)
-            .append(replacement)
-            .append(characters, index + count, length())
-            .toString();
-    return new Text(updated, size == result.length ? result : Arrays.copyOf(result, size));
-  }
+  public abstract Text replace(int index, int count, @Nullable Run run, String replacement);
 
-  private static int appendRange(Run[] source, int from, int to, Run[] result, int initialSize) {
-    int size = initialSize;
-    int start = 0;
-    for (int index = 0; index < source.length && start < to && from < to; index++) {
-      Run run = source[index];
-      int end = start + run.length();
-      if (end > from) {
-        Run part = run.slice(Math.max(from - start, 0), Math.min(to, end) - start);
-        if (size == initialSize && start <= from) {
-          size = appendRun(part, result, size);
-        } else {
-          result[size++] = part;
-        }
-      }
-      start = end;
-    }
-    return size;
-  }
+  /** Returns an equal text in which {@link #findPiece} takes at most logarithmic time. */
+  public abstract Text toIndexed();
 
-  private static int appendRun(Run run, Run[] result, int size) {
-    if (size > 0 && result[size - 1].isContinuedBy(run)) {
-      Run previous = result[size - 1];
-      result[size - 1] = new Run(previous.key(), previous.length() + run.length(), run.copies());
-      return size;
-    }
-    result[size] = run;
-    return size + 1;
+  /** Returns the {@link String#hashCode} of the characters. */
+  public abstract int hashCharacters();
+
+  /** Returns a hash of the set of the characters' identities, which is the same on every peer. */
+  public abstract long hashIdentities(SiteTable sites);
+
+  /** Returns null unless this text shares memory with its other versions. */
+  public abstract @Nullable Lineage getLineage();
+
+  abstract int countKeys(int[] bound, boolean isInclusive, SiteTable sites);
+
+  /** The terms of adjacent runs cancel, so a sum does not depend on where runs are divided. */
+  static long hashRun(Run run, SiteTable sites) {
+    long seed = Hashes.mix(sites.getSite(run.getSiteIndex()));
+    return Hashes.mix(seed + run.getEndOffset()) - Hashes.mix(seed + run.getOffset());
   }
 }

@@ -84,7 +84,7 @@ public final class ConflictFinder {
         return true;
       }
     }
-    return node.hasKind(EntryKind.WORD_CHANGE)
+    return node.wordChanges.size() > 1
         && !WordConflicts.findCollisions(TextSlice.of(node, node.id, sites), sites).isEmpty();
   }
 

@@ -194,8 +194,7 @@ public final class ExecutedForm {
       }
       for (TextDifference splice : splices) {
         String inserted =
-            text.getCharacters()
-                .substring(splice.newIndex(), splice.newIndex() + splice.insertCount());
+            text.substring(splice.newIndex(), splice.newIndex() + splice.insertCount());
         changes.add(
             new TreeChange.Splice(
                 sites.unpack(member), splice.newIndex(), splice.deleteCount(), inserted, revision));

@@ -2,7 +2,6 @@ package keel.core.tree;
 
 import keel.core.Hashes;
 import keel.core.state.Node;
-import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +29,7 @@ public final class NodeHashes {
 
   /** Returns the revision of {@code text} in {@code node}: a hash of its characters' identities. */
   public static String getRevision(long node, Text text, SiteTable sites) {
-    long hash = sites.hashId(node);
-    for (Run run : text.getRuns()) {
-      hash =
-          Hashes.combine(
-              hash + sites.getSite(run.getSiteIndex()),
-              (long) run.getOffset() << Integer.SIZE | run.length());
-    }
+    long hash = Hashes.combine(sites.hashId(node), text.hashIdentities(sites));
     return Long.toString(hash >>> 1, Character.MAX_RADIX);
   }
 
@@ -45,6 +38,6 @@ public final class NodeHashes {
   }
 
   private static long hashText(Node node, SiteTable sites) {
-    return Hashes.combine(sites.hashId(node.id), node.text.getCharacters().hashCode());
+    return Hashes.combine(sites.hashId(node.id), node.text.hashCharacters());
   }
 }

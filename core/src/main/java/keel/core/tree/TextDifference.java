@@ -2,6 +2,7 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.state.ListCursor;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
@@ -15,37 +16,29 @@ import keel.core.state.Text;
  * @param newIndex the index of the inserted characters in the new text
  */
 public record TextDifference(int oldIndex, int deleteCount, int newIndex, int insertCount) {
-  /** Returns the splices in ascending order; applied in that order, each is at its newIndex. */
+  /**
+   * Returns the splices in ascending order; applied in that order, each is at its newIndex. For two
+   * versions of a long text, it reads only the runs near the changes.
+   */
   public static List<TextDifference> compute(Text before, Text after, SiteTable sites) {
     List<TextDifference> splices = new ArrayList<>();
-    Cursor old = new Cursor(before.getRuns());
-    Cursor current = new Cursor(after.getRuns());
+    Cursor old = new Cursor(before);
+    Cursor current = new Cursor(after);
     int oldStart = 0;
     int newStart = 0;
     while (true) {
-      boolean isAtEnd = old.isAtEnd() && current.isAtEnd();
-      int order =
-          isAtEnd
-              ? 0
-              : old.isAtEnd()
-                  ? 1
-                  : current.isAtEnd()
-                      ? -1
-                      : OrderKeys.compare(old.getKey(), current.getKey(), sites);
-      if (order != 0) {
-        (order < 0 ? old : current).advance(1);
+      int oldEnd = old.index;
+      int newEnd = current.index;
+      boolean isAtEnd = old.runs.isAtEnd() && current.runs.isAtEnd();
+      if (!isAtEnd && !old.advancePair(current, sites)) {
         continue;
       }
-      if (old.index > oldStart || current.index > newStart) {
-        splices.add(
-            new TextDifference(oldStart, old.index - oldStart, newStart, current.index - newStart));
+      if (oldEnd > oldStart || newEnd > newStart) {
+        splices.add(new TextDifference(oldStart, oldEnd - oldStart, newStart, newEnd - newStart));
       }
       if (isAtEnd) {
         return splices;
       }
-      int commonCount = Math.min(old.countRestOfRun(), current.countRestOfRun());
-      old.advance(commonCount);
-      current.advance(commonCount);
       oldStart = old.index;
       newStart = current.index;
     }
@@ -68,32 +61,60 @@ public record TextDifference(int oldIndex, int deleteCount, int newIndex, int in
   }
 
   private static final class Cursor {
-    private final Run[] runs;
-    private int runIndex;
+    private final ListCursor<Run> runs;
     private int indexInRun;
     private int index;
 
-    Cursor(Run[] runs) {
-      this.runs = runs;
+    Cursor(Text text) {
+      runs = text.openRunCursor();
     }
 
-    boolean isAtEnd() {
-      return runIndex == runs.length;
+    /**
+     * Advances both cursors over common characters and returns true, or one of them over characters
+     * that the other text lacks. They must not both be at the end.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    boolean advancePair(Cursor other, SiteTable sites) {
+      if (runs.isAtEnd() || other.runs.isAtEnd()) {
+        Cursor longer = runs.isAtEnd() ? other : this;
+        longer.advance(longer.countRestOfRun());
+        return false;
+      }
+      int sharedCount = indexInRun == 0 && other.indexInRun == 0 ? runs.skipShared(other.runs) : 0;
+      if (sharedCount > 0) {
+        index += sharedCount;
+        other.index += sharedCount;
+        return true;
+      }
+      int[] key = runs.getElement().getKey(indexInRun);
+      int[] otherKey = other.runs.getElement().getKey(other.indexInRun);
+      int order = key == otherKey ? 0 : OrderKeys.compare(key, otherKey, sites);
+      if (order < 0) {
+        advanceTo(otherKey);
+      } else if (order > 0) {
+        other.advanceTo(key);
+      } else {
+        int commonCount = Math.min(countRestOfRun(), other.countRestOfRun());
+        advance(commonCount);
+        other.advance(commonCount);
+      }
+      return order == 0;
     }
 
-    int[] getKey() {
-      return runs[runIndex].getKey(indexInRun);
+    private int countRestOfRun() {
+      return runs.getElement().length() - indexInRun;
     }
 
-    int countRestOfRun() {
-      return runs[runIndex].length() - indexInRun;
+    /** Advances over the characters of the current run that precede {@code key}. */
+    private void advanceTo(int[] key) {
+      advance(Math.max(1, runs.getElement().countKeys(key, false) - indexInRun));
     }
 
-    void advance(int count) {
+    private void advance(int count) {
       index += count;
       indexInRun += count;
-      if (indexInRun == runs[runIndex].length()) {
-        runIndex++;
+      if (indexInRun == runs.getElement().length()) {
+        runs.advance();
         indexInRun = 0;
       }
     }

@@ -41,7 +41,7 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
   }
 
   public String getCharacters() {
-    return family.text.getCharacters().substring(start, end);
+    return family.text.substring(start, end);
   }
 
   /** Returns the marks in order of their start, outer ones first, with the member's offsets. */

@@ -1,5 +1,7 @@
 package keel.core.tree;
 
+import keel.core.state.Text;
+
 /** Finds word boundaries. Peers must agree on them, so they use no Unicode table of the JDK. */
 public final class Words {
   /** A word is followed at most this many code units from a change. */
@@ -13,7 +15,7 @@ public final class Words {
   }
 
   /** Returns the index of the first word character from {@code index} on, or {@code limit}. */
-  public static int skipSeparators(String text, int index, int limit) {
+  public static int skipSeparators(Text text, int index, int limit) {
     int start = index;
     while (start < limit && isSeparator(text.charAt(start))) {
       start++;
@@ -22,7 +24,7 @@ public final class Words {
   }
 
   /** Returns the index after the last word character before {@code index}, or {@code limit}. */
-  public static int skipSeparatorsBackward(String text, int index, int limit) {
+  public static int skipSeparatorsBackward(Text text, int index, int limit) {
     int end = index;
     while (end > limit && isSeparator(text.charAt(end - 1))) {
       end--;
@@ -33,7 +35,7 @@ public final class Words {
   /**
    * Returns the start of the word that ends at or contains {@code index}, at least {@code limit}.
    */
-  public static int findStart(String text, int index, int limit) {
+  public static int findStart(Text text, int index, int limit) {
     int start = index;
     while (start > limit
         && !isSeparator(text.charAt(start - 1))
@@ -46,7 +48,7 @@ public final class Words {
   /**
    * Returns the end of the word that starts at or contains {@code index}, at most {@code limit}.
    */
-  public static int findEnd(String text, int index, int limit) {
+  public static int findEnd(Text text, int index, int limit) {
     int end = index;
     while (end < limit
         && !isSeparator(text.charAt(end))
