@@ -25,6 +25,22 @@ paths:
           description: Success
           content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/edits/missing:
+    post:
+      operationId: listMissingEdits
+      summary: The edits that this peer does not show; replies as soon as there are none, or after waitMs
+      parameters:
+        - { name: waitMs, in: query, schema: { type: integer, minimum: 0, maximum: 3600000, default: 0 } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [edits], properties: { edits: { type: array, maxItems: 10000, items: { type: string } } } } } }
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema: { type: object, required: [missing], properties: { missing: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/edits/{id}:
     get:
       operationId: awaitEdit
@@ -129,6 +145,24 @@ paths:
             application/xml: { schema: { type: string } }
             application/zip: {}
             text/html: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/export/digest:
+    get:
+      operationId: getExportDigest
+      summary: The SHA-256 of the export with the same parameters
+      parameters:
+        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip], default: jsonl } }
+        - { name: scope, in: query, schema: { enum: [manual, all], default: manual } }
+        - { name: node, in: query, description: The root of the exported subtree, schema: { type: string } }
+      responses:
+        "200":
+          description: Success
+          headers:
+            Keel-Version: { description: The version of the snapshot, schema: { type: string } }
+            Keel-Sequence: { description: The last event that the snapshot reflects, schema: { type: integer } }
+          content:
+            application/json:
+              schema: { type: object, required: [sha256], properties: { sha256: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/import:
     post:

@@ -293,6 +293,16 @@ class EditApiTest {
     peer.sendGet(path).assertError(status, code, message);
   }
 
+  @ParameterizedTest
+  @CsvSource({"no id, 1, is not an edit id", "1-1, 10001, exceeds the limit of 10000"})
+  void invalidListOfEditsNamesItsCause(String id, int count, String message) throws Exception {
+    String ids = String.join(",", Collections.nCopies(count, '"' + id + '"'));
+    peer.sendRequest(
+            peer.createRequest("/edits/missing")
+                .POST(BodyPublishers.ofString("{\"edits\":[" + ids + "]}")))
+        .assertError(400, "bad_request", message);
+  }
+
   private static String nestNodes(int depth) {
     return "{'type':'section','children':[".repeat(depth) + "]}".repeat(depth);
   }

@@ -102,6 +102,8 @@ class OpenApiTest {
   private static void callQueries(OpenApiClient client, String edit, List<String> ids)
       throws Exception {
     client.callApi("GET /edits/{id}?waitMs=1", edit, null);
+    client.callApi("POST /edits/missing?waitMs=1", "", "{'edits':['" + edit + "','1-1']}");
+    client.callApi("GET /export/digest?scope=all", "", null);
     client.callApi("GET /edits/{id}/origin", edit, null);
     for (String id : ids) {
       client.callApi("GET /nodes/{id}", id, null);

@@ -3,12 +3,16 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -75,6 +79,47 @@ class TwoPeerTest {
     PeerFixture.waitUntil(
         "a listed member",
         () -> office.sendGet("/status?detail=true").getJson().get("members").size() == 1);
+  }
+
+  @Test
+  void missingEditsAreListedUntilAllHaveArrived() throws Exception {
+    laptop.setOnline(false);
+    String relabel = "{'op':'relabel','node':'root','label':'x'}";
+    String first = laptop.applyEdit(relabel).get("edit").asText();
+    String second = laptop.applyEdit(relabel).get("edit").asText();
+    String local = office.applyEdit(relabel).get("edit").asText();
+    var complete = requestMissingEdits(600_000, second, local, first);
+    var incomplete = requestMissingEdits(600_000, "1-1", first);
+    assertThat(requestMissingEdits(50, first, local, second).get()).containsExactly(first, second);
+
+    laptop.setOnline(true);
+    assertThat(complete.get()).isEmpty();
+    assertThat(requestMissingEdits(50, "1-1", first).get()).containsExactly("1-1");
+    assertThat(incomplete).isNotDone();
+  }
+
+  private CompletableFuture<List<String>> requestMissingEdits(int waitMillis, String... edits) {
+    String body = "{\"edits\":[\"" + String.join("\",\"", edits) + "\"]}";
+    return PeerFixture.CLIENT
+        .sendAsync(
+            office
+                .createRequest("/edits/missing?waitMs=" + waitMillis)
+                .POST(BodyPublishers.ofString(body))
+                .build(),
+            BodyHandlers.ofString())
+        .thenApply(
+            reply ->
+                PeerFixture.listStrings(PeerFixture.parseJson(reply.body()).required("missing")));
+  }
+
+  @Test
+  void exportDigestIsThatOfTheExport() throws Exception {
+    office.applyEdit("{'op':'delete','node':'%s'}", hull);
+    for (String scope : List.of("manual", "all")) {
+      byte[] export = office.getExport(scope).getBytes(StandardCharsets.UTF_8);
+      assertThat(office.sendGet("/export/digest?scope=" + scope).getJson().get("sha256").asText())
+          .isEqualTo(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(export)));
+    }
   }
 
   @Test

@@ -29,6 +29,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,16 +41,17 @@ import keel.testkit.process.Polling;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A non-blocking client of one peer, across its restarts. Edits and queries have separate pools of
- * keep-alive connections, so a long poll never delays a save. A request is retried, with the same
- * idempotency key, after a connection failure or status 503. Thread-safe; futures complete on the
- * client's event loop.
+ * A non-blocking client of one peer, across its restarts. Edits, queries and checks have separate
+ * pools of keep-alive connections, so a long poll delays neither a save nor the heal clock. A
+ * request is retried, with the same idempotency key, after a connection failure or status 503.
+ * Thread-safe; futures complete on the client's event loop.
  */
 final class AsyncPeerClient {
   private static final AttributeKey<Exchange> EXCHANGE = AttributeKey.valueOf("exchange");
   private static final String KEY_PREFIX = UUID.randomUUID().toString().substring(0, 13) + "-";
   private static final AtomicLong KEY_COUNTER = new AtomicLong();
   private static final int QUERY_CONNECTION_LIMIT = 8;
+  private static final int CHECK_CONNECTION_LIMIT = 2;
   private static final int RETRY_DELAY_MILLIS = 50;
 
   record Response(int statusCode, byte[] body) {
@@ -72,10 +75,17 @@ final class AsyncPeerClient {
     }
   }
 
-  private record Target(Endpoint endpoint, ChannelPool editPool, ChannelPool queryPool) {}
+  private enum Kind {
+    EDIT,
+    QUERY,
+    CHECK
+  }
+
+  private record Target(Endpoint endpoint, Map<Kind, ChannelPool> pools) {}
 
   private final EventLoop eventLoop;
   private final int editConnectionLimit;
+  private final AtomicLong disconnectCount = new AtomicLong();
   private volatile Target target;
 
   AsyncPeerClient(EventLoop eventLoop, Endpoint endpoint, int editConnectionLimit) {
@@ -94,18 +104,28 @@ final class AsyncPeerClient {
   }
 
   CompletableFuture<Response> postEdit(String body) {
-    return new Exchange("/edits", body.getBytes(UTF_8)).start();
+    return new Exchange(Kind.EDIT, "/edits", body.getBytes(UTF_8)).start();
   }
 
   CompletableFuture<JsonNode> getJson(String path) {
-    return new Exchange(path, null).start().thenApply(Response::requireJson);
+    return new Exchange(Kind.QUERY, path, null).start().thenApply(Response::requireJson);
+  }
+
+  /** Posts a request that changes nothing. */
+  CompletableFuture<Response> postCheck(String path, byte[] body) {
+    return new Exchange(Kind.CHECK, path, body).start();
+  }
+
+  /** Returns the number of requests that lost their connection, as they do when the peer dies. */
+  long getDisconnectCount() {
+    return disconnectCount.get();
   }
 
   /** Returns whether the peer shows {@code editId} within {@code timeout}. */
   CompletableFuture<Boolean> hasEdit(String editId, Duration timeout) {
     long waitMillis = Math.min(timeout.toMillis(), 10_000);
     Duration remaining = timeout.minusMillis(waitMillis);
-    return new Exchange("/edits/" + editId + "?waitMs=" + waitMillis, null)
+    return new Exchange(Kind.QUERY, "/edits/" + editId + "?waitMs=" + waitMillis, null)
         .start()
         .thenCompose(
             response -> {
@@ -139,13 +159,16 @@ final class AsyncPeerClient {
         };
     return new Target(
         endpoint,
-        new FixedChannelPool(bootstrap, initializer, editConnectionLimit),
-        new FixedChannelPool(bootstrap, initializer, QUERY_CONNECTION_LIMIT));
+        Map.of(
+            Kind.EDIT, new FixedChannelPool(bootstrap, initializer, editConnectionLimit),
+            Kind.QUERY, new FixedChannelPool(bootstrap, initializer, QUERY_CONNECTION_LIMIT),
+            Kind.CHECK, new FixedChannelPool(bootstrap, initializer, CHECK_CONNECTION_LIMIT)));
   }
 
   /** One request and its retries. Confined to the event loop. */
   @SuppressWarnings("FutureReturnValueIgnored") // Every failure arrives at ResponseHandler.
   private final class Exchange {
+    private final Kind kind;
     private final String path;
     private final byte @Nullable [] body;
     private final long keyIndex = KEY_COUNTER.incrementAndGet();
@@ -153,7 +176,8 @@ final class AsyncPeerClient {
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private Target attemptTarget = target;
 
-    Exchange(String path, byte @Nullable [] body) {
+    Exchange(Kind kind, String path, byte @Nullable [] body) {
+      this.kind = kind;
       this.path = path;
       this.body = body;
     }
@@ -164,7 +188,7 @@ final class AsyncPeerClient {
     }
 
     private ChannelPool getPool() {
-      return body == null ? attemptTarget.queryPool() : attemptTarget.editPool();
+      return Objects.requireNonNull(attemptTarget.pools().get(kind));
     }
 
     private void sendAttempt() {
@@ -216,6 +240,7 @@ final class AsyncPeerClient {
 
     void handleDisconnect(Channel channel) {
       getPool().release(channel);
+      disconnectCount.incrementAndGet();
       retryAfterFailure("the connection closed");
     }
 

@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
 @Command(name = "keel-bench", subcommands = RunCommand.class)
 public final class BenchMain {
   static final String SCHEDULE_DESCRIPTION =
-      "START,DURATION,PERIOD in seconds: partition i begins at Unix time START + i * PERIOD.";
+      "START,DURATION,PERIOD,COUNT in seconds: partition i of COUNT begins at Unix time"
+          + " START + i * PERIOD.";
 
   @Option(
       names = {"-h", "--help"},
@@ -81,12 +82,10 @@ public final class BenchMain {
               description = "The hosts of the other sides.")
           List<Inet4Address> hosts,
       @Option(names = "--schedule", required = true, description = SCHEDULE_DESCRIPTION)
-          ScheduledNetwork schedule,
-      @Option(names = "--heals", required = true, description = "The number of partitions.")
-          int partitionCount)
+          ScheduledNetwork schedule)
       throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(BenchMain::removeFirewall));
-    schedule.runFirewall(hosts, partitionCount);
+    System.out.println("maximumHealDelayMs " + schedule.runFirewall(hosts).toMillis());
   }
 
   private static void removeFirewall() {
@@ -99,13 +98,14 @@ public final class BenchMain {
 
   private static ScheduledNetwork parseSchedule(String text) {
     String[] fields = text.split(",", -1);
-    if (fields.length != 3) {
-      throw new IllegalArgumentException("expected START,DURATION,PERIOD");
+    if (fields.length != 4) {
+      throw new IllegalArgumentException("expected START,DURATION,PERIOD,COUNT");
     }
     return new ScheduledNetwork(
         Instant.ofEpochSecond(Long.parseLong(fields[0])),
         Duration.ofSeconds(Long.parseLong(fields[1])),
-        Duration.ofSeconds(Long.parseLong(fields[2])));
+        Duration.ofSeconds(Long.parseLong(fields[2])),
+        Integer.parseInt(fields[3]));
   }
 
   static String describeFailure(Throwable failure) {

@@ -29,7 +29,9 @@ import keel.testkit.workload.PlannedEdit;
 /** HTTP access to a fixed list of peers, local or remote, by index. Thread-safe. */
 final class Cluster implements AutoCloseable {
   /** Keeps the connections of all peers within the usual limit on open files. */
-  private static final int EDIT_CONNECTION_BUDGET = 4000;
+  private static final int EDIT_CONNECTION_BUDGET = 8000;
+
+  private static final int MAX_EDIT_CONNECTION_COUNT = 128;
 
   private final EventLoopGroup eventLoops;
   private final HttpClient exportClient =
@@ -40,12 +42,16 @@ final class Cluster implements AutoCloseable {
   private final List<AsyncPeerClient> clients = new ArrayList<>();
 
   Cluster(List<Endpoint> endpoints) {
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("client", true), NioIoHandler.newFactory());
-    int connectionLimit = Math.clamp(EDIT_CONNECTION_BUDGET / endpoints.size(), 8, 128);
+    int sharedLimit =
+        Math.clamp(EDIT_CONNECTION_BUDGET / endpoints.size(), 8, MAX_EDIT_CONNECTION_COUNT);
     for (Endpoint endpoint : endpoints) {
+      // The last peer is the laptop, which alone saves a quarter of a backlog.
+      boolean isLast = clients.size() == endpoints.size() - 1;
+      int connectionLimit = isLast ? MAX_EDIT_CONNECTION_COUNT : sharedLimit;
       clients.add(new AsyncPeerClient(eventLoops.next(), endpoint, connectionLimit));
     }
   }

@@ -3,11 +3,15 @@ package keel.benchmarks.driver;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -43,6 +47,7 @@ final class LoadDriver {
   private final AtomicIntegerArray killCounts;
 
   private final AtomicIntegerArray separationCounts;
+  private final Queue<EditStream> streams = new ConcurrentLinkedQueue<>();
   private volatile Partition partition;
   private volatile List<Integer> stoppedPeers = List.of();
   private long markedInsertCount;
@@ -73,8 +78,17 @@ final class LoadDriver {
   EditStream startStream(
       Mix mix, List<Integer> peers, double editsPerSecond, long editLimit, Supplier<Phase> phase) {
     EditStream stream = new EditStream(mix, peers, editsPerSecond, editLimit, phase);
+    streams.add(stream);
     Thread.ofPlatform().daemon().name("load").start(stream::sendEdits);
     return stream;
+  }
+
+  /** Stops every stream and waits for all outstanding replies, also those of a failed stream. */
+  void stopAllStreams() throws InterruptedException {
+    streams.forEach(EditStream::stopSending);
+    for (EditStream stream; (stream = streams.poll()) != null; ) {
+      stream.termination.await();
+    }
   }
 
   /** Treats an insert as replicated after two to four seconds without a partition. */
@@ -98,6 +112,7 @@ final class LoadDriver {
     private final Semaphore permits = new Semaphore(IN_FLIGHT_LIMIT);
     private final AtomicLong rejectedCount = new AtomicLong();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final CountDownLatch termination = new CountDownLatch(1);
     private volatile boolean stopped;
 
     private EditStream(
@@ -118,9 +133,24 @@ final class LoadDriver {
       completion.get();
     }
 
+    /** Returns whether the stream completed within {@code timeout}; throws its first failure. */
+    boolean awaitCompletion(Duration timeout) throws Exception {
+      try {
+        completion.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return true;
+      } catch (TimeoutException e) {
+        return false;
+      }
+    }
+
+    /** Sends no further edit. */
+    void stopSending() {
+      stopped = true;
+    }
+
     /** Sends no further edit, and waits for the outstanding replies. */
     void stopAndDrain() throws Exception {
-      stopped = true;
+      stopSending();
       awaitCompletion();
     }
 
@@ -138,14 +168,17 @@ final class LoadDriver {
         completion.complete(null);
       } catch (InterruptedException | RuntimeException e) {
         completion.completeExceptionally(e);
+      } finally {
+        termination.countDown();
       }
     }
 
     private boolean hasMoreEdits(long sentCount) {
       long rejections = rejectedCount.get();
       if (rejections > 100 + sentCount / 2) {
-        throw new IllegalStateException(
-            "peers rejected " + rejections + " of " + sentCount + " edits of mix " + mix);
+        completion.completeExceptionally(
+            new IllegalStateException(
+                "peers rejected " + rejections + " of " + sentCount + " edits of mix " + mix));
       }
       return !stopped && !completion.isDone() && sentCount - rejections < editLimit;
     }
@@ -153,6 +186,9 @@ final class LoadDriver {
     private int sendNextEdits(long scheduledNanos) throws InterruptedException {
       while (scheduledNanos - System.nanoTime() > 0) {
         LockSupport.parkNanos(scheduledNanos - System.nanoTime());
+      }
+      if (stopped) {
+        return 0;
       }
       updateReplicatedInserts(scheduledNanos);
       List<Integer> excluded = stoppedPeers;

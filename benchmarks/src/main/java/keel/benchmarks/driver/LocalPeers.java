@@ -104,6 +104,10 @@ final class LocalPeers implements AutoCloseable {
     }
   }
 
+  boolean isStarted(int peer) {
+    return processes.containsKey(peer);
+  }
+
   Path getDataDirectory(int peer) {
     return directory.resolve("peer-" + peer);
   }

@@ -24,6 +24,10 @@ final class Phase {
     acknowledgedCount++;
   }
 
+  synchronized long getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
   synchronized void recordSave(long nanos) {
     saveMicros.recordValue(nanos / 1000);
   }

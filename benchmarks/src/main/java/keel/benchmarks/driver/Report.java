@@ -24,6 +24,7 @@ final class Report {
   private final ObjectNode values = Json.MAPPER.createObjectNode();
   private volatile Phase phase = new Phase();
   private final List<Interval> intervals = new ArrayList<>();
+  private Phase meteredPhase = phase;
   private Reading phaseStart;
 
   private record Reading(long nanos, Duration driverCpu, CompletableFuture<Usage> usage) {}
@@ -55,11 +56,25 @@ final class Report {
     switchPhase(new Phase());
   }
 
+  /**
+   * Attributes resource use, but not yet edits, to the phase {@code name}. The {@link #beginPhase}
+   * that follows then sends the peers no request.
+   */
+  void beginMetering(String name) throws IOException, InterruptedException {
+    switchMeteredPhase(getPhase(name));
+  }
+
   private void switchPhase(Phase next) throws IOException, InterruptedException {
-    Phase previous = phase;
     phase = next;
+    if (!next.equals(meteredPhase)) {
+      switchMeteredPhase(next);
+    }
+  }
+
+  private void switchMeteredPhase(Phase next) throws IOException, InterruptedException {
     Reading end = takeReading();
-    intervals.add(new Interval(previous, phaseStart, end));
+    intervals.add(new Interval(meteredPhase, phaseStart, end));
+    meteredPhase = next;
     phaseStart = end;
   }
 
@@ -96,8 +111,19 @@ final class Report {
 
   /** Adds one repetition of a figure, and prints it as progress. */
   void addSample(String name, double value) {
-    samples.computeIfAbsent(name, _ -> new ArrayList<>()).add(roundValue(value));
+    addDetail(name, value);
     System.err.println("  " + name + " " + roundValue(value));
+  }
+
+  /** Adds one repetition of a figure without printing it. */
+  void addDetail(String name, double value) {
+    samples.computeIfAbsent(name, _ -> new ArrayList<>()).add(roundValue(value));
+  }
+
+  /** Adds one to the counter {@code name}, and prints {@code cause} as progress. */
+  void countEvent(String name, String cause) {
+    values.put(name, values.path(name).asInt() + 1);
+    System.err.println("  " + name + ": " + cause);
   }
 
   void putValue(String name, Object value) {
@@ -119,9 +145,14 @@ final class Report {
     }
   }
 
-  ObjectNode toJson() {
+  /** Waits for the outstanding readings of resource use, so that {@link #toJson} has them all. */
+  void awaitUsage() {
     intervals.forEach(this::attributeUsage);
     intervals.clear();
+  }
+
+  /** Returns the figures so far, without waiting for any peer. */
+  ObjectNode toJson() {
     ObjectNode json = Json.MAPPER.createObjectNode();
     samples.forEach(
         (name, list) -> json.set(name, summarize(list).set("all", Json.MAPPER.valueToTree(list))));

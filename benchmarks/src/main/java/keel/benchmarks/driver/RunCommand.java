@@ -1,8 +1,10 @@
 package keel.benchmarks.driver;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -74,7 +76,9 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--schedule", description = BenchMain.SCHEDULE_DESCRIPTION)
   @Nullable ScheduledNetwork schedule;
 
-  @Option(names = "--json", description = "Also writes the results to this file.")
+  @Option(
+      names = "--json",
+      description = "Also writes the results to this file, after each repetition.")
   @Nullable Path jsonFile;
 
   /** Set by bin/keel-bench once it has created a network namespace. */
@@ -106,16 +110,31 @@ final class RunCommand implements Callable<Integer> {
       Network network =
           schedule != null
               ? schedule
-              : new ScheduledNetwork(Instant.EPOCH, Duration.ofSeconds(1), Duration.ofSeconds(2));
+              : new ScheduledNetwork(
+                  Instant.EPOCH, Duration.ofSeconds(1), Duration.ofSeconds(2), 0);
       runScenarios(endpoints, network, null);
     }
-    results.set("failures", Json.MAPPER.valueToTree(failures));
     results.put("result", failures.isEmpty() ? "passed" : "FAILED");
+    writeResults();
     System.out.print(Report.formatText(results, ""));
-    if (jsonFile != null) {
-      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(jsonFile.toFile(), results);
-    }
     return failures.isEmpty() ? 0 : 1;
+  }
+
+  /** Replaces the JSON file atomically. It has no field "result" until the run has ended. */
+  private void writeResults() {
+    results.remove("failures");
+    results.set("failures", Json.MAPPER.valueToTree(failures));
+    if (jsonFile == null) {
+      return;
+    }
+    Path temporaryFile = Path.of(jsonFile + ".tmp");
+    try {
+      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), results);
+      Files.move(temporaryFile, jsonFile, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      // The results still reach standard output.
+      System.err.println("keel-bench: cannot write --json=" + jsonFile + ": " + e);
+    }
   }
 
   private void validateOptions() {
@@ -136,6 +155,7 @@ final class RunCommand implements Callable<Integer> {
     require(
         !remote || (roundTripMillis == 0 && megabitsPerSecond == 0),
         "--round-trip-ms and --mbit do not apply to --endpoints");
+    require(options.exportCount > 0, "--export-count=" + options.exportCount + " is not positive");
     require(remote || schedule == null, "--schedule requires --endpoints");
     require(scenarios.lastIndexOf(Scenario.TRACE) <= 0, "trace must be the first scenario");
     for (Scenario scenario : scenarios) {
@@ -199,7 +219,9 @@ final class RunCommand implements Callable<Integer> {
 
   private void runScenarios(List<Endpoint> endpoints, Network network, @Nullable LocalPeers peers) {
     try (Cluster cluster = new Cluster(endpoints)) {
+      long startNanos = System.nanoTime();
       Testbed testbed = new Testbed(cluster, network, peers, options);
+      System.err.printf("  read the manual in %.0f ms%n", Tasks.measureMillisSince(startNanos));
       ScenarioRunner runner = new ScenarioRunner(testbed);
       if (scenarios.getFirst() != Scenario.TRACE) {
         runner.warmUp();
@@ -207,13 +229,20 @@ final class RunCommand implements Callable<Integer> {
       for (Scenario scenario : scenarios) {
         System.err.println("running " + scenario);
         Report report = testbed.startReport();
+        String name = scenario.toString();
+        String key = results.has(name) ? name + "#" + results.size() : name;
+        Runnable publishReport =
+            () -> {
+              results.set(key, report.toJson());
+              testbed.failures.forEach(failure -> failures.add(name + ": " + failure));
+              testbed.failures.clear();
+              writeResults();
+            };
         try {
-          runner.runScenario(scenario);
+          runner.runScenario(scenario, publishReport);
         } finally {
-          String name = scenario.toString();
-          results.set(results.has(name) ? name + "#" + results.size() : name, report.toJson());
-          testbed.failures.forEach(failure -> failures.add(name + ": " + failure));
-          testbed.failures.clear();
+          report.awaitUsage();
+          publishReport.run();
         }
       }
     } catch (Exception e) {

@@ -18,6 +18,8 @@ enum Scenario {
   MOVE_STORM,
   MOVE_STORM_500,
   CRASHES,
+  DEATHS,
+  SOURCE_CRASH,
   JOIN,
   RESTART,
   LONG_HISTORY,
@@ -36,6 +38,7 @@ enum Scenario {
   boolean requiresLocalPeers() {
     return this == RELAY
         || this == CRASHES
+        || this == SOURCE_CRASH
         || this == JOIN
         || this == RESTART
         || this == LONG_HISTORY;
@@ -45,6 +48,7 @@ enum Scenario {
     return this != IDLE
         && this != USUAL
         && this != BURST
+        && this != DEATHS
         && this != JOIN
         && this != RESTART
         && this != LONG_HISTORY;

@@ -27,7 +27,7 @@ final class ScenarioOptions {
   @Option(names = "--mix", description = "The traffic: ${COMPLETION-CANDIDATES}.")
   Mix mix = Mix.USUAL;
 
-  @Option(names = "--seconds", description = "Duration of the scenarios usual and idle.")
+  @Option(names = "--seconds", description = "Duration of the scenarios usual, idle and deaths.")
   double durationSeconds = 30;
 
   @Option(
@@ -44,7 +44,9 @@ final class ScenarioOptions {
   @Option(names = "--scale", description = "Multiplies the edit counts of backlogs and bursts.")
   double scale = 1;
 
-  @Option(names = "--offline-peers", description = "Overrides the number of separated peers.")
+  @Option(
+      names = "--offline-peers",
+      description = "Overrides the number of separated or dying peers.")
   @Nullable Integer offlinePeerCount;
 
   @Option(
@@ -60,7 +62,8 @@ final class ScenarioOptions {
   @Option(
       names = "--export-count",
       description =
-          "Downloads only this many exports in a check; compare the others on their machines.")
+          "Downloads at most this many exports in a check; the other peers hash their own.",
+      showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
   int exportCount = Integer.MAX_VALUE;
 
   @Option(names = "--heal-limit-seconds", description = "A slower heal fails the run.")

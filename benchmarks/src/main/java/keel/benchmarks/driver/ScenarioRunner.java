@@ -7,25 +7,38 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import keel.benchmarks.driver.LoadDriver.EditStream;
+import keel.testkit.network.MissedSlotException;
 import keel.testkit.network.Partition;
+import keel.testkit.network.ScheduledNetwork;
+import keel.testkit.process.PeerClient;
 import keel.testkit.process.Polling;
 import keel.testkit.workload.EditGenerator.Mix;
 
 /** Runs scenarios on a {@link Testbed}. Separated peers are the last ones. Single-threaded. */
 final class ScenarioRunner {
+  private static final String HEAL_FIGURE = "healToIdenticalMs";
+
+  /** A backlog that is still incomplete this long before a scheduled heal is cut short. */
+  private static final Duration BACKLOG_DEADLINE = Duration.ofSeconds(1);
+
   private final Testbed testbed;
   private final Cluster cluster;
   private final ScenarioOptions options;
   private final int peerCount;
   private final RandomGenerator random;
   private int moveStormCount;
+
+  /** The figure under which the next heal is recorded. */
+  private String healFigure = HEAL_FIGURE;
 
   ScenarioRunner(Testbed testbed) {
     this.testbed = testbed;
@@ -38,21 +51,53 @@ final class ScenarioRunner {
   /** Runs live load whose figures are discarded. */
   void warmUp() throws Exception {
     EditStream liveLoad = startLiveLoad();
-    Testbed.sleepSeconds(options.warmupSeconds);
+    testbed.sleepWithinSlot(options.warmupSeconds);
     liveLoad.stopAndDrain();
-    testbed.verifier.awaitSameVersion();
+    if (testbed.hasLocalPeers()) {
+      testbed.verifier.awaitSameVersion();
+    }
   }
 
-  /** Runs {@code scenario} into the testbed's current report, and verifies the cluster. */
-  void runScenario(Scenario scenario) throws Exception {
+  /**
+   * Runs {@code scenario} into the testbed's current report, and verifies the cluster, also after a
+   * repetition has failed. Calls {@code progressListener} after each repetition.
+   */
+  void runScenario(Scenario scenario, Runnable progressListener) throws Exception {
     long initialCycleCount = testbed.generator.getForcedCycleCount();
     boolean repeats =
-        !List.of(Scenario.IDLE, Scenario.USUAL, Scenario.LONG_HISTORY, Scenario.TRACE)
+        !List.of(
+                Scenario.IDLE,
+                Scenario.USUAL,
+                Scenario.DEATHS,
+                Scenario.LONG_HISTORY,
+                Scenario.TRACE)
             .contains(scenario);
-    for (int index = 0; index < (repeats ? options.repeatCount : 1); index++) {
-      runRepetition(scenario);
+    int expectedCount = repeats ? options.repeatCount : 1;
+    int completedCount = 0;
+    try {
+      while (completedCount < expectedCount && hasUsableSlot(scenario)) {
+        try {
+          runRepetition(scenario);
+          completedCount++;
+        } catch (MissedSlotException e) {
+          testbed.getReport().countEvent("missedSlots", BenchMain.describeFailure(e));
+          testbed.abortRepetition();
+        }
+        testbed.load.stopAllStreams();
+        progressListener.run();
+      }
+    } catch (Exception e) {
+      testbed.failures.add(BenchMain.describeFailure(e));
+      progressListener.run();
+      testbed.abortRepetition();
     }
-    if (!options.verifiesEachHeal || !scenario.requiresPartitions() || scenario == Scenario.RELAY) {
+    if (completedCount < expectedCount) {
+      testbed.failures.add(completedCount + " of " + expectedCount + " repetitions completed");
+    }
+    if (!options.verifiesEachHeal
+        || !scenario.requiresPartitions()
+        || scenario == Scenario.RELAY
+        || completedCount < expectedCount) {
       testbed.verifyCluster();
     }
     long cycleCount = testbed.generator.getForcedCycleCount() - initialCycleCount;
@@ -62,7 +107,14 @@ final class ScenarioRunner {
     }
   }
 
+  private boolean hasUsableSlot(Scenario scenario) {
+    return !scenario.requiresPartitions()
+        || !(testbed.network instanceof ScheduledNetwork schedule)
+        || schedule.findUsableSlot();
+  }
+
   private void runRepetition(Scenario scenario) throws Exception {
+    healFigure = HEAL_FIGURE;
     switch (scenario) {
       case IDLE -> {
         testbed.getReport().beginPhase("idle");
@@ -81,6 +133,8 @@ final class ScenarioRunner {
       case MOVE_STORM -> runMoveStorm(50);
       case MOVE_STORM_500 -> runMoveStorm(500);
       case CRASHES -> runCrashes();
+      case DEATHS -> runDeaths();
+      case SOURCE_CRASH -> runSourceCrash();
       case JOIN -> runJoin();
       case RESTART -> runRestart();
       case LONG_HISTORY -> new LongHistory(testbed).run();
@@ -112,6 +166,8 @@ final class ScenarioRunner {
       throws Exception {
     beginPartition(partition);
     testbed.getReport().beginPhase("backlog");
+    Phase phase = testbed.getReport().getPhase();
+    long initialCount = phase.getAcknowledgedCount();
     double ratePerEdit = options.bulkRate / (offlineEdits + onlineEdits);
     EditStream offline =
         testbed.startStream(
@@ -125,19 +181,32 @@ final class ScenarioRunner {
             partition.sides().getFirst(),
             ratePerEdit * onlineEdits,
             options.scaleCount(onlineEdits));
-    offline.awaitCompletion();
-    online.awaitCompletion();
+    if (!awaitBacklog(offline) || !awaitBacklog(online)) {
+      offline.stopSending();
+      online.stopAndDrain();
+      offline.awaitCompletion();
+      // A smaller backlog heals faster, so its time must not count as the scenario's.
+      healFigure = "partialBacklogHealMs";
+      testbed
+          .getReport()
+          .addSample("partialBacklogEdits", (double) (phase.getAcknowledgedCount() - initialCount));
+    }
+  }
+
+  private boolean awaitBacklog(EditStream stream) throws Exception {
+    Duration remaining = testbed.network.getTimeUntilChange().orElse(Duration.ofDays(1));
+    return stream.awaitCompletion(remaining.minus(BACKLOG_DEADLINE));
   }
 
   private void holdPartition() throws Exception {
     testbed.getReport().beginPhase("partitioned");
     // The random part keeps heals from falling at one point of the peers' probe interval.
-    Testbed.sleepSeconds(options.holdSeconds * (1 + 0.2 * random.nextDouble()));
+    testbed.sleepWithinSlot(options.holdSeconds * (1 + 0.2 * random.nextDouble()));
   }
 
   private void healUnderLoad(EditStream liveLoad) throws Exception {
     holdPartition();
-    testbed.finishHeal(testbed.measureHeal(), liveLoad);
+    testbed.finishHeal(testbed.measureHeal(healFigure, () -> null), liveLoad);
   }
 
   /** Lets packets pass for 50 to 500 ms, partitions again, and measures the second heal. */
@@ -184,8 +253,9 @@ final class ScenarioRunner {
         .awaitCompletion();
     report.addSample("burstSavedMs", Tasks.measureMillisSince(startNanos));
     long completeNanos =
-        HealClock.awaitAcknowledgedEdits(
-            cluster, testbed.ledger, List.of(cluster.listPeers()), List.of());
+        HealClock.awaitAcknowledgedEdits(cluster, testbed.ledger, cluster.listPeers())
+            .getLast()
+            .nanos();
     report.addSample("burstVisibleEverywhereMs", (completeNanos - startNanos) / 1e6);
     liveLoad.stopAndDrain();
     report.endPhase();
@@ -196,7 +266,7 @@ final class ScenarioRunner {
     int index = moveStormCount++;
     testbed.getReport().beginPhase("connected");
     EditStream moves = testbed.startLiveLoad(Mix.MOVE_STORM, movesPerSecond);
-    Testbed.sleepSeconds(options.holdSeconds);
+    testbed.sleepWithinSlot(options.holdSeconds);
     List<Integer> peers = shufflePeers();
     int third = peerCount / 3;
     if (index % 3 == 0 || third == 0 || !testbed.hasLocalPeers()) {
@@ -232,6 +302,66 @@ final class ScenarioRunner {
     }
     testbed.resumeLoad();
     healUnderLoad(liveLoad);
+  }
+
+  /**
+   * Measures the survivors while the last peers die, one at a time. Peers on other machines must be
+   * killed, and restarted afterwards, by another tool.
+   */
+  private void runDeaths() throws Exception {
+    List<Integer> victims = isolateLastPeers(peerCount / 5).listSeparatedPeers();
+    testbed.excludePeers(victims);
+    testbed.getReport().beginPhase("peersDying");
+    EditStream liveLoad = startLiveLoad();
+    for (int victim : victims) {
+      if (testbed.hasLocalPeers()) {
+        testbed.getLocalPeers().killPeer(victim);
+      }
+      Testbed.sleepSeconds(options.durationSeconds / victims.size());
+    }
+    liveLoad.stopAndDrain();
+    testbed.getReport().endPhase();
+    if (testbed.hasLocalPeers()) {
+      testbed.restartKilledPeers();
+    }
+    testbed.resumeLoad();
+  }
+
+  /** As the laptop's heal, but a peer that has linked to the laptop is killed and restarted. */
+  private void runSourceCrash() throws Exception {
+    Map<String, Integer> peersByDevice = new HashMap<>();
+    for (int peer : cluster.listPeers()) {
+      peersByDevice.put(cluster.getStatus(peer).required("deviceId").asText(), peer);
+    }
+    int laptop = peerCount - 1;
+    fillBacklog(Partition.isolatePeers(peerCount, List.of(laptop)), 20_000, 60_000);
+    EditStream liveLoad = startLiveLoad();
+    holdPartition();
+    double delaySeconds = random.nextDouble(0.15, 0.35);
+    Callable<?> crash =
+        () -> {
+          Testbed.sleepSeconds(delaySeconds);
+          int source = Objects.requireNonNull(peersByDevice.get(awaitLinkedDevice(laptop)));
+          testbed.getLocalPeers().killPeer(source);
+          return testbed.restartPeer(source);
+        };
+    testbed.finishHeal(testbed.measureHeal(healFigure, crash), liveLoad);
+  }
+
+  private String awaitLinkedDevice(int peer) throws Exception {
+    PeerClient client = new PeerClient(cluster.getClient(peer).getEndpoint());
+    List<String> devices = new ArrayList<>();
+    Polling.waitUntil(
+        "peer " + peer + " has a link",
+        () -> {
+          for (JsonNode member : client.getJson("/status?detail=true").path("members")) {
+            if (member.path("connected").asBoolean()) {
+              devices.add(member.required("deviceId").asText());
+            }
+          }
+          return !devices.isEmpty();
+        });
+    return devices.getFirst();
   }
 
   /** Replaces the last peer with an empty one, on an otherwise idle cluster. */

@@ -1,14 +1,20 @@
 package keel.benchmarks.driver;
 
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.ToDoubleFunction;
+import keel.benchmarks.driver.HealClock.Completion;
 import keel.benchmarks.driver.LoadDriver.EditStream;
 import keel.testkit.network.Network;
 import keel.testkit.network.Partition;
+import keel.testkit.process.Endpoint;
 import keel.testkit.workload.EditGenerator;
 import keel.testkit.workload.EditGenerator.Mix;
+import keel.testkit.workload.ExportedNode;
 import keel.testkit.workload.ManualModel;
 import keel.testkit.workload.PlannedEdit;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Testbed {
   /** The time and the traffic between peers from a process start to its first saved edit. */
   record JoinResult(long startNanos, double millis, long sentBytes) {}
+
+  /** The last check of a partition comes this long before its scheduled end. */
+  private static final Duration ISOLATION_CHECK_LEAD = Duration.ofMillis(400);
+
+  /** Covers the offsets between the clocks of the driver and of the peers' machines. */
+  private static final Duration CLOCK_MARGIN = Duration.ofMillis(100);
 
   final Cluster cluster;
   final Network network;
@@ -44,10 +56,9 @@ final class Testbed {
     this.options = options;
     ledger = new EditLedger(cluster.getPeerCount());
     verifier = new Verifier(cluster, ledger, options.exportCount);
-    verifier.verifyCluster();
-    try (InputStream export = cluster.openExport(0, "manual")) {
-      generator = new EditGenerator(new ManualModel(export, options.seed), options.seed);
-    }
+    List<ExportedNode> nodes = new ArrayList<>();
+    verifier.verifyCluster(nodes::add);
+    generator = new EditGenerator(new ManualModel(nodes, options.seed), options.seed);
     load = new LoadDriver(cluster, generator, ledger);
     report = new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount);
     partition = Partition.connectAll(cluster.getPeerCount());
@@ -90,21 +101,50 @@ final class Testbed {
     Thread.sleep(Duration.ofNanos((long) (seconds * 1e9)));
   }
 
+  /** Sleeps for {@code seconds}, but wakes in time for the network's next scheduled change. */
+  void sleepWithinSlot(double seconds) throws InterruptedException {
+    double limit =
+        network
+            .getTimeUntilChange()
+            .map(time -> time.minus(ISOLATION_CHECK_LEAD).toNanos() / 1e9)
+            .orElse(seconds);
+    sleepSeconds(Math.min(seconds, limit));
+  }
+
+  /** Ends the load and the partition of a repetition that cannot go on, so that checks can run. */
+  void abortRepetition() throws Exception {
+    load.stopAllStreams();
+    report.endPhase();
+    if (hasLocalPeers()) {
+      network.healPartition();
+      restartKilledPeers();
+    }
+    resumeLoad();
+    partition = Partition.connectAll(cluster.getPeerCount());
+    load.setPartition(partition);
+  }
+
   void killPeers(List<Integer> peers) {
+    excludePeers(peers);
+    peers.parallelStream().forEach(getLocalPeers()::killPeer);
+  }
+
+  /** Leaves {@code peers} out of the load and its samples until {@link #resumeLoad}. */
+  void excludePeers(List<Integer> peers) {
     stoppedPeers = peers;
     load.setStoppedPeers(peers);
-    peers.parallelStream().forEach(getLocalPeers()::killPeer);
   }
 
   /** Restarts the killed peers. They get no new load until {@link #resumeLoad}. */
   void restartKilledPeers() throws Exception {
-    Tasks.mapConcurrently(
-        stoppedPeers,
-        stoppedPeers.size(),
-        peer -> {
-          cluster.getClient(peer).setEndpoint(getLocalPeers().restartPeer(peer));
-          return peer;
-        });
+    List<Integer> peers = stoppedPeers.stream().filter(p -> !getLocalPeers().isStarted(p)).toList();
+    Tasks.mapConcurrently(peers, Math.max(1, peers.size()), this::restartPeer);
+  }
+
+  Endpoint restartPeer(int peer) throws Exception {
+    Endpoint endpoint = getLocalPeers().restartPeer(peer);
+    cluster.getClient(peer).setEndpoint(endpoint);
+    return endpoint;
   }
 
   /** Replaces {@code peer} with an empty one that joins by the invitation of {@code inviter}. */
@@ -152,27 +192,73 @@ final class Testbed {
 
   /** Throws if edits cross the partition, because the heal time would then mean nothing. */
   void checkIsolation() throws Exception {
-    for (int index = 0; index < isolationMarkers.size(); index++) {
-      int observer = partition.sides().get((index + 1) % isolationMarkers.size()).getFirst();
-      String marker = isolationMarkers.get(index);
-      if (Tasks.awaitResult(cluster.getClient(observer).hasEdit(marker, Duration.ZERO))) {
+    List<Integer> observers = new ArrayList<>();
+    List<CompletableFuture<Boolean>> replies = new ArrayList<>();
+    for (String marker : isolationMarkers) {
+      int nextSide = (observers.size() + 1) % isolationMarkers.size();
+      observers.add(partition.sides().get(nextSide).getFirst());
+      replies.add(cluster.getClient(observers.getLast()).hasEdit(marker, Duration.ZERO));
+    }
+    for (int index = 0; index < replies.size(); index++) {
+      // A reply from after the scheduled end shows nothing; healPartition then reports the miss.
+      if (Tasks.awaitResult(replies.get(index))
+          && network.getTimeUntilChange().orElse(CLOCK_MARGIN).compareTo(CLOCK_MARGIN) >= 0) {
         throw new IllegalStateException(
-            "edit " + marker + " crossed the partition to peer " + observer);
+            "edit %s crossed the partition to peer %d"
+                .formatted(isolationMarkers.get(index), observers.get(index)));
       }
     }
   }
 
   /** Heals the partition, records the heal-to-identical time, and returns the heal's nanoTime. */
   long measureHeal() throws Exception {
+    return measureHeal("healToIdenticalMs", () -> null);
+  }
+
+  /**
+   * Records the time as {@code name}, and runs {@code fault} on another thread from the heal on.
+   */
+  long measureHeal(String name, Callable<?> fault) throws Exception {
+    Thread.sleep(network.getTimeUntilChange().orElse(Duration.ZERO).minus(ISOLATION_CHECK_LEAD));
     checkIsolation();
+    // Reading the peers' resource use is done before the heal, so that it cannot slow it.
+    report.beginMetering("healing");
     long healNanos = network.healPartition();
     report.beginPhase("healing");
-    long completeNanos =
-        HealClock.awaitAcknowledgedEdits(cluster, ledger, partition.sides(), stoppedPeers);
-    recordHealTime("healToIdenticalMs", (completeNanos - healNanos) / 1e6);
+    FutureTask<?> faultTask = new FutureTask<>(fault);
+    Thread.startVirtualThread(faultTask);
+    List<Integer> observers =
+        cluster.listPeers().stream().filter(peer -> !stoppedPeers.contains(peer)).toList();
+    List<Completion> completions = HealClock.awaitAcknowledgedEdits(cluster, ledger, observers);
+    faultTask.get();
+    recordCompletions(name, healNanos, completions);
+    if (network.getTimeUntilChange().filter(Duration::isNegative).isPresent()) {
+      report.countEvent("interruptedHeals", "the next partition began before the heal ended");
+    }
     partition = Partition.connectAll(cluster.getPeerCount());
     load.setPartition(partition);
     return healNanos;
+  }
+
+  private void recordCompletions(String name, long healNanos, List<Completion> completions) {
+    ToDoubleFunction<Completion> getMillis = entry -> (entry.nanos() - healNanos) / 1e6;
+    recordHealTime(name, getMillis.applyAsDouble(completions.getLast()));
+    report.addDetail(
+        "medianPeerHealMs", getMillis.applyAsDouble(completions.get((completions.size() - 1) / 2)));
+    List<Completion> survivors = completions.stream().filter(c -> !c.wasDisconnected()).toList();
+    List<Integer> firstSide = partition.sides().getFirst();
+    for (boolean isFirstSide : List.of(true, false)) {
+      survivors.stream()
+          .filter(entry -> firstSide.contains(entry.peer()) == isFirstSide)
+          .mapToDouble(getMillis)
+          .max()
+          .ifPresent(
+              millis ->
+                  report.addDetail(isFirstSide ? "firstSideHealMs" : "separatedHealMs", millis));
+    }
+    if (survivors.size() < completions.size()) {
+      report.addSample("peersCrashedInHeal", completions.size() - survivors.size());
+    }
   }
 
   /**
@@ -186,7 +272,7 @@ final class Testbed {
       verifyCluster();
     } else {
       report.beginPhase("connected");
-      sleepSeconds(options.holdSeconds);
+      sleepWithinSlot(options.holdSeconds);
       liveLoad.stopAndDrain();
       report.endPhase();
     }
@@ -207,6 +293,7 @@ final class Testbed {
     long startNanos = System.nanoTime();
     Verifier.Result result = verifier.verifyCluster();
     report.putValue("lastVerification", result);
+    report.addDetail("verificationMs", Tasks.measureMillisSince(startNanos));
     System.err.printf("  verified in %.0f ms: %s%n", Tasks.measureMillisSince(startNanos), result);
   }
 }

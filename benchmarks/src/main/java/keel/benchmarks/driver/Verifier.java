@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import keel.testkit.process.Polling;
 import keel.testkit.workload.ExportValidator;
 import keel.testkit.workload.ExportedNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a cluster that receives no edits, and throws at the first violation. Owned by the
@@ -24,7 +26,12 @@ import keel.testkit.workload.ExportedNode;
  */
 final class Verifier {
   /** What all peers were found to hold. */
-  record Result(int visibleNodes, int deletedNodes, long checkedEdits, String exportSha256) {}
+  record Result(
+      int visibleNodes,
+      int deletedNodes,
+      long checkedEdits,
+      int checkedExports,
+      String exportSha256) {}
 
   private final Cluster cluster;
   private final EditLedger ledger;
@@ -32,7 +39,8 @@ final class Verifier {
   private long expectedNodeCount = -1;
 
   /**
-   * Reads {@code exportCount} exports in a check, at least those of the first and the last peer.
+   * A check downloads {@code exportCount} exports, at least that of the first peer. The other peers
+   * hash their exports themselves.
    */
   Verifier(Cluster cluster, EditLedger ledger, int exportCount) {
     this.exportCount = exportCount;
@@ -73,28 +81,32 @@ final class Verifier {
    * whose creation was acknowledged. Clears the ledger.
    */
   Result verifyCluster() throws Exception {
+    return verifyCluster(_ -> {});
+  }
+
+  /** Also passes each node of the export to {@code consumer}. */
+  Result verifyCluster(Consumer<ExportedNode> consumer) throws Exception {
     String version = awaitSameVersion();
     ExportValidator validator = new ExportValidator();
-    int concurrency = Runtime.getRuntime().availableProcessors();
     List<Integer> peers = cluster.listPeers();
-    int count = Math.clamp(exportCount, 2, peers.size());
+    int downloadStride = Math.ceilDiv(peers.size(), Math.clamp(exportCount, 1, peers.size()));
+    Semaphore downloads = new Semaphore(Runtime.getRuntime().availableProcessors());
     List<String> hashes =
         Tasks.mapConcurrently(
-            IntStream.range(0, count)
-                .mapToObj(index -> index * (peers.size() - 1) / (count - 1))
-                .toList(),
-            concurrency,
+            peers,
+            peers.size(),
             peer -> {
-              MessageDigest digest = MessageDigest.getInstance("SHA-256");
-              try (InputStream export =
-                  new DigestInputStream(cluster.openExport(peer, "all"), digest)) {
-                if (peer == 0) {
-                  ExportedNode.readAll(export, validator::addNode);
-                } else {
-                  export.transferTo(OutputStream.nullOutputStream());
-                }
+              if (peer == 0) {
+                return downloadExport(peer, consumer.andThen(validator::addNode));
+              } else if (peer % downloadStride != 0) {
+                return requestDigest(peer);
               }
-              return HexFormat.of().formatHex(digest.digest());
+              downloads.acquire();
+              try {
+                return downloadExport(peer, null);
+              } finally {
+                downloads.release();
+              }
             });
     requireEqual("export hashes", hashes);
     validator.checkComplete();
@@ -103,7 +115,7 @@ final class Verifier {
     List<Integer> editCounts =
         Tasks.mapConcurrently(
             peers,
-            concurrency,
+            peers.size(),
             author -> {
               List<String> edits = ledger.listEdits(author);
               HealClock.requireEdits(cluster, (author + 1) % peers.size(), edits, Duration.ZERO);
@@ -117,7 +129,27 @@ final class Verifier {
         validator.getVisibleCount(),
         validator.getDeletedCount(),
         editCounts.stream().mapToLong(Integer::longValue).sum(),
+        hashes.size(),
         hashes.getFirst());
+  }
+
+  /** Returns the SHA-256 of the export, and parses it if there is a {@code consumer}. */
+  private String downloadExport(int peer, @Nullable Consumer<ExportedNode> consumer)
+      throws Exception {
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    try (InputStream export = new DigestInputStream(cluster.openExport(peer, "all"), digest)) {
+      if (consumer != null) {
+        ExportedNode.readAll(export, consumer);
+      } else {
+        export.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  private String requestDigest(int peer) throws Exception {
+    String path = "/export/digest?format=jsonl&scope=all";
+    return Tasks.awaitResult(cluster.getClient(peer).getJson(path)).required("sha256").asText();
   }
 
   /** A surplus node means that a retried or rejected edit took effect. */

@@ -3,17 +3,23 @@ package keel.benchmarks.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The driver's checks against peers that misbehave. */
 class ChecksTest {
@@ -102,19 +108,69 @@ class ChecksTest {
   }
 
   @Test
-  void healClockDetectsMarkerShownBeforeItsDependencies() {
+  void detectsExportThatDiffersWithoutDownloadingIt() throws Exception {
+    verifier = new Verifier(cluster, ledger, 1);
+    assertThat(verifier.verifyCluster().checkedExports()).isEqualTo(2);
+    second.export = FakePeer.ROOT_LINE + "\n";
+    assertVerificationFails("export hashes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9_999, 10_000, 25_000})
+  void detectsOneLostEditInAnyBatch(int lostIndex) {
+    for (int index = 0; index <= 25_000; index++) {
+      acknowledgeEdit(System.nanoTime(), "e" + index);
+      second.edits.add("e" + index);
+    }
+    second.edits.remove("e" + lostIndex);
+    assertVerificationFails("does not show acknowledged edit e" + lostIndex + " ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void healClockRequiresTheWholeFrontier(boolean hasBatchQuery) throws Exception {
+    second.hasBatchQuery = hasBatchQuery;
     long sentNanos = System.nanoTime();
     for (String editId : List.of("e1", "e2", "e3", "e4")) {
       acknowledgeEdit(sentNanos, editId);
       first.edits.add(editId);
+      second.edits.add(editId);
     }
+    assertThat(HealClock.awaitAcknowledgedEdits(cluster, ledger, List.of(0, 1))).hasSize(2);
+    second.edits.remove("e3");
+    assertThatThrownBy(() -> HealClock.awaitAcknowledgedEdits(cluster, ledger, List.of(0, 1)))
+        .hasMessageContaining("peer 1 does not show acknowledged edit e3");
+  }
+
+  /** The first schedule has passed. In the second, the peers do not hold the partition. */
+  @ParameterizedTest
+  @CsvSource({"-1000, 0 of 1 repetitions completed", "0, crossed the partition"})
+  void failedScheduleStillEndsWithTheChecks(
+      long startOffset, String expectedFailure, @TempDir Path directory) throws IOException {
+    setExports(
+        FakePeer.ROOT_LINE
+            + """
+            {"id":"c","parent":"r","type":"chapter"}
+            {"id":"s","parent":"c","type":"section"}
+            {"id":"p","parent":"s","type":"para","text":"Tighten to 50 Nm"}
+            """);
     first.edits.add("marker");
     second.edits.add("marker");
-    assertThatThrownBy(
-            () ->
-                HealClock.awaitAcknowledgedEdits(
-                    cluster, ledger, List.of(List.of(0), List.of(1)), List.of()))
-        .hasMessageContaining("peer 1 does not show acknowledged edit e");
+    Path endpoints = directory.resolve("endpoints");
+    Files.write(
+        endpoints,
+        Stream.of(first, second).map(p -> "http://" + p.getEndpoint().http() + " token").toList());
+    Path jsonFile = directory.resolve("results.json");
+    String arguments =
+        "run laptop --heals 1 --scale 0.0001 --mix replacements --rate 20 --warmup-seconds 0"
+            + " --hold-seconds 0 --endpoints %s --json %s --schedule %d,3,4,30"
+                .formatted(endpoints, jsonFile, Instant.now().getEpochSecond() + startOffset);
+
+    assertThat(BenchMain.createCommandLine().execute(arguments.split(" ", -1))).isOne();
+
+    JsonNode results = Json.MAPPER.readTree(jsonFile.toFile());
+    assertThat(results.required("failures").toString()).contains(expectedFailure);
+    assertThat(results.at("/laptop/lastVerification/checkedExports").asInt()).isEqualTo(2);
   }
 
   @Test

@@ -2,16 +2,22 @@ package keel.benchmarks.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import keel.testkit.process.Endpoint;
+import keel.testkit.process.Json;
 
 /** An HTTP server with scripted answers, to show that the benchmark's checks can fail. */
 final class FakePeer implements AutoCloseable {
@@ -22,6 +28,7 @@ final class FakePeer implements AutoCloseable {
   volatile String export = ROOT_LINE;
   volatile String treeHash = "hash";
   volatile int unansweredPostCount;
+  volatile boolean hasBatchQuery = true;
   private final HttpServer server;
 
   FakePeer() throws IOException {
@@ -32,7 +39,33 @@ final class FakePeer implements AutoCloseable {
             sendResponse(exchange, 200, "{\"version\":\"v\",\"treeHash\":\"" + treeHash + "\"}"));
     server.createContext("/api/v1/export", exchange -> sendResponse(exchange, 200, export));
     server.createContext("/api/v1/edits", this::handleEdits);
+    server.createContext("/api/v1/edits/missing", this::handleMissingEdits);
+    server.createContext("/api/v1/export/digest", this::handleDigest);
     server.start();
+  }
+
+  private void handleMissingEdits(HttpExchange exchange) throws IOException {
+    List<String> missing =
+        Json.MAPPER
+            .readTree(exchange.getRequestBody())
+            .required("edits")
+            .valueStream()
+            .map(JsonNode::asText)
+            .filter(id -> !edits.contains(id))
+            .toList();
+    sendResponse(
+        exchange,
+        hasBatchQuery ? 200 : 405,
+        Json.MAPPER.writeValueAsString(Map.of("missing", missing)));
+  }
+
+  private void handleDigest(HttpExchange exchange) throws IOException {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(export.getBytes(UTF_8));
+      sendResponse(exchange, 200, "{\"sha256\":\"" + HexFormat.of().formatHex(digest) + "\"}");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IOException(e);
+    }
   }
 
   private void handleEdits(HttpExchange exchange) throws IOException {

@@ -19,10 +19,14 @@ public final class Api {
     Router router = new Router();
     UnaryOperator<Handler> withRetry = handler -> new MemoryAreaRetry(context.replica(), handler);
     router.addRoute(POST, "/edits", withRetry.apply(new EditSubmissionResource(context)));
-    router.addRoute(GET, "/edits/{id}", new EditVisibilityResource(context.replica()));
+    EditVisibilityResource visibility = new EditVisibilityResource(context.replica());
+    router.addRoute(GET, "/edits/{id}", visibility::awaitEdit);
+    router.addRoute(POST, "/edits/missing", visibility::listMissingEdits);
     router.addRoute(GET, "/nodes/{id}", withRetry.apply(new NodeResource(context)));
     router.addRoute(GET, "/events", context.events());
-    router.addRoute(GET, "/export", withRetry.apply(new ExportResource(context)));
+    ExportResource exports = new ExportResource(context);
+    router.addRoute(GET, "/export", withRetry.apply(exports::sendExport));
+    router.addRoute(GET, "/export/digest", withRetry.apply(exports::sendDigest));
     router.addRoute(POST, "/import", withRetry.apply(new ImportResource(context, dataDirectory)));
     router.addRoute(GET, "/status", new StatusResource(context));
     RecoveryResource recovery = new RecoveryResource(context);

@@ -1,24 +1,57 @@
 package keel.peer.api;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import keel.core.DocumentView;
 import keel.formats.ExportFormat;
 import keel.formats.ExportRequest;
 import keel.formats.ExportScope;
 import keel.formats.Formats;
 import keel.peer.http.Exchange;
-import keel.peer.http.Handler;
 import keel.peer.http.ReplyStream;
 
-/** {@code GET /export}: streams a snapshot from a worker, while editing continues. */
-final class ExportResource implements Handler {
+/**
+ * {@code GET /export} and {@code GET /export/digest}: a worker writes a snapshot to the client or
+ * to a hash function, while editing continues.
+ */
+final class ExportResource {
+  private record Export(DocumentView snapshot, ExportRequest request) {
+    void writeContent(OutputStream output) throws IOException {
+      Formats.exportDocument(snapshot, request, output);
+    }
+  }
+
   private final ApiContext context;
 
   ExportResource(ApiContext context) {
     this.context = context;
   }
 
-  @Override
-  public void handleRequest(Exchange exchange) {
+  void sendExport(Exchange exchange) {
+    Export export = prepareExport(exchange);
+    String mediaType = export.request().format().getMediaType();
+    exchange.runStepOn(
+        context.streamWorker(),
+        _ -> ReplyStream.sendStream(exchange, mediaType, export::writeContent));
+  }
+
+  void sendDigest(Exchange exchange) {
+    Export export = prepareExport(exchange);
+    exchange.runStepOn(
+        context.streamWorker(),
+        _ -> {
+          MessageDigest digest = createDigest();
+          export.writeContent(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+          String sha256 = HexFormat.of().formatHex(digest.digest());
+          exchange.sendJson(json -> json.writeStringField("sha256", sha256));
+        });
+  }
+
+  private Export prepareExport(Exchange exchange) {
     ExportFormat format =
         exchange.getEnumParameter("format", ExportFormat.JSONL, ExportFormat.values());
     ExportScope scope =
@@ -32,12 +65,14 @@ final class ExportResource implements Handler {
             node == null ? null : RequestIds.parseNodeId(node, snapshot.getRootId()));
     exchange.setReplyHeader("keel-version", StatusJson.formatVersion(snapshot));
     context.events().addSequenceHeader(exchange);
-    exchange.runStepOn(
-        context.streamWorker(),
-        _ ->
-            ReplyStream.sendStream(
-                exchange,
-                format.getMediaType(),
-                output -> Formats.exportDocument(snapshot, request, output)));
+    return new Export(snapshot, request);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform must provide SHA-256", e);
+    }
   }
 }

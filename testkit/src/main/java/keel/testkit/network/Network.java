@@ -1,6 +1,8 @@
 package keel.testkit.network;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The links between peers, under the control of one test thread. HTTP traffic is not affected. */
@@ -12,6 +14,11 @@ public interface Network extends AutoCloseable {
    * Ends the partition. Returns a {@link System#nanoTime} no later than the first passing packet.
    */
   long healPartition() throws IOException, InterruptedException;
+
+  /** Returns the time until this network next begins or ends a partition on its own, if it does. */
+  default Optional<Duration> getTimeUntilChange() {
+    return Optional.empty();
+  }
 
   /** Returns the bytes that all peers have sent to each other, if this network can count them. */
   OptionalLong countSentBytes() throws IOException, InterruptedException;

@@ -12,20 +12,34 @@ final class Nftables {
 
   /** Applies {@code script} as one transaction. */
   static void applyScript(String script) throws IOException, InterruptedException {
-    runCommand(List.of("nft", "-f", "-"), script);
+    finishCommand(startScript(), script);
+  }
+
+  /** Starts nft ahead of time, so that {@link #finishCommand} applies a script with less delay. */
+  static Process startScript() throws IOException {
+    return startCommand(List.of("nft", "-f", "-"));
   }
 
   /** Returns the output of {@code command}; throws if its exit status is not zero. */
   static String runCommand(List<String> command, String input)
       throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    return finishCommand(startCommand(command), input);
+  }
+
+  private static Process startCommand(List<String> command) throws IOException {
+    return new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  static String finishCommand(Process process, String input)
+      throws IOException, InterruptedException {
     try (OutputStream stream = process.getOutputStream()) {
       stream.write(input.getBytes(UTF_8));
     }
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     int exitStatus = process.waitFor();
     if (exitStatus != 0) {
-      throw new IOException(command + " exited with status " + exitStatus + ": " + output.strip());
+      throw new IOException(
+          "a network command exited with status " + exitStatus + ": " + output.strip());
     }
     return output;
   }

@@ -15,11 +15,12 @@ public final class ManualGenerator {
     /** A table of 20,000 rows, or as many as fit in a third of the manual. */
     LONG_TABLE,
     /** Sections nested 200 deep. */
-    DEEP_NESTING
+    DEEP_NESTING,
+    /** Nothing, but each part has 50 chapters, or about 50,000 nodes. */
+    LARGE_PARTS
   }
 
   private static final int NO_PARENT = -1;
-  private static final int CHAPTERS_PER_PART = 20;
   private static final int MAXIMUM_SECTION_LEVEL = 5;
 
   private final RandomGenerator random;
@@ -47,9 +48,10 @@ public final class ManualGenerator {
   private void writeBook(Shape shape) throws IOException {
     int book = writeNode(NO_PARENT, "book", text.generateTitle(), "");
     int meanChapterSize = Math.clamp(nodeCount / 20, 2, 1000);
+    int chaptersPerPart = shape == Shape.LARGE_PARTS ? 50 : 20;
     int part = book;
     for (int chapterIndex = 0; nextKey < nodeCount; chapterIndex++) {
-      if (chapterIndex % CHAPTERS_PER_PART == 0) {
+      if (chapterIndex % chaptersPerPart == 0) {
         part = writeNode(book, "part", text.generateTitle(), "");
       }
       int chapter = writeNode(part, "chapter", text.generateTitle(), "");

@@ -76,18 +76,31 @@ public final class ManualModel {
     }
   }
 
+  /** Reads the export of a manual; see the other constructor. */
+  public ManualModel(InputStream export, long seed) throws IOException {
+    this(readNodes(export), seed);
+  }
+
   /**
-   * Reads the export of a manual that has chapters, sections and paragraphs. The first chapter,
+   * Takes the nodes of a manual that has chapters, sections and paragraphs. The first chapter,
    * which holds any special shape, is the most popular; {@code seed} ranks the others.
    */
-  public ManualModel(InputStream export, long seed) throws IOException {
+  public ManualModel(List<ExportedNode> nodes, long seed) throws IOException {
     Deque<Node> ancestors = new ArrayDeque<>();
-    ExportedNode.readAll(export, line -> addNode(line, ancestors));
+    nodes.stream()
+        .filter(line -> !line.state().equals("deleted"))
+        .forEach(line -> addNode(line, ancestors));
     chapters.removeIf(chapter -> chapter.sections.isEmpty() || chapter.blocks.isEmpty());
     if (chapters.isEmpty()) {
       throw new IOException("the manual has no node of type chapter with sections and paragraphs");
     }
     Collections.shuffle(chapters.subList(1, chapters.size()), new SplittableRandom(seed));
+  }
+
+  private static List<ExportedNode> readNodes(InputStream export) throws IOException {
+    List<ExportedNode> nodes = new ArrayList<>();
+    ExportedNode.readAll(export, nodes::add);
+    return nodes;
   }
 
   private void addNode(ExportedNode line, Deque<Node> ancestors) {
