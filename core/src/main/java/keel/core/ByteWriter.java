@@ -68,6 +68,11 @@ public final class ByteWriter {
     writeBytes(encoded);
   }
 
+  /** Copies the content into {@code target} at {@code offset}. */
+  public void copyTo(byte[] target, int offset) {
+    System.arraycopy(bytes, 0, target, offset, size);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }

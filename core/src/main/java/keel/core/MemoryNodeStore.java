@@ -23,6 +23,11 @@ public record MemoryNodeStore(byte[] header, Map<Long, NodeRecord> records) impl
   }
 
   @Override
+  public boolean hasMemoryArea() {
+    return true;
+  }
+
+  @Override
   public byte @Nullable [] readRecord(long key) {
     NodeRecord record = records.get(key);
     return record == null ? null : record.bytes();

@@ -16,6 +16,9 @@ public interface NodeStore {
   /** Returns the header; an empty array stands for a document without edits. */
   byte[] readHeader();
 
+  /** Returns false if a method may throw {@link ArchiveUnavailableException}. */
+  boolean hasMemoryArea();
+
   /**
    * Returns the bytes of the newest record with {@code key}, or null if there is none.
    *

@@ -50,13 +50,15 @@ public final class MergeBenchmark {
   private static void timeIndexed(MergeFixture fixture, int batchSize) throws IOException {
     List<byte[]> remote = fixture.readEdits("remote");
     double[] millis = new double[Integer.getInteger("rounds", ROUND_COUNT)];
+    double[] totalMillis = new double[millis.length];
     long treeHash = 0;
     for (int round = 0; round < millis.length; round++) {
       Document document = fixture.getOfflinePeer().openReadOnly().document();
       long startNanos = System.nanoTime();
       integrateEdits(document, remote, batchSize);
       millis[round] = (System.nanoTime() - startNanos) / 1e6;
-      treeHash = document.getTreeHash();
+      treeHash = document.getTreeHash(); // This applies the deferred edits.
+      totalMillis[round] = (System.nanoTime() - startNanos) / 1e6;
     }
     Document other = Document.open(MemoryNodeStore.EMPTY, 0, new SplittableRandom(1));
     for (String branch : List.of("base", "remote", "local")) {
@@ -65,17 +67,26 @@ public final class MergeBenchmark {
     if (other.getTreeHash() != treeHash) {
       throw new IllegalStateException("the two merge orders gave different trees");
     }
-    double coldMillis = millis[0];
-    Arrays.sort(millis, millis.length / 2, millis.length);
     System.out.printf(
         Locale.ROOT,
-        "%d edits of %d bytes: cold %.0f ms, warm %.1f ms (median of the later rounds; worst %.1f), %d conflicts%n",
+        "%d edits of %d bytes: visible %s; records rewritten %s; %d conflicts%n",
         remote.size(),
         remote.stream().mapToLong(edit -> edit.length).sum(),
+        summarizeRounds(millis),
+        summarizeRounds(totalMillis),
+        other.listConflicts().size());
+  }
+
+  /** Gives the first round, and the median and the worst of the later half. */
+  private static String summarizeRounds(double[] millis) {
+    double coldMillis = millis[0];
+    Arrays.sort(millis, millis.length / 2, millis.length);
+    return String.format(
+        Locale.ROOT,
+        "cold %.0f ms, warm %.1f ms (worst %.1f)",
         coldMillis,
         millis[millis.length * 3 / 4],
-        millis[millis.length - 1],
-        other.listConflicts().size());
+        millis[millis.length - 1]);
   }
 
   private static void integrateEdits(Document document, List<byte[]> edits, int batchSize) {

@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link EditEncoder} wrote, and checks that each new id is in the edit's range. */
 public final class EditDecoder extends EntryDecoder {
+  private static final int END = -1;
+
   private final Edit edit;
   private final SiteTable sites;
   private final @Nullable VersionVector version;
   private final long firstId;
+  private final long contentNode;
+  private final int firstTag;
   private int[] siteIndexes = new int[6];
   private int siteCount = 2;
   private @Nullable List<String> symbols;
@@ -38,16 +42,21 @@ public final class EditDecoder extends EntryDecoder {
     firstId = PackedIds.pack(siteIndex, edit.firstCounter());
     lastEntryId = firstId - 1;
     siteIndexes[1] = siteIndex;
+    input.advance(input.readCount()); // The author.
+    int tag = readTag();
+    int contentFlags = EditEncoder.IS_CONTENT_EDIT | EditEncoder.NAMES_NODE;
+    boolean isContentEdit = tag != END && (tag & contentFlags) == contentFlags;
+    contentNode = isContentEdit ? readSeenId() : PackedIds.NONE;
+    firstTag = contentNode == PackedIds.NONE ? tag : tag & ~contentFlags;
   }
 
   /**
-   * Passes the steps of {@code edit}, whose site has {@code siteIndex}, to {@code sink}.
+   * Starts to decode {@code edit}, whose site has {@code siteIndex}.
    *
    * @param version includes {@code edit}; a reference to anything outside it is malformed
    */
-  public static void decode(
-      Edit edit, int siteIndex, SiteTable sites, VersionVector version, StepSink sink) {
-    new EditDecoder(edit, siteIndex, sites, version).readSteps(sink);
+  public static EditDecoder open(Edit edit, int siteIndex, SiteTable sites, VersionVector version) {
+    return new EditDecoder(edit, siteIndex, sites, version);
   }
 
   /** Decodes without a document: unknown sites are added to {@code sites} without declarations. */
@@ -58,11 +67,19 @@ public final class EditDecoder extends EntryDecoder {
         .readSteps(sink);
   }
 
-  private void readSteps(StepSink sink) {
-    input.advance(input.readCount()); // The author.
-    long node = PackedIds.NONE;
-    while (input.hasRemaining()) {
-      int tag = input.readByte();
+  /** Returns the node of a content edit, or {@link PackedIds#NONE} for any other edit. */
+  public long getContentNode() {
+    return contentNode;
+  }
+
+  /** Passes the steps to {@code sink}. One use. */
+  public void readSteps(StepSink sink) {
+    long node = contentNode;
+    for (int tag = firstTag; tag != END; tag = readTag()) {
+      if (contentNode != PackedIds.NONE
+          && (tag < EditEncoder.INSERT_ENTRY || tag > EditEncoder.REMOVE_TEXT)) {
+        throw new MalformedDataException(edit + " is a content edit with a step of tag " + tag);
+      }
       if ((tag & EditEncoder.NAMES_NODE) != 0) {
         node = readSeenId();
       }
@@ -80,6 +97,10 @@ public final class EditDecoder extends EntryDecoder {
         case EditEncoder.INSERT_ENTRY -> {
           Entry entry = readEntry();
           checkNewId(entry.id());
+          if (contentNode != PackedIds.NONE && !entry.kind().isContent()) {
+            throw new MalformedDataException(
+                edit + " is a content edit with an entry of kind " + entry.kind());
+          }
           sink.insertEntry(node, entry);
         }
         case EditEncoder.REMOVE_ENTRY -> sink.removeEntry(node, readSeenId());
@@ -94,6 +115,10 @@ public final class EditDecoder extends EntryDecoder {
         default -> throw new MalformedDataException(edit + " has a step with unknown tag " + tag);
       }
     }
+  }
+
+  private int readTag() {
+    return input.hasRemaining() ? input.readByte() : END;
   }
 
   private Entry.Placement readInitialPlacement(long node) {

@@ -15,8 +15,10 @@ import keel.core.codec.EditDecoder;
 import keel.core.edit.EditBuilder;
 import keel.core.edit.RevisionCache;
 import keel.core.edit.UndoHistory;
+import keel.core.ot.ContentIntegrator;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.ot.Step;
+import keel.core.state.ContentSink;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
@@ -37,12 +39,22 @@ import org.jspecify.annotations.Nullable;
  * step and applies it at the resulting index; {@link TreeResolver} resolves cycles and deletions;
  * {@link ExecutedForm} states the outcome as plain tree operations. The stages run in a
  * transaction, so a failure changes nothing.
+ *
+ * <p>In a batch, a content edit of a node that is not cached is only validated and added to that
+ * node's {@link DeferredEdits}. Every read applies those, so they are visible at once, and {@link
+ * #applyDeferredEdits} later rewrites each record once for all its edits.
  */
 public final class Document extends StateView {
   /** A site is replaced at this counter, which leaves the other half for a single edit. */
   private static final int SITE_RENEWAL_COUNTER = Edit.MAX_COUNTER / 2;
 
   private static final int NO_SITE = -1;
+
+  /** Smaller batches are live traffic, whose edits would not share a record's rewrite. */
+  private static final int MIN_DEFERRED_BATCH_SIZE = 48;
+
+  /** Above this size, each batch first applies deferred edits. */
+  private static final int MAX_DEFERRED_BYTES = 6 << 20;
 
   private final int deviceId;
   private final RandomGenerator random;
@@ -57,6 +69,8 @@ public final class Document extends StateView {
 
   private final LongArrayList previousCounters = new LongArrayList();
   private final NodeRecords records;
+  private final @Nullable Consumer<Step> observer;
+  private int minDeferredBatchSize = MIN_DEFERRED_BATCH_SIZE;
   private @Nullable ChangeListener listener;
   private int siteIndex = NO_SITE;
   private boolean isEditPending;
@@ -75,6 +89,7 @@ public final class Document extends StateView {
     records = new NodeRecords(header, store);
     this.deviceId = deviceId;
     this.random = random;
+    this.observer = observer;
     nodes = new NodeTable(header.sites, records);
     uncachedNodes = nodes.createUncachedSource();
     tree = new TreeResolver(nodes, header.summary);
@@ -156,8 +171,40 @@ public final class Document extends StateView {
     if (listener != null) {
       edits.forEach(edit -> integrateBatch(List.of(edit)));
     } else if (!edits.isEmpty()) {
+      if (records.deferred.getByteCount() > MAX_DEFERRED_BYTES) {
+        applyDeferredEdits(2 * edits.size());
+      }
       integrateBatch(edits);
     }
+  }
+
+  /** Returns how many nodes have edits that their records lack. */
+  public int getDeferredNodeCount() {
+    return records.deferred.getNodeCount();
+  }
+
+  /**
+   * Writes the deferred edits of up to {@code nodeCount} nodes into their records. No read gives
+   * another result afterwards, but reads get faster and memory is freed.
+   */
+  public void applyDeferredEdits(int nodeCount) {
+    checkNoPendingEdit();
+    records.applyDeferredEdits(nodeCount);
+  }
+
+  /**
+   * Sets the size from which batches defer their content edits; the state does not depend on it.
+   */
+  public void setMinDeferredBatchSize(int editCount) {
+    minDeferredBatchSize = editCount;
+  }
+
+  /** Applies all deferred edits first. */
+  @Override
+  public long getTreeHash() {
+    records.applyDeferredEdits();
+    addDeferredHashChange();
+    return super.getTreeHash();
   }
 
   /**
@@ -206,6 +253,7 @@ public final class Document extends StateView {
   public DocumentSnapshot createSnapshot() {
     checkNoPendingEdit();
     nodes.saveNodes();
+    addDeferredHashChange();
     Header copy = header.copy();
     return new DocumentSnapshot(copy, records.copy(copy));
   }
@@ -216,8 +264,8 @@ public final class Document extends StateView {
    */
   public void installCheckpoint(DocumentSnapshot source, NodeStore newStore) {
     checkNoPendingEdit();
-    records.installCheckpoint(source.records, newStore);
     nodes.evictAllNodes(); // What was hot before the checkpoint would otherwise stay for good.
+    records.installCheckpoint(source.records, newStore);
   }
 
   @Override
@@ -235,9 +283,14 @@ public final class Document extends StateView {
   private void integrateBatch(List<Edit> edits) {
     long timestamp = 0;
     List<TreeChange> changes = null;
+    boolean mayDefer =
+        edits.size() >= minDeferredBatchSize
+            && listener == null
+            && observer == null
+            && records.hasMemoryArea();
     try {
       for (Edit edit : edits) {
-        EditDecoder.decode(edit, advanceVersion(edit), header.sites, header.version, integrator);
+        integrateEdit(edit, mayDefer);
         timestamp = Math.max(timestamp, edit.timestamp());
       }
       tree.resolve();
@@ -249,6 +302,32 @@ public final class Document extends StateView {
     }
     commit(timestamp);
     notifyListener(edits.getLast(), changes);
+  }
+
+  private void integrateEdit(Edit edit, boolean mayDefer) {
+    EditDecoder decoder =
+        EditDecoder.open(edit, advanceVersion(edit), header.sites, header.version);
+    long id = decoder.getContentNode();
+    if (id == PackedIds.NONE) {
+      decoder.readSteps(integrator);
+      return;
+    }
+    boolean isDeferred = mayDefer && !nodes.isCached(id) && records.deferred.addEdit(id, edit);
+    Node node = isDeferred ? null : nodes.findNode(id);
+    if (node == null) {
+      decoder.readSteps(ContentSink.DISCARD);
+    } else {
+      nodes.touch(node);
+      ContentIntegrator content = new ContentIntegrator(node, header.sites, observer);
+      decoder.readSteps(content);
+      header.summary.treeHash += content.getEntryHashChange();
+    }
+  }
+
+  private void addDeferredHashChange() {
+    long change = records.takeHashChange();
+    header.summary.treeHash += change;
+    committedSummary.treeHash += change;
   }
 
   /** Adds {@code edit} to the version and returns the index of its site. */
@@ -293,6 +372,7 @@ public final class Document extends StateView {
       header.summary.treeHash +=
           NodeHashes.hashChange(NodeTable.getBefore(node), node, header.sites);
     }
+    records.deferred.commit();
     nodes.commit();
     header.clock = Math.max(header.clock, timestamp);
     committedSummary.assignFrom(header.summary);
@@ -307,7 +387,11 @@ public final class Document extends StateView {
 
   private void rollBack() {
     tree.discardPending();
+    boolean hadDeferredEdits = records.deferred.rollBack();
     nodes.rollBack();
+    if (hadDeferredEdits) {
+      nodes.evictAllNodes(); // A node that was loaded with such an edit must be loaded again.
+    }
     header.summary.assignFrom(committedSummary);
     while (!previousCounters.isEmpty()) {
       long id = previousCounters.popLong();

@@ -77,7 +77,14 @@ public final class DocumentSnapshot extends StateView {
 
   /** Returns the header of a checkpoint of this state. */
   public byte[] encodeHeader() {
+    applyDeferredEdits();
     return header.encode();
+  }
+
+  @Override
+  public long getTreeHash() {
+    applyDeferredEdits();
+    return super.getTreeHash();
   }
 
   /** Returns the records that differ from the document's store, in ascending order of key. */
@@ -148,6 +155,11 @@ public final class DocumentSnapshot extends StateView {
       unlistedByFamily = index;
     }
     return unlistedByFamily.getOrDefault(family, new LongArrayList());
+  }
+
+  private void applyDeferredEdits() {
+    records.applyDeferredEdits();
+    header.summary.treeHash += records.takeHashChange();
   }
 
   /** Returns the nodes that the next local move reads to resolve the rejected candidates again. */

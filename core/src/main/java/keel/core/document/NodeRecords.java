@@ -1,24 +1,37 @@
 package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.Edit;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
+import keel.core.codec.EditDecoder;
 import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
 import keel.core.history.MemoryArea;
+import keel.core.ot.ContentIntegrator;
 import keel.core.state.Node;
 import keel.core.state.NodeBacking;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+import keel.core.tree.NodeHashes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded nodes of a state: a checkpoint, and on the heap the records that have changed since.
  * A record is one array without references, so it is small and cheap to collect.
+ *
+ * <p>A node is its record plus its {@link DeferredEdits}. Loading applies them to the new object
+ * only, and saving the node removes them. A method that exposes records applies them all first.
  */
 final class NodeRecords implements NodeBacking {
+  private record AppliedChain(long node, long hashChange) {}
 
   private static final int INITIAL_CAPACITY = 1024;
 
@@ -27,34 +40,106 @@ final class NodeRecords implements NodeBacking {
   private NodeStore store;
   private Long2ObjectOpenHashMap<byte[]> changes;
 
+  final DeferredEdits deferred;
+
+  /** What the removed chains add to the tree hash, until {@link #takeHashChange}. */
+  private long hashChange;
+
+  /** Only in a snapshot: the chains that it has applied, which its checkpoint includes. */
+  private final @Nullable List<AppliedChain> appliedChains;
+
   /** Only in a snapshot, whose store does not change. */
   private @Nullable Long2ObjectOpenHashMap<byte[]> archivedRecords;
 
   NodeRecords(Header header, NodeStore store) {
-    this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY));
+    this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY), new DeferredEdits(), null);
   }
 
-  private NodeRecords(Header header, NodeStore store, Long2ObjectOpenHashMap<byte[]> changes) {
+  private NodeRecords(
+      Header header,
+      NodeStore store,
+      Long2ObjectOpenHashMap<byte[]> changes,
+      DeferredEdits deferred,
+      @Nullable List<AppliedChain> appliedChains) {
     this.header = header;
     this.encoder = new NodeEncoder(header.sites, header.symbols);
     this.store = store;
     this.changes = changes;
+    this.deferred = deferred;
+    this.appliedChains = appliedChains;
   }
 
   /** Returns a copy for another thread, which reads it with {@code headerCopy}. */
   NodeRecords copy(Header headerCopy) {
-    return new NodeRecords(headerCopy, store, changes.clone());
+    return new NodeRecords(headerCopy, store, changes.clone(), deferred.copy(), new ArrayList<>());
   }
 
   @Override
   public @Nullable Node loadNode(long id) {
     byte[] record = findRecord(id);
-    return record == null ? null : decodeNode(id, record);
+    if (record == null) {
+      return null;
+    }
+    Node node = decodeNode(id, record);
+    List<Edit> edits = deferred.listEdits(id);
+    if (!edits.isEmpty()) {
+      applyEdits(edits, node);
+    }
+    return node;
   }
 
   @Override
   public void saveNode(Node node) {
     changes.put(node.id, encoder.encode(node));
+    if (deferred.removeChain(node.id)) {
+      hashChange += node.deferredHashChange;
+      if (appliedChains != null) {
+        appliedChains.add(new AppliedChain(node.id, node.deferredHashChange));
+      }
+    }
+  }
+
+  /** Returns whether every record is readable, which deferring an edit relies on. */
+  boolean hasMemoryArea() {
+    return store.hasMemoryArea();
+  }
+
+  /** Writes the deferred edits of up to {@code nodeCount} nodes into their records. */
+  void applyDeferredEdits(int nodeCount) {
+    long id = deferred.findNextNode();
+    for (int count = 0; count < nodeCount && id != PackedIds.NONE; count++) {
+      Node node = loadNode(id);
+      if (node == null) {
+        deferred.removeChain(id); // The edits name an id that is not a node, so they are no-ops.
+      } else {
+        saveNode(node);
+      }
+      id = deferred.findNextNode();
+    }
+  }
+
+  void applyDeferredEdits() {
+    applyDeferredEdits(Integer.MAX_VALUE);
+  }
+
+  /** Returns what the deferred edits applied since the previous call add to the tree hash. */
+  long takeHashChange() {
+    long change = hashChange;
+    hashChange = 0;
+    return change;
+  }
+
+  private void applyEdits(List<Edit> edits, Node node) {
+    SiteTable sites = header.sites;
+    Node before = node.copy();
+    ContentIntegrator integrator = new ContentIntegrator(node, sites, null);
+    for (int index = 0; index < edits.size(); index++) {
+      Edit edit = edits.get(index);
+      EditDecoder.open(edit, sites.findIndex(edit.site()), sites, header.version)
+          .readSteps(integrator);
+    }
+    node.deferredHashChange =
+        integrator.getEntryHashChange() + NodeHashes.hashChange(before, node, sites);
   }
 
   @Override
@@ -63,16 +148,18 @@ final class NodeRecords implements NodeBacking {
   }
 
   int getChangeCount() {
-    return changes.size();
+    return changes.size() + deferred.getNodeCount();
   }
 
   /** Returns the ids of the changed records in ascending order. */
   long[] listChangedIds() {
+    applyDeferredEdits();
     long[] ids = changes.keySet().toLongArray();
     Arrays.sort(ids);
     return ids;
   }
 
+  /** Returns the record of {@code id}, without its deferred edits. */
   byte @Nullable [] findRecord(long id) {
     byte[] record = changes.get(id);
     if (record == null && archivedRecords != null) {
@@ -106,6 +193,7 @@ final class NodeRecords implements NodeBacking {
 
   /** Decodes and reports each node whose record passes {@code filter}. */
   void forEachNode(Predicate<byte[]> filter, Consumer<Node> consumer) {
+    applyDeferredEdits();
     for (Iterator<NodeRecord> stored = store.scanRecords(); stored.hasNext(); ) {
       NodeRecord record = stored.next();
       if (filter.test(record.bytes()) && !changes.containsKey(record.key())) {
@@ -120,7 +208,10 @@ final class NodeRecords implements NodeBacking {
     }
   }
 
-  /** Switches to {@code newStore}, which holds the records of {@code saved}. */
+  /**
+   * Switches to {@code newStore}, which holds the nodes of {@code saved}. No node that was loaded
+   * before may be saved afterwards.
+   */
   @SuppressWarnings("ReferenceEquality") // A record that was saved again is another array.
   void installCheckpoint(NodeRecords saved, NodeStore newStore) {
     Long2ObjectOpenHashMap<byte[]> remaining = new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY);
@@ -132,6 +223,14 @@ final class NodeRecords implements NodeBacking {
                 remaining.put(change.getLongKey(), change.getValue());
               }
             });
+    long savedPosition = saved.deferred.getEndPosition();
+    for (AppliedChain chain : Objects.requireNonNull(saved.appliedChains)) {
+      if (deferred.hasEditBefore(chain.node(), savedPosition)) {
+        hashChange += chain.hashChange();
+        remaining.remove(chain.node());
+      }
+    }
+    deferred.releaseBefore(savedPosition);
     changes = remaining;
     store = newStore;
   }
@@ -141,6 +240,9 @@ final class NodeRecords implements NodeBacking {
    * than once.
    */
   void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
+    if ((mask & RecordIndex.MAY_HAVE_CONFLICT) != 0) {
+      applyDeferredEdits(); // The other flags do not depend on content.
+    }
     store.forEachIndexed(mask, family, consumer);
     changes
         .long2ObjectEntrySet()

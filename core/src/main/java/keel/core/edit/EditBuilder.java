@@ -4,10 +4,10 @@ import java.util.List;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.ot.IndexedIntegrator;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
-import keel.core.state.StepSink;
 import keel.core.state.VersionVector;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -20,7 +20,7 @@ public final class EditBuilder {
       VersionVector version,
       TreeSummary summary,
       TreeResolver tree,
-      StepSink integrator,
+      IndexedIntegrator integrator,
       RevisionCache revisions,
       UndoHistory undoHistory) {}
 

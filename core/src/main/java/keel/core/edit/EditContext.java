@@ -6,6 +6,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.codec.EditEncoder;
+import keel.core.ot.IndexedIntegrator;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -30,13 +31,17 @@ final class EditContext implements StepSink {
   final List<TextJoin> joins = new ArrayList<>();
 
   private final VersionVector version;
-  private final StepSink integrator;
+  private final IndexedIntegrator integrator;
   private final EditEncoder encoder;
   private final long firstId;
   private long nextId;
 
   EditContext(
-      NodeTable nodes, VersionVector version, StepSink integrator, int siteIndex, long timestamp) {
+      NodeTable nodes,
+      VersionVector version,
+      IndexedIntegrator integrator,
+      int siteIndex,
+      long timestamp) {
     this.nodes = nodes;
     this.sites = nodes.sites;
     this.version = version;
@@ -99,8 +104,12 @@ final class EditContext implements StepSink {
 
   @Override
   public void removeEntry(long node, long entryId) {
-    integrator.removeEntry(node, entryId);
-    encoder.removeEntry(node, entryId);
+    EntryKind kind = integrator.removeAnyEntry(node, entryId);
+    if (kind != null && kind.isContent()) {
+      encoder.removeContentEntry(node, entryId);
+    } else {
+      encoder.removeEntry(node, entryId);
+    }
   }
 
   @Override

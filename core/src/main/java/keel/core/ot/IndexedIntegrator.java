@@ -91,6 +91,11 @@ public final class IndexedIntegrator implements StepSink {
 
   @Override
   public void removeEntry(long nodeId, long entryId) {
+    removeAnyEntry(nodeId, entryId);
+  }
+
+  /** As {@link #removeEntry}; returns the kind of the entry, or null for a no-op. */
+  public @Nullable EntryKind removeAnyEntry(long nodeId, long entryId) {
     Node node = touchNode(nodeId);
     EntryKind kind = entries.removeEntry(node, entryId, EntryKind.ALL_MASK);
     if (kind == EntryKind.INITIAL
@@ -101,6 +106,7 @@ public final class IndexedIntegrator implements StepSink {
     } else if (kind != null) {
       tree.onEntryRemoved(node, kind, entryId);
     }
+    return kind;
   }
 
   @Override

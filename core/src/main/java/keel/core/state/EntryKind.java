@@ -21,6 +21,9 @@ public enum EntryKind {
 
   public static final int ALL_MASK = -1;
 
+  /** The kinds that a content edit may insert and remove; see {@link ContentSink}. */
+  public static final int CONTENT_MASK = LABEL.getMask() | WORD_CHANGE.getMask();
+
   private static final EntryKind[] VALUES = values();
 
   public static EntryKind fromOrdinal(int ordinal) {
@@ -29,6 +32,10 @@ public enum EntryKind {
 
   public int getMask() {
     return 1 << ordinal();
+  }
+
+  public boolean isContent() {
+    return (getMask() & CONTENT_MASK) != 0;
   }
 
   public boolean isPlacement() {

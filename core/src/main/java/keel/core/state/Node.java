@@ -57,6 +57,9 @@ public final class Node {
   /** Whether the tree has yet to be brought in line with this node's entries; not stored. */
   public boolean isPending;
 
+  /** What the deferred edits that were applied at loading add to the tree hash; not stored. */
+  public long deferredHashChange;
+
   /** The cached node that {@code placement.family()} names; not stored. */
   @Nullable Node placementFamily;
 
@@ -146,6 +149,12 @@ public final class Node {
   /** Returns all entries but the characters, in {@link EntryOrder}; not to be modified. */
   public Entry[] listAllEntries() {
     return wordChanges.size() == 0 ? entries : wordChanges.appendTo(entries);
+  }
+
+  /** Returns whether the open transaction has created this node. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isNew() {
+    return before == this;
   }
 
   public boolean isVisibleOrPinned() {

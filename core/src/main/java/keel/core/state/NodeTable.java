@@ -90,6 +90,11 @@ public final class NodeTable extends NodeSource {
     };
   }
 
+  /** Returns whether the node {@code id} is an object, so that finding it reads no record. */
+  public boolean isCached(long id) {
+    return cache.containsKey(id);
+  }
+
   /** Returns a value that no node has as its {@link Node#visitStamp}. */
   public int createVisitStamp() {
     return ++visitStamp;

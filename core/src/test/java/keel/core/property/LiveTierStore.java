@@ -14,6 +14,11 @@ record LiveTierStore(MemoryNodeStore complete) implements NodeStore {
   }
 
   @Override
+  public boolean hasMemoryArea() {
+    return false;
+  }
+
+  @Override
   public byte[] readRecord(long key) {
     NodeRecord record = complete.records().get(key);
     if (record == null || record.isArchivable()) {

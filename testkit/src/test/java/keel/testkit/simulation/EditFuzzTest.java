@@ -33,6 +33,8 @@ class EditFuzzTest {
           Document document = openDocument(store, 0);
           if (random.nextBoolean()) {
             document.setChangeListener((_, _) -> {});
+          } else if (random.nextBoolean()) {
+            document.setMinDeferredBatchSize(1);
           }
           try {
             document.integrate(List.of(Edit.parse(Fuzzer.mutateBytes(original.bytes(), random))));

@@ -1,0 +1,147 @@
+package keel.core.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.MalformedDataException;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
+import keel.core.document.PendingEdit;
+import org.junit.jupiter.api.Test;
+
+/** A document that defers content edits cannot be told from one that applies them at once. */
+class DeferredEditPropertiesTest {
+  /** Two documents that receive the same edits, and the checkpoints of the deferring one. */
+  private static final class Pair {
+    final Document eager = Document.open(MemoryNodeStore.EMPTY, 0, new Random(1));
+    final Document deferring = Document.open(MemoryNodeStore.EMPTY, 0, new Random(2));
+    MemoryNodeStore store = MemoryNodeStore.EMPTY;
+    DocumentSnapshot unfinishedCheckpoint;
+    List<Object> expectedCheckpoint;
+
+    Pair() {
+      eager.setMinDeferredBatchSize(Integer.MAX_VALUE);
+      deferring.setMinDeferredBatchSize(1);
+    }
+
+    void integrate(List<Edit> edits) {
+      eager.integrate(edits);
+      deferring.integrate(edits);
+    }
+
+    void advanceCheckpoint() {
+      if (unfinishedCheckpoint == null) {
+        unfinishedCheckpoint = deferring.createSnapshot();
+        expectedCheckpoint = Dumps.describeDocument(eager);
+        return;
+      }
+      store =
+          store.withChanges(
+              unfinishedCheckpoint.encodeHeader(), unfinishedCheckpoint.encodeChangedRecords());
+      deferring.installCheckpoint(unfinishedCheckpoint, store);
+      unfinishedCheckpoint = null;
+      assertThat(Dumps.describeDocument(Document.open(store, 0, new Random(3))))
+          .isEqualTo(expectedCheckpoint);
+    }
+
+    void assertSameState() {
+      assertThat(Dumps.describeDocument(deferring.createSnapshot()))
+          .isEqualTo(Dumps.describeDocument(eager));
+    }
+  }
+
+  @Test
+  void readsCheckpointsAndRollbacksAgreeWithEagerIntegration() {
+    AtomicInteger deferringBatchCount = new AtomicInteger();
+    RandomHistory.forEachSeed(
+        150,
+        history -> {
+          history.runSteps(150);
+          history.synchronizeAll();
+          List<Edit> edits =
+              history.replicas.getFirst().log.stream().map(Replica.Message::edit).toList();
+          Random random = history.random;
+          Pair pair = new Pair();
+          pair.integrate(edits.subList(0, 1));
+          for (int start = 1, end; start < edits.size(); start = end) {
+            end = Math.min(edits.size(), start + 1 + random.nextInt(6));
+            List<Edit> batch = edits.subList(start, end);
+            switch (random.nextInt(8)) {
+              case 0, 1, 2, 3 -> pair.advanceCheckpoint();
+              case 4 -> pair.deferring.applyDeferredEdits(1);
+              case 5, 6 -> failBatch(pair.deferring, batch);
+              default -> pair.assertSameState();
+            }
+            pair.integrate(batch);
+            deferringBatchCount.addAndGet(Math.min(1, pair.deferring.getDeferredNodeCount()));
+            assertThat(Dumps.listAllNodes(pair.deferring))
+                .isEqualTo(Dumps.listAllNodes(pair.eager));
+          }
+          assertThat(Dumps.describeDocument(pair.deferring))
+              .isEqualTo(Dumps.describeDocument(pair.eager));
+          assertThat(pair.deferring.getDeferredNodeCount()).isZero();
+        });
+    assertThat(deferringBatchCount).hasValueGreaterThan(500);
+  }
+
+  @Test
+  void mergeBeyondTheMemoryBoundAgreesWithEagerIntegration() {
+    Random random = new Random(1);
+    Document author = Document.open(MemoryNodeStore.EMPTY, 1, random);
+    NodeContent root =
+        new NodeContent(
+            "book",
+            "",
+            "",
+            Map.of(),
+            List.of(),
+            Collections.nCopies(2000, NodeContent.of("para", "", "text")));
+    Pair pair = new Pair();
+    pair.integrate(List.of(commitEdit(author, new Operation.Insert(null, Position.LAST, root))));
+    pair.advanceCheckpoint();
+    pair.advanceCheckpoint();
+    List<Id> paragraphs = author.getChildren(author.getRootId());
+    for (int batchIndex = 0; batchIndex < 200; batchIndex++) { // 20 MB of edits.
+      List<Edit> batch = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        // The skew fills some chains to their limit.
+        Id node = paragraphs.get(random.nextInt(1 + random.nextInt(paragraphs.size())));
+        String label = (batchIndex + "." + index + " ").repeat(random.nextInt(400));
+        batch.add(commitEdit(author, new Operation.Relabel(node, label)));
+      }
+      pair.integrate(batch);
+      if (batchIndex == 110 || batchIndex == 140) {
+        pair.advanceCheckpoint();
+      }
+    }
+    assertThat(pair.deferring.getDeferredNodeCount()).isPositive();
+    pair.assertSameState();
+    assertThat(pair.deferring.getTreeHash()).isEqualTo(author.getTreeHash());
+  }
+
+  /** Integrates {@code batch} followed by a duplicate, which rolls all of it back. */
+  private static void failBatch(Document document, List<Edit> batch) {
+    List<Edit> invalid = new ArrayList<>(batch);
+    invalid.add(batch.getFirst());
+    assertThatThrownBy(() -> document.integrate(invalid))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  private static Edit commitEdit(Document document, Operation operation) {
+    PendingEdit pending = document.prepareEdit("", List.of(operation), 1);
+    pending.commit();
+    return pending.getEdit();
+  }
+}
