@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import keel.storage.StorageException.Code;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a manual to an empty directory, under a new device id, while its peer may be running. The
@@ -133,10 +134,15 @@ final class Backup {
     return source.listFiles().stream()
         .filter(
             name ->
-                FileNames.parse(name) != null
+                isCopiedKind(FileNames.parse(name))
                     || salvageNames.contains(name)
                     || sideFileNames.contains(name))
         .toList();
+  }
+
+  /** A mirror is valid for one device id only; the copy's first start writes its own. */
+  private static boolean isCopiedKind(FileNames.@Nullable Numbered file) {
+    return file != null && file.kind() != FileNames.Kind.MIRROR;
   }
 
   /** Returns the valid prefix of a log, with the checksums of the target's device id. */

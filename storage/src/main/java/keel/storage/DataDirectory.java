@@ -150,6 +150,8 @@ public final class DataDirectory {
     Closeable lock = acquireLock(false);
     try {
       MonitoredDisk monitored = new MonitoredDisk(disk);
+      new LogRestorer(monitored, manifest.deviceId())
+          .restoreLogs(() -> Checkpoint.read(monitored, _ -> List.of()).firstLog());
       Recovery recovery = Recovery.read(monitored, manifest, environment.random());
       LogTail tail = new LogTail(monitored);
       while (tail.restoreMarker(recovery.logs().getLast())) {

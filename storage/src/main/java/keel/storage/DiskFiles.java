@@ -87,7 +87,7 @@ final class DiskFiles {
     return new StorageSizes(
         sizes[FileNames.Kind.LIVE.ordinal()],
         sizes[FileNames.Kind.MEMORY.ordinal()],
-        sizes[FileNames.Kind.LOG.ordinal()],
+        sizes[FileNames.Kind.LOG.ordinal()] + sizes[FileNames.Kind.MIRROR.ordinal()],
         sizes[FileNames.Kind.EDITS.ordinal()],
         sizes[FileNames.Kind.REPLIES.ordinal()]);
   }

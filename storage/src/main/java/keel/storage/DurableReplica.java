@@ -260,6 +260,7 @@ final class DurableReplica implements Replica {
         var _ = scrubFiles();
       }
       log.requestSync();
+      log.requestMirrorSync();
       server.expireImages();
       checkpointer.startCheckpointIfDue();
     }

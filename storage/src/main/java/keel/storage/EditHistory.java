@@ -104,6 +104,7 @@ final class EditHistory {
       Failures.IoAction archiveLog =
           () -> {
             segment.writeEdits(disk, LogContent.readSealed(disk, log).edits());
+            DiskFiles.deleteQuietly(disk, LogMirror.getFileName(log.sequence()));
             DiskFiles.deleteQuietly(disk, log.getFileName());
           };
       done =

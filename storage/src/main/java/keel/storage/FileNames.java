@@ -20,6 +20,7 @@ final class FileNames {
   /** The kinds of numbered file. */
   enum Kind {
     LOG("wal"),
+    MIRROR("mirror"),
     EDITS("edits"),
     LIVE("live"),
     MEMORY("memory"),

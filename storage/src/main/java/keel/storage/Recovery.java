@@ -44,6 +44,7 @@ record Recovery(
     archived.forEach(history::addSegment);
     Set<ArchiveSegment> currentSegments = new HashSet<>(archived);
     List<String> garbage = new ArrayList<>();
+    List<FileNames.Numbered> mirrors = new ArrayList<>();
     long lastFileNumber = 0;
     for (String name : names) {
       FileNames.Numbered file = FileNames.parse(name);
@@ -57,6 +58,8 @@ record Recovery(
         if (!currentSegments.contains(ArchiveSegment.fromName(file))) {
           garbage.add(name);
         }
+      } else if (file.kind() == FileNames.Kind.MIRROR) {
+        mirrors.add(file);
       } else {
         lastFileNumber = Math.max(lastFileNumber, file.number());
         if (!tableNames.contains(name)) {
@@ -77,6 +80,12 @@ record Recovery(
       history.recoverGap(gap);
     }
     List<LogContent> logs = readLogs(disk, manifest, checkpoint.firstLog(), logSequences, garbage);
+    for (FileNames.Numbered mirror : mirrors) {
+      if (!logSequences.contains(mirror.number())
+          || garbage.contains(FileNames.format(FileNames.Kind.LOG, mirror.number()))) {
+        garbage.add(mirror.toString());
+      }
+    }
     Document document =
         Failures.decode(
             FileNames.CHECKPOINT,
@@ -98,13 +107,16 @@ record Recovery(
     // The checkpoint that makes a file garbage must be durable before the file is deleted.
     disk.syncDirectory();
     for (LogContent log : logs) {
-      try (DiskFile file = disk.openFile(log.index().getFormat().getFileName(), true)) {
+      LogFormat format = log.index().getFormat();
+      long end = log.endOffset() + (log.isSealed() ? LogFormat.END_BYTES : 0);
+      try (DiskFile file = disk.openFile(format.getFileName(), true)) {
         // After a failed fsync, the kernel may cache pages as clean that never reached the disk.
-        long end = log.endOffset() + (log.isSealed() ? LogFormat.END_BYTES : 0);
         byte[] unsynced = file.read(log.durableOffset(), (int) (end - log.durableOffset()));
         file.write(log.durableOffset(), unsynced, unsynced.length);
         file.sync();
       }
+      // The last log continues, so it loses its end record.
+      LogMirror.resetFile(disk, format, (int) (log.equals(logs.getLast()) ? log.endOffset() : end));
     }
     for (String name : garbage) {
       disk.deleteFile(name);

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import keel.core.NodeRecord;
 import keel.core.document.Document;
-import keel.storage.SalvageFile.Step;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +99,7 @@ final class Repair {
     Document header =
         checkpoint == null ? null : Document.open(checkpoint.store(), 0, new SplittableRandom(0));
     long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
+    new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
     List<RecordTable> replyTables = checkpoint == null ? List.of() : checkpoint.replyTables();
     ArchiveRepair archive =
         new ArchiveRepair(
@@ -182,6 +182,12 @@ final class Repair {
         problem + "; intact edits are salvaged, and a damaged one is lost unless a peer has it");
     LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
     new SalvageFile(manifest.manualId(), logs.replies, logs.listSteps()).write(disk);
+    // The mirrors go first, or they would be restored into the new log.
+    quarantine.moveFiles(
+        FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
+            .filter(mirror -> mirror.number() >= firstLog)
+            .map(Object::toString)
+            .toList());
     quarantine.moveFiles(logs.fileNames);
     DiskFiles.replaceFile(
         disk, FileNames.format(FileNames.Kind.LOG, firstLog), FileFormat.LOG.encodeHeader());
@@ -197,9 +203,9 @@ final class Repair {
         "the edit archive is incomplete, so the manual is fetched from another peer and the"
             + " intact edits are reapplied");
     LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
-    List<Step> steps = new ArrayList<>();
-    archive.forEachBlock(steps::addAll);
-    steps.addAll(logs.listSteps());
+    SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
+    archive.forEachBlock(salvage::addSteps);
+    salvage.addSteps(logs.listSteps());
     List<byte[]> replies = new ArrayList<>();
     for (RecordTable table : replyTables.reversed()) {
       for (Iterator<NodeRecord> records = table.scanRecords(); records.hasNext(); ) {
@@ -207,7 +213,7 @@ final class Repair {
       }
     }
     replies.addAll(logs.replies);
-    new SalvageFile(manifest.manualId(), replies, steps).write(disk);
+    salvage.finish(replies);
     DiskFiles.commitRename(disk, FileNames.MANIFEST, FileNames.PENDING_MANIFEST);
     removeManualFiles();
   }

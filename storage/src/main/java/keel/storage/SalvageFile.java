@@ -2,6 +2,7 @@ package keel.storage;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import keel.core.ByteReader;
@@ -29,9 +30,11 @@ record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.Step> s
   /** An intact edit. */
   record Salvaged(Edit edit) implements Step {}
 
+  /** Returns the names in ascending order of number. */
   static List<String> listNames(Disk disk) throws IOException {
     List<String> names = new ArrayList<>(disk.listFiles());
     names.removeIf(name -> !name.startsWith(PREFIX) || name.endsWith(FileNames.TEMPORARY_SUFFIX));
+    names.sort(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
     return names;
   }
 

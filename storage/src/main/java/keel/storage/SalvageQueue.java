@@ -1,13 +1,16 @@
 package keel.storage;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
+import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.storage.SalvageFile.Barrier;
@@ -26,7 +29,7 @@ final class SalvageQueue {
   private final List<String> notes;
 
   /** For each file, the steps that have not been passed. */
-  private final Map<String, List<Step>> remainingSteps = new TreeMap<>();
+  private final Map<String, List<Step>> remainingSteps = new LinkedHashMap<>();
 
   SalvageQueue(
       DurableReplica replica, Disk disk, StorageEnvironment environment, Consumer<byte[]> replies)
@@ -40,7 +43,10 @@ final class SalvageQueue {
         SalvageFile file = SalvageFile.read(disk, name);
         if (file.manualId().equals(replica.getManifest().manualId())) {
           file.replies().forEach(replies);
-          remainingSteps.put(name, new ArrayList<>(file.steps()));
+          // After a second join, nearly all edits are held, and together they exceed the heap.
+          remainingSteps.put(
+              name,
+              file.steps().stream().filter(this::isPending).collect(toCollection(ArrayList::new)));
         }
       } catch (StorageException e) {
         if (MonitoredDisk.reportDamage(disk, e).getCode() != StorageException.Code.CORRUPT) {
@@ -57,7 +63,32 @@ final class SalvageQueue {
         waitingEditCount += isMissingEdit(step) ? 1 : 0;
       }
     }
-    return new RepairStatus(notes, waitingEditCount);
+    List<String> allNotes = new ArrayList<>(notes);
+    remainingSteps.forEach(
+        (name, steps) -> {
+          if (!steps.isEmpty()
+              && steps.getFirst() instanceof Barrier barrier
+              && isPending(barrier)) {
+            allNotes.add(describeBarrier(name, barrier));
+          }
+        });
+    return new RepairStatus(allNotes, waitingEditCount);
+  }
+
+  private String describeBarrier(String name, Barrier barrier) {
+    List<String> ranges = new ArrayList<>();
+    SiteRanges.subtract(barrier.required().toHistoryGap().to(), getVersion())
+        .toHistoryGap()
+        .to()
+        .forEachSite(
+            (site, last) ->
+                ranges.add(
+                    new Id(site, getVersion().getCounter(site) + 1) + " to " + new Id(site, last)));
+    return "the edits in "
+        + name
+        + " wait for the edits "
+        + String.join(", ", ranges)
+        + "; those that no other peer or salvage file has are lost";
   }
 
   /** Applies the edits that no barrier holds back. */
@@ -85,8 +116,7 @@ final class SalvageQueue {
   private boolean passSteps(List<Step> steps) {
     try {
       while (!steps.isEmpty()
-          && !(steps.getFirst() instanceof Barrier barrier
-              && !barrier.required().isCoveredBy(getVersion()))) {
+          && !(steps.getFirst() instanceof Barrier barrier && isPending(barrier))) {
         List<Edit> edits = new ArrayList<>();
         while (edits.size() < steps.size() && steps.get(edits.size()) instanceof Salvaged next) {
           edits.add(next.edit());
@@ -99,6 +129,12 @@ final class SalvageQueue {
       return false;
     }
     return steps.stream().noneMatch(this::isMissingEdit);
+  }
+
+  private boolean isPending(Step step) {
+    return step instanceof Barrier barrier
+        ? !barrier.required().isCoveredBy(getVersion())
+        : isMissingEdit(step);
   }
 
   private boolean isMissingEdit(Step step) {

@@ -35,6 +35,8 @@ final class WriteAheadLog {
   /** Sealed files that no finished sync has covered, oldest first. */
   private final List<DiskFile> sealedFiles = new ArrayList<>();
 
+  private final LogMirror mirror;
+
   private DiskFile file;
   private LogIndex index;
   private long position;
@@ -59,6 +61,7 @@ final class WriteAheadLog {
     this.environment = environment;
     this.durabilityListener = durabilityListener;
     this.failureListener = failureListener;
+    mirror = new LogMirror(disk);
     index = content.index();
     position = content.endOffset();
     allocatedBytes = position;
@@ -123,6 +126,9 @@ final class WriteAheadLog {
       index.addRecord(run, position);
     }
     lastTicket++;
+    if (localFields == null && mirror.isBatchFull()) {
+      requestSync();
+    }
   }
 
   /** Seals the file and starts the next. An {@link IOException} changes nothing. */
@@ -154,8 +160,14 @@ final class WriteAheadLog {
     startSync();
   }
 
+  /** Starts to sync the mirror if a local edit needs it. Call it about once a second. */
+  void requestMirrorSync() {
+    mirror.requestSync(environment);
+  }
+
   void close() {
     isClosed = true;
+    mirror.close();
     sealedFiles.forEach(DiskFiles::closeQuietly);
     DiskFiles.closeQuietly(file);
   }
@@ -169,11 +181,13 @@ final class WriteAheadLog {
     DiskFile current = file;
     long ticket = lastTicket;
     long offset = position;
-    environment.sync().execute(() -> syncFiles(sealed, current, ticket, offset));
+    LogMirror.Batch batch = mirror.takeBatch();
+    environment.sync().execute(() -> syncFiles(sealed, current, ticket, offset, batch));
   }
 
   /** Runs on the sync executor. */
-  private void syncFiles(List<DiskFile> sealed, DiskFile current, long ticket, long offset) {
+  private void syncFiles(
+      List<DiskFile> sealed, DiskFile current, long ticket, long offset, LogMirror.Batch batch) {
     try {
       for (DiskFile sealedFile : sealed) {
         sealedFile.sync();
@@ -188,6 +202,7 @@ final class WriteAheadLog {
       return;
     }
     environment.owner().execute(() -> finishSync(sealed.size(), ticket, offset));
+    mirror.writeBatch(batch);
   }
 
   private void finishSync(int sealedCount, long ticket, long offset) {
@@ -217,6 +232,7 @@ final class WriteAheadLog {
     } catch (IOException e) {
       throw createFailure("write", e);
     }
+    mirror.addRecord(getSequence(), position, record);
     position += record.length;
   }
 

@@ -59,7 +59,7 @@ class CorruptionTest {
     LogFormat format = new LogFormat(replica.getManifest().deviceId(), 1);
     long end = LogContent.read(disk, format).endOffset() - LogFormat.MARKER_BYTES;
     for (int offset = 0; offset < end; offset++) {
-      MemoryDisk damaged = disk.copyAfterKill();
+      MemoryDisk damaged = copyWithoutMirror();
       damaged.flipBit(format.getFileName(), offset * 8L + runtime.random.nextInt(8));
       assertFails(Code.CORRUPT, format.getFileName(), () -> open(runtime, damaged));
     }
@@ -127,8 +127,15 @@ class CorruptionTest {
     return LogContent.read(disk, new LogFormat(replica.getManifest().deviceId(), 1)).endOffset();
   }
 
-  private MemoryDisk copyWithoutLastMarker() throws IOException {
+  /** Models a power loss before the first sync of the mirror. */
+  private MemoryDisk copyWithoutMirror() throws IOException {
     MemoryDisk copy = disk.copyAfterKill();
+    copy.deleteFile(LogMirror.getFileName(1));
+    return copy;
+  }
+
+  private MemoryDisk copyWithoutLastMarker() throws IOException {
+    MemoryDisk copy = copyWithoutMirror();
     try (DiskFile file = copy.openFile(FIRST_LOG, true)) {
       byte[] zeros = new byte[LogFormat.MARKER_BYTES];
       file.write(readLogEnd() - zeros.length, zeros, zeros.length);

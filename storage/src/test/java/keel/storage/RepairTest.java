@@ -33,6 +33,9 @@ class RepairTest {
     runtime.await(replica.writeCheckpoint());
     saveInserts(runtime, replica, 2);
     for (String name : disk.listFiles()) {
+      if (name.endsWith(".mirror")) {
+        continue; // Each start rewrites it without a note; see LogMirrorTest.
+      }
       int size = DiskFiles.readFile(disk, name).length;
       for (int offset : name.endsWith(".wal") ? List.of(1) : List.of(1, 14, size - 1)) {
         boolean hasCrashed = true;
@@ -85,15 +88,19 @@ class RepairTest {
     Replica colleague = join(runtime, replica, new MemoryDisk());
     saveInserts(runtime, replica, 1);
     List<String> beforeDamage = dump(replica.getDocument());
-    save(runtime, colleague, new Operation.Relabel(getChapter(colleague, 2), "remote label"));
+    EditReceipt damagedEdit =
+        save(runtime, colleague, new Operation.Relabel(getChapter(colleague, 2), "remote label"));
     sendEdits(runtime, colleague, replica);
     EditReceipt receipt = runtime.await(submitInsert(replica, "unsent", "key"));
     MemoryDisk damaged = disk.copyAfterKill();
     flipBitInText(damaged, ".wal", "remote label");
+    flipBitInText(damaged, ".mirror", "remote label");
 
     Replica repaired = openOrRepair(damaged);
     assertThat(dump(repaired.getDocument())).isEqualTo(beforeDamage);
     assertThat(repaired.getRepairStatus().waitingEditCount()).isEqualTo(1);
+    assertThat(repaired.getRepairStatus().notes().getLast())
+        .contains("salvage-1 wait for the edits", " to " + damagedEdit.edit());
 
     sendEdits(runtime, colleague, repaired);
     repaired.runMaintenance();
@@ -119,6 +126,26 @@ class RepairTest {
     Replica rejoined = join(runtime, replica, damaged);
     rejoined.runMaintenance();
     assertThat(dump(rejoined.getDocument())).isEqualTo(dump(joiner.getDocument()));
+  }
+
+  @Test
+  void secondJoinReappliesAnArchiveOfSeveralSalvageFilesInOrder() throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, replica, joinerDisk);
+    for (int index = 0; index < 5; index++) {
+      runtime.await(submitInsert(joiner, "x".repeat(SalvageWriter.FILE_BYTES / 2), null));
+    }
+    runtime.await(joiner.writeCheckpoint());
+    MemoryDisk damaged = joinerDisk.copyAfterKill();
+    damaged.deleteFile(FileNames.listNumbered(damaged, FileNames.Kind.LIVE).getFirst().toString());
+
+    assertThat(openOrRepair(damaged)).isNull();
+    assertThat(SalvageFile.listNames(damaged)).hasSize(3);
+    Replica rejoined = join(runtime, replica, damaged);
+    rejoined.runMaintenance();
+    runtime.runAllTasks();
+    assertThat(dump(rejoined.getDocument()).equals(dump(joiner.getDocument()))).isTrue();
+    assertThat(SalvageFile.listNames(damaged)).isEmpty();
   }
 
   @Test

@@ -69,6 +69,10 @@ class FileFuzzTest {
           int usedBytes = name.endsWith(".wal") ? 1500 : bytes.length;
           DiskFiles.writeFile(
               copy, name, Fuzzer.mutateBytes(Arrays.copyOf(bytes, usedBytes), random));
+          boolean isUnmirrored = name.endsWith(".wal") && random.nextBoolean();
+          if (isUnmirrored) {
+            copy.deleteFile(name.replace(".wal", ".mirror"));
+          }
           Repair.requestRepair(copy);
           DataDirectory directory = new DataDirectory(copy);
           Replica replica;
@@ -80,7 +84,7 @@ class FileFuzzTest {
           }
           assertThat(replica.getDocument().getTreeHash())
               .as(name)
-              .isIn(name.endsWith(".wal") ? treeHashes : List.of(treeHashes.getLast()));
+              .isIn(isUnmirrored ? treeHashes : List.of(treeHashes.getLast()));
           awaitResult(replica.close());
           assertThat(directory.verify().problems()).as(name).isEmpty();
           return !directory.readRepairNotes().isEmpty();

@@ -14,6 +14,39 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
   private static final int LOG_HEADER_BYTES = 12;
   private static final int LOG_FRAME_BYTES = 8;
 
+  /**
+   * A damaged log record.
+   *
+   * @param content the bytes before the damage, one character each
+   */
+  record LogDamage(String fileName, int offset, String content) {
+    /**
+     * Excuses the edits of the record, but only if a second fault has kept it from the mirror. Call
+     * it before a start.
+     */
+    void excuseUnmirroredEdits(Simulation simulation, Machine machine) {
+      DiskRecord disk = machine.diskRecord;
+      String log = machine.readFile(fileName);
+      if (!disk.mayLackMirroredRecords
+          || log.isEmpty()
+          || machine.readFile(fileName.replace(".wal", ".mirror")).startsWith(content, offset)) {
+        return;
+      }
+      simulation.countBranch(Branch.DAMAGED_RECORD_NOT_MIRRORED);
+      disk.hasUnmirroredDamage = true;
+      disk.hasDamagedReplies = true;
+      for (int index = 0; index < simulation.ledger.getEditCount(); index++) {
+        EditRecord record = simulation.ledger.getRecord(index);
+        String edit = new String(record.edit().bytes(), StandardCharsets.ISO_8859_1);
+        // A later remote edit may depend on the record. Its author answers for it.
+        if (content.contains(edit)
+            || (!record.disk().equals(disk) && log.indexOf(edit, offset) >= 0)) {
+          disk.damaged.set(index);
+        }
+      }
+    }
+  }
+
   void damageFile() {
     List<String> names = new ArrayList<>(machine.disk.listFiles());
     names.removeIf(name -> name.startsWith("damaged-") || name.equals("repairs.txt"));
@@ -45,30 +78,22 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
     }
   }
 
-  /** One bit may cost the edits of one log record. A second may cost anything. */
+  /**
+   * One bit may cost replies or, see {@link LogDamage}, a log record. A second may cost anything.
+   */
   private void recordDamage(String name, byte[] bytes, int offset) {
     DiskRecord disk = machine.diskRecord;
-    disk.hasDamagedReplies |= name.endsWith(".wal") || name.endsWith(".replies");
+    disk.hasDamagedReplies |= name.endsWith(".replies");
     if (++disk.flippedBitCount > 1) {
       disk.damaged.set(0, simulation.ledger.getEditCount());
       disk.hasDamagedReplies = true;
     } else if (name.endsWith(".wal")) {
-      String logRecord = readRecordAt(bytes, offset);
-      String rest = new String(bytes, offset, bytes.length - offset, StandardCharsets.ISO_8859_1);
-      for (int index = 0; index < simulation.ledger.getEditCount(); index++) {
-        EditRecord record = simulation.ledger.getRecord(index);
-        String edit = new String(record.edit().bytes(), StandardCharsets.ISO_8859_1);
-        // Nothing tells whether a later remote edit depends on the record. Its author answers for
-        // it.
-        if (logRecord.contains(edit) || (!record.disk().equals(disk) && rest.contains(edit))) {
-          disk.damaged.set(index);
-        }
-      }
+      disk.logDamage = locateDamage(name, bytes, offset);
     }
   }
 
-  /** Returns the record that includes {@code offset}, or the file header. */
-  private static String readRecordAt(byte[] log, int offset) {
+  /** Finds the record that includes {@code offset}, or the file header. */
+  private LogDamage locateDamage(String name, byte[] log, int offset) {
     ByteBuffer buffer = ByteBuffer.wrap(log);
     int start = 0;
     int end = LOG_HEADER_BYTES;
@@ -76,6 +101,7 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
       start = end;
       end = start + LOG_FRAME_BYTES + Math.clamp(buffer.getInt(start), 0, log.length);
     }
-    return new String(log, start, Math.min(end, log.length) - start, StandardCharsets.ISO_8859_1);
+    String content = machine.readFile(name).substring(start, Math.min(end, log.length));
+    return new LogDamage(name, start, content);
   }
 }

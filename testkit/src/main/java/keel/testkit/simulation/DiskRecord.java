@@ -1,6 +1,7 @@
 package keel.testkit.simulation;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** What one data directory has promised, across all processes that have used it. */
 final class DiskRecord {
@@ -13,7 +14,19 @@ final class DiskRecord {
   /** Its edits that were not yet promised when it was copied; the copy may spread them. */
   final BitSet copiedEarly = new BitSet();
 
+  /** The edits that it has shown together with the memory area. */
+  final BitSet shownCompletely = new BitSet();
+
   int flippedBitCount;
+
+  /** The log record that the first flipped bit is in, until a start has completed. */
+  BitFlip.@Nullable LogDamage logDamage;
+
+  /** Whether a power loss or an I/O error has occurred since the last undisturbed start. */
+  boolean mayLackMirroredRecords;
+
+  /** Whether the mirror lacked the record of {@link #logDamage} at a start. */
+  boolean hasUnmirroredDamage;
 
   /** Whether a power loss may have torn a write since the last completed start. */
   boolean mayHaveTornWrite;
@@ -29,13 +42,26 @@ final class DiskRecord {
     promised.set(record.index());
   }
 
+  /** Returns whether a log record may have been damaged without an intact second copy. */
+  boolean mayHaveLostLogRecord() {
+    return hasUnmirroredDamage || flippedBitCount > 1;
+  }
+
+  /** A peer that has met a flipped bit is not observed until it has repaired itself. */
+  boolean mayHaveHeldCompletely(BitSet edits) {
+    return flippedBitCount > 0 || Ledger.subtract(edits, shownCompletely).isEmpty();
+  }
+
   DiskRecord copy() {
     DiskRecord copy = new DiskRecord();
     copy.promised.or(promised);
     copy.damaged.or(damaged);
     copy.flippedBitCount = flippedBitCount;
     copy.hasDamagedReplies = hasDamagedReplies;
+    copy.hasUnmirroredDamage = hasUnmirroredDamage;
     copy.mayHaveTornWrite = mayHaveTornWrite;
+    copy.logDamage = logDamage;
+    copy.mayLackMirroredRecords = true;
     copy.isComplete = isComplete;
     return copy;
   }

@@ -108,7 +108,8 @@ record FinalChecker(Simulation simulation) {
 
   /**
    * A peer without the memory area cannot go on if it shows an edit of which faults have destroyed
-   * every stored copy and every complete state. Its user has to join again in an empty directory.
+   * every stored copy and every complete state. That takes the loss of its source and of every
+   * witness. Its user has to join again in an empty directory.
    */
   private boolean replaceStrandedJoins() {
     BitSet obtainable = new BitSet();
@@ -128,8 +129,10 @@ record FinalChecker(Simulation simulation) {
       BitSet unique = Ledger.subtract(Objects.requireNonNull(peer.observation).edits(), obtainable);
       for (EditRecord record : simulation.ledger.listRecords(unique)) {
         Machine machine = peer.machine;
-
-        if (!peer.isStopped() && isDestroyed(record) && !isStored(replica, record.edit())) {
+        if (!peer.isStopped()
+            && isDestroyed(record.disk())
+            && countDestroyedHolders(record) >= 2
+            && !isStored(replica, record.edit())) {
           checkStrandedJoin(peer, replica);
           simulation.countBranch(Branch.JOIN_STRANDED);
           machine.replaceDisk(new MemoryDisk(), new DiskRecord());
@@ -175,11 +178,18 @@ record FinalChecker(Simulation simulation) {
     }
   }
 
-  /** Returns whether the directory in which an edit was made is damaged or gone. */
-  private boolean isDestroyed(EditRecord record) {
-    return record.disk().flippedBitCount > 0
-        || simulation.machines.stream()
-            .noneMatch(machine -> machine.diskRecord.equals(record.disk()));
+  private long countDestroyedHolders(EditRecord record) {
+    BitSet edit = new BitSet();
+    edit.set(record.index());
+    return simulation.listDiskRecords().stream()
+        .filter(disk -> isDestroyed(disk) && disk.mayHaveHeldCompletely(edit))
+        .count();
+  }
+
+  /** Returns whether a directory is damaged or gone. */
+  private boolean isDestroyed(DiskRecord disk) {
+    return disk.flippedBitCount > 0
+        || simulation.machines.stream().noneMatch(machine -> machine.diskRecord.equals(disk));
   }
 
   private BitSet getShownEdits() {

@@ -1,7 +1,13 @@
 package keel.testkit.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import keel.replication.PeerAddress;
 import keel.storage.StorageException;
+import keel.storage.disk.DiskFile;
 import keel.storage.disk.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +18,9 @@ final class Machine {
 
   MemoryDisk disk = new MemoryDisk();
   DiskRecord diskRecord = new DiskRecord();
+
+  /** Those of the disks that this machine had before, which are destroyed. */
+  final List<DiskRecord> formerDiskRecords = new ArrayList<>();
 
   /** Whether an injected fault may make the running peer's I/O fail. */
   boolean hasDiskFault;
@@ -79,6 +88,7 @@ final class Machine {
     if (isPowerLoss) {
       diskRecord.mayHaveTornWrite = true;
     }
+    diskRecord.mayLackMirroredRecords |= isPowerLoss || hasDiskFault;
     disk = isPowerLoss ? disk.copyAfterPowerLoss(simulation.random) : disk.copyAfterKill();
     hasDiskFault = false;
     isCrashTransient = false;
@@ -93,7 +103,20 @@ final class Machine {
     crashAndRestart(true);
     simulation.trace(this, "gets another disk, which has promised " + record.promised);
     disk = newDisk;
+    formerDiskRecords.add(diskRecord);
     diskRecord = record;
+  }
+
+  /** Returns the content of a file, one character for each byte; empty if it does not exist. */
+  String readFile(String name) {
+    if (!disk.listFiles().contains(name)) {
+      return "";
+    }
+    try (DiskFile file = disk.openFile(name, false)) {
+      return new String(file.read(0, (int) file.getSize()), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

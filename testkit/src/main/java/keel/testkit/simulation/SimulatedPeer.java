@@ -1,7 +1,5 @@
 package keel.testkit.simulation;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,7 +24,6 @@ import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
-import keel.storage.disk.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +91,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
             settings.checkpointPolicy());
     DataDirectory directory = new DataDirectory(machine.disk);
     int noteCount = directory.readRepairNotes().size();
+    DiskRecord disk = machine.diskRecord;
+    if (disk.logDamage != null) {
+      disk.logDamage.excuseUnmirroredEdits(simulation, machine);
+    }
     OpenedManual stored = directory.openOrRepair(environment);
     Replica opened = stored == null ? null : stored.replica();
     for (String note : directory.readRepairNotes().stream().skip(noteCount).toList()) {
@@ -102,23 +103,26 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
         simulation.countBranch(Branch.LOG_TAIL_QUARANTINED);
         continue;
       }
+      if (note.contains("; restored from") && note.endsWith(".mirror")) {
+        simulation.countBranch(Branch.LOG_RESTORED_FROM_MIRROR);
+      }
       simulation.countBranch(
           opened == null ? Branch.REJOINED_AFTER_DAMAGE : Branch.REPAIRED_LOCALLY);
       if (machine.diskRecord.flippedBitCount == 0) {
         throw new Violation("storage", "repair of an undamaged disk: " + note);
       }
     }
-    machine.diskRecord.mayHaveTornWrite = false;
+    disk.mayHaveTornWrite = false;
+    disk.mayLackMirroredRecords = false;
+    disk.logDamage = null;
     if (opened == null) {
       Manifest manual = stored == null ? simulation.manifest : stored.manifest();
       excuseFetchedEdits(stored != null);
       synchronizer =
           Synchronizer.forJoin(
               directory, manual.manualId(), manual.secret(), environment, this, this);
-      var _ =
-          synchronizer.getReplica().thenRun(() -> simulation.countBranch(Branch.JOIN_COMPLETED));
+      var _ = synchronizer.getReplica().thenAccept(this::checkJoin);
     } else {
-
       checkRecovery(opened);
       synchronizer = Synchronizer.forReplica(directory, opened, environment, this, this);
     }
@@ -195,7 +199,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     observation = simulation.checker.checkState(document, tree, shownEdits, machine.diskRecord);
     shownEdits = observation.edits();
     checkedDigest = document.getVersion().getDigest();
-    machine.diskRecord.isComplete |= tree.hasMemoryArea();
+    if (tree.hasMemoryArea()) {
+      machine.diskRecord.isComplete = true;
+      machine.diskRecord.shownCompletely.or(shownEdits);
+    }
     if (simulation.isTracing()) {
       simulation.trace(machine, "shows " + shownEdits + ", hasMemoryArea=" + tree.hasMemoryArea());
     }
@@ -320,6 +327,23 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     }
   }
 
+  /** A joiner that lacks the memory area must be able to obtain it from two other directories. */
+  private void checkJoin(Replica joined) {
+    simulation.countBranch(Branch.JOIN_COMPLETED);
+    if (joined.hasMemoryArea()) {
+      return;
+    }
+    BitSet edits = simulation.ledger.selectEdits(joined.getDocument().getVersion());
+    long holderCount =
+        simulation.listDiskRecords().stream()
+            .filter(disk -> disk.mayHaveHeldCompletely(edits))
+            .count();
+    if (holderCount < 2) {
+      simulation.reportViolation(
+          "P1", machine + " is editable, but only its source has the memory area for " + edits);
+    }
+  }
+
   /** A peer that joins again keeps its own edits, but may have held others only in its tables. */
   private void excuseFetchedEdits(boolean isRejoin) {
     DiskRecord disk = machine.diskRecord;
@@ -339,9 +363,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       throw new Violation("P1", "the saved edits " + lost + " are missing, and no note says so");
     }
     for (String name : machine.disk.listFiles()) {
-      if (notes.stream()
-          .anyMatch(note -> note.contains("kept in " + name + "; the log is trunc"))) {
-        String content = readFile(name);
+      if (machine.diskRecord.mayHaveLostLogRecord()
+          && notes.stream()
+              .anyMatch(note -> note.contains("kept in " + name + "; the log is trunc"))) {
+        String content = machine.readFile(name);
         for (EditRecord record : simulation.ledger.listRecords(lost)) {
           if (content.contains(new String(record.edit().bytes(), StandardCharsets.ISO_8859_1))) {
             machine.diskRecord.damaged.set(record.index());
@@ -351,19 +376,11 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     }
   }
 
-  private String readFile(String name) {
-    try (DiskFile file = machine.disk.openFile(name, false)) {
-      return new String(file.read(0, (int) file.getSize()), StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private void checkRecovery(Replica opened) {
     DiskRecord disk = machine.diskRecord;
     BitSet recovered = simulation.ledger.selectEdits(opened.getDocument().getVersion());
     BitSet lost = Ledger.subtract(disk.promised, recovered);
-    if (!lost.isEmpty() && disk.flippedBitCount == 0) {
+    if (!lost.isEmpty() && disk.damaged.isEmpty() && !disk.mayHaveLostLogRecord()) {
       throw new Violation("P1", "the saved edits " + lost + " are missing after a restart");
     }
     if (!lost.isEmpty()) {

@@ -114,6 +114,16 @@ public final class Simulation {
     return List.of(machines.get(inviter).address);
   }
 
+  /** Returns the records of all present and former disks. */
+  List<DiskRecord> listDiskRecords() {
+    List<DiskRecord> records = new ArrayList<>();
+    for (Machine machine : machines) {
+      records.addAll(machine.formerDiskRecords);
+      records.add(machine.diskRecord);
+    }
+    return records;
+  }
+
   /** Fails the run from within a callback, whose exceptions the product might catch. */
   void reportViolation(String promise, String detail) {
     reportViolation(promise, detail, null);
