@@ -3,10 +3,12 @@ package keel.replication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.MalformedDataException;
 import keel.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Batch {
   private static final int TARGET_BYTES = 32 << 10;
-  private static final int MAX_INLINE_COMPRESSION_BYTES = 256 << 10;
 
   /** The uncompressed size. */
   final int byteCount;
@@ -32,6 +33,7 @@ final class Batch {
 
   private byte @Nullable [] payload;
   private @Nullable CompletableFuture<byte[]> body;
+  private @Nullable CompletableFuture<List<Edit>> decoded;
 
   private Batch(int byteCount, int editCount, Counters from, Counters to) {
     this.byteCount = byteCount;
@@ -110,36 +112,66 @@ final class Batch {
     return body != null;
   }
 
-  /** Returns the edits of a fetched batch. */
-  byte[] decompressBody() {
+  /** Starts to decode a fetched batch on {@code worker}, for {@link #takeEdits}. */
+  void prefetchEdits(Executor worker) {
+    if (decoded == null) {
+      decoded = getBody(worker).thenApplyAsync(this::decodeEdits, worker);
+    }
+  }
+
+  /**
+   * Returns the edits of a fetched batch, and frees the prefetched ones. It never waits for the
+   * worker, which may be busy with a checkpoint.
+   *
+   * @throws MalformedDataException if the body is invalid or differs from the announcement
+   */
+  List<Edit> takeEdits() {
+    CompletableFuture<List<Edit>> prefetched = decoded;
+    decoded = null;
+    if (prefetched != null) {
+      if (prefetched.state() == Future.State.SUCCESS) {
+        return prefetched.resultNow();
+      }
+      prefetched.cancel(false);
+    }
+    return decodeEdits(requireBody().join());
+  }
+
+  /** Checks the announcement against the edits, since it is relayed unchanged. Thread-safe. */
+  private List<Edit> decodeEdits(byte[] compressed) {
+    List<Edit> edits = EditCodec.decodeEdits(EditCodec.decompress(compressed, byteCount));
+    Counters reached = Counters.copyOf(from);
+    for (Edit edit : edits) {
+      int previous = reached.setCounter(edit.site(), edit.lastCounter());
+      if (edit.firstCounter() != previous + 1 || edit.lastCounter() > to.getCounter(edit.site())) {
+        throw new MalformedDataException(edit + " was not announced to follow counter " + previous);
+      }
+    }
+    if (!isCoveredBy(reached)) {
+      throw new MalformedDataException("the body lacks announced edits");
+    }
+    return edits;
+  }
+
+  private CompletableFuture<byte[]> requireBody() {
     if (body == null) {
       throw new IllegalStateException("the batch has not been fetched");
     }
-    return EditCodec.decompress(body.join(), byteCount);
+    return body;
   }
 
   /** Returns the edits of a batch that was formed here or fetched. */
   byte[] getPayload() {
-    return payload != null ? payload : decompressBody();
+    return payload != null ? payload : EditCodec.decompress(requireBody().join(), byteCount);
   }
 
-  /** Passes the compressed edits to {@code onBody}: at once, unless the batch is very large. */
-  void loadBody(Context context, Consumer<byte[]> onBody, Consumer<Throwable> onFailure) {
+  /** Yields the compressed edits; the first call for a batch formed here uses {@code worker}. */
+  CompletableFuture<byte[]> getBody(Executor worker) {
     byte[] uncompressed = payload;
     if (uncompressed != null) {
       payload = null;
-      body =
-          byteCount <= MAX_INLINE_COMPRESSION_BYTES
-              ? CompletableFuture.completedFuture(EditCodec.compress(uncompressed))
-              : CompletableFuture.supplyAsync(
-                  () -> EditCodec.compress(uncompressed), context.replica.getWorker());
+      body = CompletableFuture.supplyAsync(() -> EditCodec.compress(uncompressed), worker);
     }
-    if (body == null) {
-      throw new IllegalStateException("the batch has not been fetched");
-    } else if (byteCount <= MAX_INLINE_COMPRESSION_BYTES) {
-      onBody.accept(body.join());
-    } else {
-      context.awaitResult(body, onBody, onFailure);
-    }
+    return requireBody();
   }
 }

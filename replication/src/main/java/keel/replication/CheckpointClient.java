@@ -7,9 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Downloads one checkpoint at a time: to join, to complete an interrupted join, or because a
- * neighbour keeps advising it and no other one streams the missing edits. A download that is
- * interrupted resumes at its next chunk if the same source returns, and otherwise starts again from
- * another source, since two peers' checkpoints differ.
+ * neighbour advises it. A download that is interrupted resumes at its next chunk if the same source
+ * returns, and otherwise starts again from another source, since two peers' checkpoints differ.
  */
 final class CheckpointClient {
   private static final int REQUIRED_ADVICE_COUNT = 3;
@@ -100,7 +99,11 @@ final class CheckpointClient {
         progress.source.address, isMemoryArea, progress.partByteCount, totalByteCount);
   }
 
-  void onAdvice(Connection connection) {
+  void onAdvice(Connection connection, boolean isFaster, long installCount) {
+    if (installCount != connection.inbox.sentInstallCount) {
+      return; // It refers to the version before the latest installation.
+    }
+    connection.inbox.isCheckpointFaster = isFaster;
     connection.inbox.adviceCount++;
     connection.inbox.adviceMillis = context.getMillis();
     maintainDownload();
@@ -168,14 +171,19 @@ final class CheckpointClient {
     for (Connection connection : context.neighbors) {
       if (connection.hasMemoryArea
           && !connection.isSuspect()
-          && (!isComplete
-              || (isAdvising(connection)
-                  && connection.inbox.adviceCount >= REQUIRED_ADVICE_COUNT
-                  && merger.getPendingEditCount() == 0))) {
+          && (!isComplete || shouldFollowAdvice(connection))) {
         sources.add(connection);
       }
     }
     return sources;
+  }
+
+  /** Edits that one neighbour does not store may still come from another. */
+  private boolean shouldFollowAdvice(Connection connection) {
+    Inbox inbox = connection.inbox;
+    return isAdvising(connection)
+        && (inbox.isCheckpointFaster
+            || (inbox.adviceCount >= REQUIRED_ADVICE_COUNT && merger.getPendingEditCount() == 0));
   }
 
   void onOffer(
@@ -247,6 +255,8 @@ final class CheckpointClient {
       endDownload(current, 0);
       for (Connection connection : context.neighbors) {
         connection.inbox.adviceCount = 0;
+        connection.inbox.sentInstallCount++;
+        connection.sendNow(MessageType.CHECKPOINT_INSTALLED.encodeMessage());
       }
       merger.resume();
     } else if (delaysCredit) {

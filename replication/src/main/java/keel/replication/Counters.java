@@ -48,12 +48,18 @@ final class Counters implements Version {
     return counters.size();
   }
 
+  /** Returns the sum of all counters. */
+  long getIdCount() {
+    return counters.values().intStream().asLongStream().sum();
+  }
+
   void clear() {
     counters.clear();
   }
 
-  void setCounter(long site, int counter) {
-    counters.put(site, counter);
+  /** Returns the previous counter. */
+  int setCounter(long site, int counter) {
+    return counters.put(site, counter);
   }
 
   void raiseCounter(long site, int counter) {

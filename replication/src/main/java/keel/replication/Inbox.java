@@ -2,7 +2,9 @@ package keel.replication;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import keel.core.MalformedDataException;
 
 /**
@@ -11,6 +13,9 @@ import keel.core.MalformedDataException;
  */
 final class Inbox {
   private static final int ACKNOWLEDGE_BYTES = Outbox.WINDOW_BYTES / 8;
+
+  /** Decoded edits that wait are copied by each garbage collection, so they are few. */
+  private static final int PREFETCH_ITEM_COUNT = 3;
 
   /** A stream item. */
   sealed interface Item {
@@ -57,6 +62,12 @@ final class Inbox {
   int adviceCount;
 
   long adviceMillis;
+
+  /** Whether the latest advice says that a checkpoint is faster than the edits. */
+  boolean isCheckpointFaster;
+
+  /** The {@link MessageType#CHECKPOINT_INSTALLED} messages sent to this neighbour. */
+  long sentInstallCount;
 
   private final Connection connection;
   private final Map<Long, Batch> awaitedBodies = new HashMap<>();
@@ -114,6 +125,17 @@ final class Inbox {
     }
     awaitedBytes -= batch.byteCount;
     batch.setBody(body);
+  }
+
+  /** Starts to decode the next fetched batches after the head, while the head is merged. */
+  void prefetchEdits(Executor worker) {
+    Iterator<Item> iterator = items.iterator();
+    iterator.next();
+    for (int count = 0; count < PREFETCH_ITEM_COUNT && iterator.hasNext(); count++) {
+      if (iterator.next() instanceof Announcement next && next.batch.hasBody()) {
+        next.batch.prefetchEdits(worker);
+      }
+    }
   }
 
   void consumeItem() {

@@ -199,7 +199,7 @@ final class Merger {
             || !(item instanceof Inbox.Edits edits)) {
           break;
         }
-        stageEdits(connection, edits.message(), 1);
+        stageEdits(connection, edits.message());
         itemCount++;
       }
     } catch (MalformedDataException e) {
@@ -229,8 +229,8 @@ final class Merger {
   private boolean mergeBatch(Connection connection, Batch batch) {
     clearStaged();
     try {
-      stageEdits(connection, batch.decompressBody(), 0);
-      requireAnnounced(batch);
+      connection.inbox.prefetchEdits(context.replica.getWorker());
+      stageBatch(batch);
       if (connection.inbox.announcedEditCount >= BULK_EDIT_COUNT) {
         context.listener.onBulkMerge();
       }
@@ -241,7 +241,7 @@ final class Merger {
       connection.fail("invalid batch: " + e.getMessage());
       return true;
     }
-    stagedVersion.forEachSite(context.version::raiseCounter);
+    batch.to.forEachSite(context.version::raiseCounter);
     clearStaged();
     publishItem(batch);
     connection.inbox.consumeItem();
@@ -249,23 +249,33 @@ final class Merger {
     return true;
   }
 
-  /** Checks the announcement against the staged edits, since it is relayed unchanged. */
-  private void requireAnnounced(Batch batch) {
-    stagedVersion.forEachSite(
+  /** Stages the new edits of a batch. Only a batch that overlaps the version is filtered. */
+  private void stageBatch(Batch batch) {
+    Counters held = new Counters();
+    batch.from.forEachEntry(
         (site, counter) -> {
-          if (counter != batch.to.getCounter(site)
-              || batch.from.getCounter(site) > context.version.getCounter(site)) {
-            throw new MalformedDataException("edits of site " + site + " were not announced");
+          int heldCounter = context.version.getCounter(site);
+          if (heldCounter < counter) {
+            throw new MalformedDataException(
+                "gap in site "
+                    + site
+                    + ": firstCounter="
+                    + (counter + 1)
+                    + ", held "
+                    + heldCounter);
+          } else if (heldCounter > counter) {
+            held.setCounter(site, heldCounter);
           }
         });
-    if (!batch.isCoveredBy(stagedVersion, context.version)) {
-      throw new MalformedDataException("the body lacks announced edits");
+    staged.addAll(batch.takeEdits());
+    if (held.size() > 0) {
+      staged.removeIf(edit -> edit.lastCounter() <= held.getCounter(edit.site()));
     }
   }
 
   /** Stages the new edits. A duplicate costs the decoding of three fields and a few look-ups. */
-  private void stageEdits(Connection connection, byte[] bytes, int offset) {
-    ByteReader reader = new ByteReader(bytes, offset, bytes.length);
+  private void stageEdits(Connection connection, byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes, 1, bytes.length);
     while (reader.hasRemaining()) {
       int byteCount = reader.readCount();
       int start = reader.getPosition();
@@ -332,8 +342,7 @@ final class Merger {
       context.version.raiseCounter(edit.site(), edit.lastCounter());
     }
     if (!context.neighbors.isEmpty()) {
-      boolean isEager = EditCodec.sumBytes(edits) <= Outbox.MAX_EAGER_BYTES;
-      for (Object item : isEager ? edits : Batch.splitEdits(edits)) {
+      for (Object item : Outbox.createItems(edits)) {
         publishItem(item);
       }
     }

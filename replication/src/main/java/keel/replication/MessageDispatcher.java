@@ -103,7 +103,9 @@ final class MessageDispatcher {
       case FETCH -> connection.outbox.onFetch(reader.readVarint());
       case BODY -> merger.onBody(connection, reader.readVarint(), readRest(reader, message));
       case ACKNOWLEDGE -> connection.outbox.onAcknowledge(reader.readVarint());
-      case CHECKPOINT_ADVICE -> checkpointClient.onAdvice(connection);
+      case CHECKPOINT_ADVICE ->
+          checkpointClient.onAdvice(connection, reader.readInt(1) == 1, reader.readVarint());
+      case CHECKPOINT_INSTALLED -> connection.outbox.onCheckpointInstalled();
       case CHECKPOINT_REQUEST ->
           checkpointServer.onRequest(
               connection,

@@ -40,8 +40,13 @@ enum MessageType {
   BODY,
   /** The number of stream items that the sender has consumed. */
   ACKNOWLEDGE,
-  /** The sender does not stream the difference; the receiver needs a checkpoint. */
+  /**
+   * The sender does not stream the difference: 1 if a checkpoint is faster, or 0 if the edits are
+   * not stored; then the number of {@link #CHECKPOINT_INSTALLED} messages that it has received.
+   */
   CHECKPOINT_ADVICE,
+  /** The sender has installed a checkpoint, so the receiver compares versions again. */
+  CHECKPOINT_INSTALLED,
   /** Transfer number; the id (or 0) and next chunk index of a checkpoint to resume. */
   CHECKPOINT_REQUEST,
   /** Transfer number, checkpoint id, chunk counts of the live part and of the whole. */

@@ -31,8 +31,8 @@ final class Outbox {
   private static final int EDIT_OVERHEAD_BYTES = 64;
   private static final int READ_BYTES = 256 << 10;
 
-  /** Above this difference, a checkpoint is both smaller and quicker to install. */
-  private static final long MAX_DIFFERENCE_BYTES = 128 << 20;
+  /** Below this difference, the fixed cost of installing a checkpoint is not repaid. */
+  private static final long MIN_CHECKPOINT_GAIN_BYTES = 16 << 20;
 
   /** After this many advices, a difference of any size is streamed. */
   private static final int MAX_SIZE_ADVICE_COUNT = 30;
@@ -60,6 +60,7 @@ final class Outbox {
   private long exchangeCount;
   private boolean isSynchronized;
   private int adviceCount;
+  private long receivedInstallCount;
   private Replica.@Nullable EditReader reader;
   private boolean isReading;
 
@@ -84,6 +85,13 @@ final class Outbox {
     deferred = new Counters();
     exchange = new VersionExchange(context.version, ++exchangeCount);
     connection.send(exchange.encodeQuery());
+  }
+
+  void onCheckpointInstalled() {
+    receivedInstallCount++;
+    if (exchangeCount > 0) {
+      startExchange();
+    }
   }
 
   void onSummary(ByteReader summary) {
@@ -217,14 +225,31 @@ final class Outbox {
       adviceCount = 0;
       return;
     }
-    if (adviceCount >= MAX_SIZE_ADVICE_COUNT
-        || context.replica.estimateEditBytes(new LoweredVersion(context.version, from))
-            <= MAX_DIFFERENCE_BYTES) {
-      reader = context.replica.openEditReader(new Replica.EditRange(from, to));
+    if (adviceCount < MAX_SIZE_ADVICE_COUNT && isCheckpointFaster(from, to)) {
+      adviseCheckpoint(true);
+      return;
     }
+    reader = context.replica.openEditReader(new Replica.EditRange(from, to));
     if (reader == null) {
-      adviseCheckpoint();
+      adviseCheckpoint(false);
     }
+  }
+
+  /**
+   * Compares merging the difference with installing a checkpoint and reapplying the edits that only
+   * the neighbour has. A byte of either takes about the same time; see journal/heal-time.md.
+   */
+  private boolean isCheckpointFaster(Counters from, Counters to) {
+    long differenceBytes =
+        context.replica.estimateEditBytes(new LoweredVersion(context.version, from));
+    if (differenceBytes <= MIN_CHECKPOINT_GAIN_BYTES || connection.member == null) {
+      return false;
+    }
+    long lackingIdCount = to.getIdCount() - from.getIdCount();
+    long sharedIdCount = context.version.getIdCount() - lackingIdCount;
+    long reappliedIdCount = Math.max(0, connection.member.idCount - sharedIdCount);
+    double savedBytes = differenceBytes * (1 - reappliedIdCount / (double) lackingIdCount);
+    return savedBytes > Math.max(MIN_CHECKPOINT_GAIN_BYTES, context.replica.getCheckpointBytes());
   }
 
   private void readDifference(Replica.EditReader source) {
@@ -234,37 +259,44 @@ final class Outbox {
     isReading = true;
     long exchangeNumber = exchangeCount;
     context.awaitResult(
-        source.readEdits(READ_BYTES),
-        edits -> {
+        source
+            .readEdits(READ_BYTES)
+            .thenApplyAsync(Outbox::createItems, context.replica.getWorker()),
+        items -> {
           if (exchangeNumber == exchangeCount && !connection.isClosed()) {
-            onDifferenceRead(edits);
+            onDifferenceRead(items);
             connection.flush();
           }
         },
         failure -> {
           if (exchangeNumber == exchangeCount && !connection.isClosed()) {
             context.reportWarning("cannot read edits for a neighbour: " + failure.getMessage());
-            adviseCheckpoint();
+            adviseCheckpoint(false);
             connection.flush();
           }
         });
   }
 
-  private void onDifferenceRead(List<Edit> edits) {
+  /** Returns {@code edits} as stream items: themselves if they are few, else batches. */
+  static List<?> createItems(List<Edit> edits) {
+    return EditCodec.sumBytes(edits) > MAX_EAGER_BYTES ? Batch.splitEdits(edits) : edits;
+  }
+
+  private void onDifferenceRead(List<?> items) {
     isReading = false;
-    if (edits.isEmpty()) {
+    if (items.isEmpty()) {
       reader = null;
       adviceCount = 0;
     }
-    difference.addAll(
-        EditCodec.sumBytes(edits) > MAX_EAGER_BYTES ? Batch.splitEdits(edits) : edits);
+    difference.addAll(items);
     drain();
   }
 
   /** Suspends the stream, and compares versions again once the neighbour may have caught up. */
-  private void adviseCheckpoint() {
+  private void adviseCheckpoint(boolean isFaster) {
     isSynchronized = false;
-    connection.send(MessageType.CHECKPOINT_ADVICE.encodeMessage());
+    connection.send(
+        MessageType.CHECKPOINT_ADVICE.encodeMessage(isFaster ? 1 : 0, receivedInstallCount));
     long exchangeNumber = exchangeCount;
     context.scheduler.schedule(
         () -> {
@@ -281,8 +313,8 @@ final class Outbox {
     if (batch == null) {
       throw new MalformedDataException("fetch of stream item " + index + ", which is not on offer");
     }
-    batch.loadBody(
-        context,
+    context.awaitResult(
+        batch.getBody(context.replica.getWorker()),
         body -> connection.sendNow(MessageType.BODY.encodeWithPayload(index, body)),
         failure -> connection.fail("cannot compress edits: " + failure));
   }

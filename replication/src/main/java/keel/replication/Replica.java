@@ -83,6 +83,9 @@ public interface Replica {
   /** Returns the approximate size of the edits that the complete version {@code from} lacks. */
   long estimateEditBytes(Version from);
 
+  /** Returns the size of the tables that a checkpoint transfer reads and its receiver writes. */
+  long getCheckpointBytes();
+
   /** Returns a range of edits that came in a checkpoint and are not stored, or null. */
   @Nullable EditRange getHistoryGap();
 

@@ -98,7 +98,10 @@ public final class Replicator implements LinkListener {
     heartbeatMillis = context.getMillis();
     timer.scheduleAt(0);
     // Loading the native library takes tens of milliseconds, which a heal should not wait for.
-    context.replica.getWorker().execute(() -> EditCodec.compress(new byte[1]));
+    context
+        .replica
+        .getWorker()
+        .execute(() -> EditCodec.decompress(EditCodec.compress(new byte[1]), 1));
   }
 
   /** Closes all links, saves the addresses and stops the timers. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTransferTest {
@@ -99,6 +100,34 @@ class CheckpointTransferTest {
     cluster.network.runUntil(() -> joiner.replica.hasManual, 5000);
     assertThat(joiner.replica.hasMemoryArea).isEqualTo(isWitnessBehind);
     assertThat(witness.replica.flushCount).isEqualTo(isWitnessBehind ? 0 : 1);
+  }
+
+  /** The founder has 1,000 new edits of an estimated 100 KB each. */
+  @ParameterizedTest
+  @CsvSource({"50, 100, 1", "150, 100, 0", "50, 600, 0"})
+  void checkpointIsInstalledOnceIfFasterThanMerging(
+      long checkpointMegabytes, int ownEditCount, int expectedCount) {
+    SimulatedCluster cluster = new SimulatedCluster(7, 5);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.side = 1;
+    laptop.makeEdits(ownEditCount, 30);
+    cluster.peers.getFirst().makeEdits(1000, 30);
+    cluster.network.runFor(20_000);
+    for (SimulatedPeer peer : cluster.peers) {
+      peer.replica.estimatedEditBytes = 100 << 10;
+      peer.replica.checkpointBytes = checkpointMegabytes << 20;
+      peer.replica.installedCheckpointCount = 0;
+    }
+
+    cluster.heal();
+
+    assertThat(cluster.awaitConvergence()).isLessThan(500);
+    cluster.network.runFor(5000);
+    for (SimulatedPeer peer : cluster.peers) {
+      assertThat(peer.replica.installedCheckpointCount)
+          .isEqualTo(peer.equals(laptop) ? expectedCount : 0);
+    }
+    assertThat(cluster.listWarnings()).isEmpty();
   }
 
   @Test

@@ -47,6 +47,7 @@ final class FakeReplica implements Replica {
   int historyPartCount;
   int flushCount;
   long estimatedEditBytes;
+  long checkpointBytes;
 
   private final int deviceId;
 
@@ -179,6 +180,11 @@ final class FakeReplica implements Replica {
   @Override
   public long estimateEditBytes(Version from) {
     return estimatedEditBytes * edits.stream().filter(edit -> !from.contains(edit.getId())).count();
+  }
+
+  @Override
+  public long getCheckpointBytes() {
+    return checkpointBytes;
   }
 
   @Override

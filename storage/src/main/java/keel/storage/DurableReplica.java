@@ -145,6 +145,13 @@ final class DurableReplica implements Replica {
   }
 
   @Override
+  public long getCheckpointBytes() {
+    return checkpointer.getCheckpoint().store().listTables().stream()
+        .mapToLong(RecordTable::getSize)
+        .sum();
+  }
+
+  @Override
   public EditCursor readEdits(Version from, Version to) {
     HistoryReader reader = createReader(selectSendable(from, to));
     return maxBytes -> Tasks.callOnWorker(environment, () -> reader.readBatch(maxBytes));

@@ -58,6 +58,9 @@ public interface Replica {
    */
   long estimateEditBytes(Version from);
 
+  /** Returns the size of the checkpoint's node tables, without I/O. */
+  long getCheckpointBytes();
+
   /**
    * Returns the sendable edits that are in {@code to} and not in {@code from}. Both versions are
    * copied now, so with {@code to = getSendableVersion()} the cursor ends exactly where later calls

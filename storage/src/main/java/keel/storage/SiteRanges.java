@@ -1,7 +1,7 @@
 package keel.storage;
 
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.NavigableSet;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -27,7 +27,7 @@ final class SiteRanges {
     }
   }
 
-  private final Map<Long, Range> ranges = new HashMap<>();
+  private final Long2ObjectOpenHashMap<Range> ranges = new Long2ObjectOpenHashMap<>();
 
   /** Returns the edits that are in {@code to} and not in {@code from}. */
   static SiteRanges subtract(Version to, Version from) {
@@ -66,8 +66,8 @@ final class SiteRanges {
 
   byte[] encode() {
     ByteWriter writer = new ByteWriter(ranges.size() * 16);
-    for (Map.Entry<Long, Range> entry : ranges.entrySet()) {
-      writer.writeLong(entry.getKey());
+    for (Long2ObjectMap.Entry<Range> entry : ranges.long2ObjectEntrySet()) {
+      writer.writeLong(entry.getLongKey());
       writer.writeVarint(entry.getValue().from);
       writer.writeVarint(entry.getValue().to - entry.getValue().from);
     }
@@ -84,8 +84,8 @@ final class SiteRanges {
 
   /** Returns whether {@code version} holds every range. */
   boolean isCoveredBy(Version version) {
-    for (Map.Entry<Long, Range> entry : ranges.entrySet()) {
-      if (entry.getValue().to > version.getCounter(entry.getKey())) {
+    for (Long2ObjectMap.Entry<Range> entry : ranges.long2ObjectEntrySet()) {
+      if (entry.getValue().to > version.getCounter(entry.getLongKey())) {
         return false;
       }
     }

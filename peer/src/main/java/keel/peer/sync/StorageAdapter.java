@@ -98,6 +98,11 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public long getCheckpointBytes() {
+    return getReplica().getCheckpointBytes();
+  }
+
+  @Override
   public @Nullable EditRange getHistoryGap() {
     HistoryGap gap = getReplica().getHistoryGap();
     return gap == null ? null : new EditRange(gap.from(), gap.to());
