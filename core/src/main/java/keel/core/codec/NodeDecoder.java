@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import java.util.Arrays;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
@@ -32,6 +33,13 @@ public final class NodeDecoder extends EntryDecoder {
   /** Returns whether {@code record} is that of a live node, without decoding it. */
   public static boolean isLive(byte[] record) {
     return (record[0] & NodeEncoder.STATE_MASK) == NodeState.LIVE.ordinal();
+  }
+
+  /** Returns a copy of {@code record} that has {@code state} and is not pinned. */
+  public static byte[] replaceState(byte[] record, NodeState state) {
+    byte[] copy = Arrays.copyOf(record, record.length); // C1 compiles clone() as a native call.
+    copy[0] = (byte) ((copy[0] & ~NodeEncoder.STATE_MASK) | state.ordinal());
+    return copy;
   }
 
   public static Node decode(long id, byte[] record, SiteTable sites, SymbolTable symbols) {

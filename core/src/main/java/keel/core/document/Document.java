@@ -372,6 +372,7 @@ public final class Document extends StateView {
       header.summary.treeHash +=
           NodeHashes.hashChange(NodeTable.getBefore(node), node, header.sites);
     }
+    header.summary.treeHash += nodes.pendingStates.getHashChange();
     records.deferred.commit();
     nodes.commit();
     header.clock = Math.max(header.clock, timestamp);

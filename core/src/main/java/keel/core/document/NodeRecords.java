@@ -2,6 +2,7 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.NodeRecord;
+import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.codec.EditDecoder;
 import keel.core.codec.NodeDecoder;
@@ -21,6 +23,7 @@ import keel.core.state.NodeBacking;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.tree.NodeHashes;
+import keel.core.state.StateOverlay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,9 @@ final class NodeRecords implements NodeBacking {
   private final NodeEncoder encoder;
   private NodeStore store;
   private Long2ObjectOpenHashMap<byte[]> changes;
+
+  /** The states that replace those in the records, both changed and stored. */
+  private StateOverlay states = new StateOverlay();
 
   final DeferredEdits deferred;
 
@@ -71,7 +77,9 @@ final class NodeRecords implements NodeBacking {
 
   /** Returns a copy for another thread, which reads it with {@code headerCopy}. */
   NodeRecords copy(Header headerCopy) {
-    return new NodeRecords(headerCopy, store, changes.clone(), deferred.copy(), new ArrayList<>());
+    NodeRecords copy = new NodeRecords(headerCopy, store, changes.clone(), deferred.copy(), new ArrayList<>());
+    copy.states.putAll(states);
+    return copy;
   }
 
   @Override
@@ -89,8 +97,19 @@ final class NodeRecords implements NodeBacking {
   }
 
   @Override
+  public @Nullable Node peekNode(long id) {
+    return deferred.hasEditBefore(id, Long.MAX_VALUE) ? null : loadNode(id);
+  }
+
+  @Override
+  public void saveStates(StateOverlay newStates) {
+    states.putAll(newStates);
+  }
+
+  @Override
   public void saveNode(Node node) {
     changes.put(node.id, encoder.encode(node));
+    states.remove(node.id);
     if (deferred.removeChain(node.id)) {
       hashChange += node.deferredHashChange;
       if (appliedChains != null) {
@@ -148,13 +167,20 @@ final class NodeRecords implements NodeBacking {
   }
 
   int getChangeCount() {
-    return changes.size() + deferred.getNodeCount();
+    return changes.size() + deferred.getNodeCount() + states.size();
   }
 
   /** Returns the ids of the changed records in ascending order. */
   long[] listChangedIds() {
     applyDeferredEdits();
-    long[] ids = changes.keySet().toLongArray();
+    LongArrayList changedIds = new LongArrayList(changes.keySet());
+    states.forEachId(
+        id -> {
+          if (!changes.containsKey(id)) {
+            changedIds.add(id);
+          }
+        });
+    long[] ids = changedIds.toLongArray();
     Arrays.sort(ids);
     return ids;
   }
@@ -165,7 +191,15 @@ final class NodeRecords implements NodeBacking {
     if (record == null && archivedRecords != null) {
       record = archivedRecords.get(id);
     }
-    return record != null ? record : store.readRecord(id);
+    if (record == null) {
+      record = store.readRecord(id);
+    }
+    return record == null ? null : applyState(id, record);
+  }
+
+  private byte[] applyState(long id, byte[] record) {
+    NodeState state = states.get(id);
+    return state == null ? record : NodeDecoder.replaceState(record, state);
   }
 
   /**
@@ -197,13 +231,13 @@ final class NodeRecords implements NodeBacking {
     for (Iterator<NodeRecord> stored = store.scanRecords(); stored.hasNext(); ) {
       NodeRecord record = stored.next();
       if (filter.test(record.bytes()) && !changes.containsKey(record.key())) {
-        consumer.accept(decodeNode(record.key(), record.bytes()));
+        consumer.accept(decodeNode(record.key(), applyState(record.key(), record.bytes())));
       }
     }
     for (long id : listChangedIds()) {
       byte[] record = changes.get(id);
-      if (filter.test(record)) {
-        consumer.accept(decodeNode(id, record));
+      if (record != null && filter.test(record)) {
+        consumer.accept(decodeNode(id, applyState(id, record)));
       }
     }
   }
@@ -231,6 +265,14 @@ final class NodeRecords implements NodeBacking {
       }
     }
     deferred.releaseBefore(savedPosition);
+    StateOverlay remainingStates = states.subtract(saved.states);
+    for (long id : remaining.keySet().toLongArray()) {
+      NodeState state = states.get(id);
+      if (state != null) {
+        remainingStates.put(id, state);
+      }
+    }
+    states = remainingStates;
     changes = remaining;
     store = newStore;
   }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
@@ -17,11 +18,12 @@ final class DeleteContexts {
   private DeleteContexts() {}
 
   /** Leaves out the subtrees that are unlisted, which stay deleted under their own markers. */
-  static long[] compute(NodeSource nodes, Node root) {
+  static long[] compute(NodeTable nodes, Node root) {
     DeleteContexts context = new DeleteContexts();
+    NodeSource uncachedNodes = nodes.createUncachedSource();
     LongArrayList stack = LongArrayList.of(root.id);
     while (!stack.isEmpty()) {
-      Node node = nodes.getNode(stack.popLong());
+      Node node = uncachedNodes.getNode(stack.popLong());
       for (Entry entry : node.listAllEntries()) {
         context.addId(entry.id());
       }
@@ -31,7 +33,7 @@ final class DeleteContexts {
           context.addId(run.getNewestId());
         }
       }
-      for (int index = 0; index < node.getChildCount(); index++) {
+      for (int index = node.getChildCount() - 1; index >= 0; index--) { // In the stored order.
         stack.push(node.getChild(index));
       }
     }

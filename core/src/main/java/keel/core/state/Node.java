@@ -3,6 +3,7 @@ package keel.core.state;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import keel.core.Hashes;
 import keel.core.NodeState;
 import org.jspecify.annotations.Nullable;
 
@@ -159,6 +160,11 @@ public final class Node {
 
   public boolean isVisibleOrPinned() {
     return state.isVisible() || isPinned;
+  }
+
+  /** Returns what the placement in effect adds to the tree hash in the state {@code nodeState}. */
+  public long hashPosition(NodeState nodeState, SiteTable sites) {
+    return Hashes.combine(nodeState.ordinal(), sites.hashId(placement.id()));
   }
 
   public Entry.Placement getInitialPlacement() {

@@ -19,6 +19,8 @@ public final class NodeTable extends NodeSource {
   private static final int PROBATION_CAPACITY = 512;
   private static final int PROTECTED_CAPACITY = 8192;
 
+  public final PendingStates pendingStates;
+
   private final NodeBacking backing;
   private final Long2ObjectOpenHashMap<Node> cache =
       new Long2ObjectOpenHashMap<>(4 * PROBATION_CAPACITY);
@@ -35,6 +37,7 @@ public final class NodeTable extends NodeSource {
   public NodeTable(SiteTable sites, NodeBacking backing) {
     super(sites);
     this.backing = backing;
+    pendingStates = new PendingStates(sites);
   }
 
   @Override
@@ -48,8 +51,20 @@ public final class NodeTable extends NodeSource {
     if (node != null) {
       cache.put(id, node);
       enqueueNode(node, backing.wasSavedRecently(id) ? protectedQueue : probationQueue);
+      if (pendingStates.contains(id)) {
+        touch(node);
+        pendingStates.moveTo(node);
+      }
     }
     return node;
+  }
+
+  /**
+   * Returns the node {@code id} without caching it if its record is all there is to it, and null
+   * otherwise. Only {@link #pendingStates} can change such a node.
+   */
+  public @Nullable Node peekNode(long id) {
+    return cache.containsKey(id) || pendingStates.contains(id) ? null : backing.peekNode(id);
   }
 
   @Override
@@ -74,7 +89,13 @@ public final class NodeTable extends NodeSource {
       @Override
       public @Nullable Node findNode(long id) {
         Node node = cache.get(id);
-        return node != null ? node : backing.loadNode(id);
+        if (node == null) {
+          node = backing.loadNode(id);
+          if (node != null) {
+            pendingStates.applyTo(node);
+          }
+        }
+        return node;
       }
     };
   }
@@ -147,6 +168,7 @@ public final class NodeTable extends NodeSource {
       node.isUnsaved = true;
       node.before = null;
     }
+    pendingStates.saveTo(backing);
     endTransaction();
   }
 
@@ -175,6 +197,7 @@ public final class NodeTable extends NodeSource {
   private void endTransaction() {
     boolean wasLarge = probationQueue.size() > PROTECTED_CAPACITY;
     touchedNodes.clear();
+    pendingStates.clear();
     evictNodes(probationQueue, PROBATION_CAPACITY);
     evictNodes(protectedQueue, PROTECTED_CAPACITY);
     if (visitStamp > Integer.MAX_VALUE / 2) {

@@ -54,8 +54,13 @@ public final class ExecutedForm {
   /** Returns the executed form of the open transaction of {@code nodes}, which is resolved. */
   public static List<TreeChange> compute(NodeTable nodes, RevisionIssuer revisions) {
     ExecutedForm form = new ExecutedForm(nodes, revisions);
-    form.addArrivals();
-    for (Node node : nodes.getTouchedNodes()) {
+    // Loading a node with a pending state touches it. A deleted one needs no change of its own.
+    if (nodes.pendingStates.getLiveCount() > 0) {
+      nodes.pendingStates.listLiveNodes().forEach(nodes::getNode);
+    }
+    List<Node> touchedNodes = List.copyOf(nodes.getTouchedNodes());
+    form.addArrivals(touchedNodes);
+    for (Node node : touchedNodes) {
       Node old = NodeTable.getBefore(node);
       if (old != null) {
         form.addTextChanges(old, node);
@@ -70,8 +75,8 @@ public final class ExecutedForm {
     return form.changes;
   }
 
-  private void addArrivals() {
-    List<Arrival> arrivals = findArrivals();
+  private void addArrivals(List<Node> touchedNodes) {
+    List<Arrival> arrivals = findArrivals(touchedNodes);
     arrivals.sort(
         Comparator.comparingInt(Arrival::depth)
             .thenComparingLong(arrival -> arrival.parent().id)
@@ -108,9 +113,9 @@ public final class ExecutedForm {
     }
   }
 
-  private List<Arrival> findArrivals() {
+  private List<Arrival> findArrivals(List<Node> touchedNodes) {
     List<Arrival> arrivals = new ArrayList<>();
-    for (Node node : after.getTouchedNodes()) {
+    for (Node node : touchedNodes) {
       if (!node.state.isVisible()) {
         continue;
       }

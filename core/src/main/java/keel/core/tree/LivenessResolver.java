@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +68,7 @@ final class LivenessResolver {
       return;
     }
     // Walks to the root, as the states of the ancestors may not be updated yet.
-    updateSubtree(new Visit(node, Deletions.findReaching(nodes, parent)), stamp);
+    updateSubtree(node, Deletions.findReaching(nodes, parent), stamp);
     updateAncestors(parent, node.state.isVisible());
   }
 
@@ -102,37 +103,103 @@ final class LivenessResolver {
     TreeResolver.clearList(nonLiveNodes);
   }
 
-  private void updateSubtree(Visit root, int stamp) {
-    int firstIndex = nonLiveNodes.size();
+  /**
+   * Makes each node that a deletion reaches deleted, then retains the ancestors of the visible
+   * nodes below them, up to {@code root}.
+   */
+  private void updateSubtree(Node root, Node[] reachingRootParent, int stamp) {
+    List<Node> survivors = new ArrayList<>();
     List<Visit> stack = new ArrayList<>();
-    stack.add(root);
+    LongArrayList descendants = new LongArrayList();
+    stack.add(new Visit(root, reachingRootParent));
     while (!stack.isEmpty()) {
       Visit visit = stack.removeLast();
       Node node = visit.node();
-      node.visitStamp = stamp;
-      Node[] reaching = Deletions.descend(visit.reachingParent(), node);
-      if (reaching.length > 0) {
-        nonLiveNodes.add(node);
-        if (!node.mayHaveLateEdit
-            && !Deletions.findLateEdits(node, node.text, reaching[reaching.length - 1]).isEmpty()) {
-          nodes.touch(node);
-          node.mayHaveLateEdit = true;
+      if (node.visitStamp != stamp) {
+        node.visitStamp = stamp;
+        Node[] reaching = Deletions.descend(visit.reachingParent(), node);
+        if (updateNode(node, reaching)) {
+          pushChildren(node, descendants);
+          updateUncachedNodes(descendants, reaching, stack);
         }
-      } else if (node.state == NodeState.LIVE) {
-        continue; // No deletion reached it or reaches it, so nothing below it changes.
-      } else {
-        setState(node, NodeState.LIVE);
       }
-      for (int index = 0; index < node.getChildCount(); index++) {
-        Node child = nodes.getNode(node.getChild(index));
-        if (child.visitStamp != stamp) {
-          stack.add(new Visit(child, reaching));
-        }
+      if (node.state.isVisible() && node.id != root.id && visit.reachingParent().length > 0) {
+        survivors.add(node);
       }
     }
-    for (int index = nonLiveNodes.size() - 1; index >= firstIndex; index--) { // Children first.
-      Node node = nonLiveNodes.get(index);
-      setState(node, hasVisibleChild(node) ? NodeState.RETAINED : NodeState.DELETED);
+    for (Node survivor : survivors) {
+      Node node = survivor;
+      while (node.id != root.id) {
+        node = Objects.requireNonNull(nodes.getParent(node));
+        if (node.state != NodeState.DELETED) {
+          break;
+        }
+        setState(node, NodeState.RETAINED);
+      }
+    }
+  }
+
+  /** Returns false if no deletion reached or reaches {@code node}, so nothing below it changes. */
+  private boolean updateNode(Node node, Node[] reaching) {
+    if (reaching.length == 0) {
+      boolean wasLive = node.state == NodeState.LIVE;
+      setState(node, NodeState.LIVE);
+      return !wasLive;
+    }
+    setState(node, NodeState.DELETED);
+    nonLiveNodes.add(node);
+    if (hasNewLateEdit(node, reaching)) {
+      nodes.touch(node);
+      node.mayHaveLateEdit = true;
+    }
+    return true;
+  }
+
+  /**
+   * Consumes {@code ids} and their descendants, whose parents {@code reaching} reaches. A node that
+   * needs at most a new state gets that without being cached; any other is added to {@code stack}.
+   */
+  private void updateUncachedNodes(LongArrayList ids, Node[] reaching, List<Visit> stack) {
+    NodeState state = reaching.length == 0 ? NodeState.LIVE : NodeState.DELETED;
+    while (!ids.isEmpty()) {
+      long id = ids.popLong();
+      Node node = nodes.peekNode(id);
+      if (node == null || !followsParent(node, reaching)) {
+        stack.add(new Visit(nodes.getNode(id), reaching));
+      } else if (node.state != state) {
+        nodes.pendingStates.add(node, state);
+        summary.visibleNodeCount += state == NodeState.LIVE ? 1 : -1;
+        pushChildren(node, ids);
+      } else if (state == NodeState.DELETED) {
+        pushChildren(node, ids);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the same deletions reach {@code node} as its parent, and neither its other
+   * flags nor the record of a family need an update. A later change of its parent's pin loads it.
+   */
+  private static boolean followsParent(Node node, Node[] reaching) {
+    return node.state != NodeState.RETAINED
+        && !node.hasKind(EntryKind.DELETE)
+        && node.childFamily == node.id
+        && node.textFamily == node.id
+        && (reaching.length == 0
+            || (!node.isPinned
+                && Deletions.descend(reaching, node).length == reaching.length
+                && !hasNewLateEdit(node, reaching)));
+  }
+
+  private static boolean hasNewLateEdit(Node node, Node[] reaching) {
+    return !node.mayHaveLateEdit
+        && !Deletions.findLateEdits(node, node.text, reaching[reaching.length - 1]).isEmpty();
+  }
+
+  /** Pushes in reverse, so that a walk reads the records in their stored order. */
+  private static void pushChildren(Node parent, LongArrayList stack) {
+    for (int index = parent.getChildCount() - 1; index >= 0; index--) {
+      stack.push(parent.getChild(index));
     }
   }
 

@@ -34,7 +34,7 @@ public final class NodeHashes {
   }
 
   private static long hashPosition(Node node, SiteTable sites) {
-    return Hashes.combine(node.state.ordinal(), sites.hashId(node.placement.id()));
+    return node.hashPosition(node.state, sites);
   }
 
   private static long hashText(Node node, SiteTable sites) {

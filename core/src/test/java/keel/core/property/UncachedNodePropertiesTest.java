@@ -1,0 +1,134 @@
+package keel.core.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeRecord;
+import keel.core.NodeState;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
+import keel.core.document.PendingEdit;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Deletes and restores change uncached nodes through a state overlay. These tests empty the cache
+ * before each edit, and compare with a document that has every node cached.
+ */
+class UncachedNodePropertiesTest {
+  /** Installs each snapshot one edit late, so that the overlay changes in between. */
+  private static final class UncachedPeer {
+    final Document document;
+    MemoryNodeStore store = MemoryNodeStore.EMPTY;
+    private DocumentSnapshot snapshot;
+
+    UncachedPeer(Random random) {
+      document = Document.open(store, 0, random);
+      snapshot = document.createSnapshot();
+    }
+
+    void installCheckpoint() {
+      store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
+      document.installCheckpoint(snapshot, store);
+      snapshot = document.createSnapshot();
+    }
+  }
+
+  @Test
+  void remoteEditsGiveTheSameTreeAndExecutedForms() {
+    RandomHistory.forEachSeed(
+        300,
+        history -> {
+          history.runSteps(80);
+          history.synchronizeAll();
+          Document cached = Document.open(MemoryNodeStore.EMPTY, 0, history.random);
+          UncachedPeer peer = new UncachedPeer(history.random);
+          MirrorTree mirror = history.random.nextBoolean() ? new MirrorTree() : null;
+          peer.document.setChangeListener(mirror);
+          List<Edit> edits =
+              history.replicas.getLast().log.stream().map(Replica.Message::edit).toList();
+          while (!edits.isEmpty()) {
+            List<Edit> batch =
+                edits.subList(0, 1 + history.random.nextInt(Math.min(4, edits.size())));
+            edits = edits.subList(batch.size(), edits.size());
+            peer.installCheckpoint();
+            peer.document.integrate(batch);
+            cached.integrate(batch);
+            assertSameState(peer.document, cached, mirror);
+          }
+        });
+  }
+
+  @Test
+  void localDeletesAndRestoresCanBeCombinedAndAborted() {
+    RandomHistory.forEachSeed(
+        200,
+        history -> {
+          Random random = history.random;
+          // Equal seeds give both documents the same site id, and so the same edits.
+          long siteSeed = random.nextLong();
+          Document cached = Document.open(MemoryNodeStore.EMPTY, 0, new Random(siteSeed));
+          UncachedPeer peer = new UncachedPeer(new Random(siteSeed));
+          MirrorTree mirror = new MirrorTree();
+          peer.document.setChangeListener(mirror);
+          List<Operation> operations =
+              List.of(
+                  new Operation.Insert(null, Position.LAST, history.operations.createContent(5)));
+          for (int step = 0; step < 20; step++) {
+            peer.installCheckpoint();
+            PendingEdit actual = peer.document.prepareEdit("author", operations, 1);
+            PendingEdit expected = cached.prepareEdit("author", operations, 1);
+            assertThat(actual.getEdit().bytes()).isEqualTo(expected.getEdit().bytes());
+            boolean isAborted = step > 0 && random.nextInt(4) == 0;
+            List.of(actual, expected).forEach(isAborted ? PendingEdit::abort : PendingEdit::commit);
+            assertSameState(peer.document, cached, mirror);
+            operations = createDeletesAndRestores(cached, random);
+          }
+          peer.installCheckpoint();
+          peer.installCheckpoint();
+          assertThat(listArchivableKeys(peer.store.scanRecords()))
+              .isEqualTo(listArchivableKeys(cached.createSnapshot().encodeChangedRecords()));
+        });
+  }
+
+  private static List<Long> listArchivableKeys(Iterator<NodeRecord> records) {
+    List<Long> keys = new ArrayList<>();
+    records.forEachRemaining(
+        record -> {
+          if (record.isArchivable()) {
+            keys.add(record.key());
+          }
+        });
+    return keys;
+  }
+
+  /** Returns up to three operations, of which each is valid after the earlier ones. */
+  private static List<Operation> createDeletesAndRestores(Document document, Random random) {
+    List<Id> ids = Dumps.listAllNodes(document).stream().skip(1).map(node -> node.id()).toList();
+    Id id = ids.get(random.nextInt(ids.size()));
+    boolean isLive = document.getNode(id).state() == NodeState.LIVE;
+    List<Operation> operations = new ArrayList<>();
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      operations.add(isLive ? new Operation.Delete(id) : new Operation.Restore(id));
+      isLive = !isLive;
+    }
+    return operations;
+  }
+
+  private static void assertSameState(Document actual, Document expected, MirrorTree mirror) {
+    assertThat(Dumps.describeDocument(actual)).isEqualTo(Dumps.describeDocument(expected));
+    assertThat(Dumps.describeDocument(actual.createSnapshot()))
+        .isEqualTo(Dumps.describeDocument(expected));
+    if (mirror != null) {
+      Id root = expected.getRootId();
+      assertThat(mirror.exportSubtree(root)).isEqualTo(Dumps.exportSubtree(expected, root));
+    }
+  }
+}
