@@ -15,6 +15,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
+import keel.core.tree.ChildLists;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
 
@@ -90,8 +91,7 @@ final class MoveOperations {
         1,
         test -> {
           for (int child = 0; child < parent.getChildCount(); child++) {
-            if (test.test(
-                KeyFactory.getId(nodes.getNode(parent.getChild(child)).placement.key()))) {
+            if (test.test(KeyFactory.getId(ChildLists.getChildKey(nodes, parent, child)))) {
               return true;
             }
           }

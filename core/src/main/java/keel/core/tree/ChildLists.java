@@ -28,6 +28,19 @@ public final class ChildLists {
     return children;
   }
 
+  /** Returns the key of a listed child, and keeps it in {@code parent} if it had to be read. */
+  public static int[] getChildKey(NodeTable nodes, Node parent, int index) {
+    int[] key = parent.findChildKey(index);
+    if (key == null) {
+      long id = parent.getChild(index);
+      Node child = nodes.peekNode(id);
+      key = (child != null ? child : nodes.getNode(id)).placement.key();
+      nodes.touch(parent);
+      parent.setChildKey(index, key);
+    }
+    return key;
+  }
+
   void attach(Node node) {
     if (node.isListed) {
       return;
@@ -73,12 +86,7 @@ public final class ChildLists {
     // A new parent is filled in order, so its last child is probed first.
     int probe = NodeTable.getBefore(parent) == null ? high - 1 : high >>> 1;
     while (low < high) {
-      int[] childKey = parent.findChildKey(probe);
-      if (childKey == null) {
-        childKey = nodes.getNode(parent.getChild(probe)).placement.key();
-        parent.setChildKey(probe, childKey);
-      }
-      int order = OrderKeys.compare(childKey, key, nodes.sites);
+      int order = OrderKeys.compare(getChildKey(nodes, parent, probe), key, nodes.sites);
       if (order == 0 && id != PackedIds.NONE) {
         order = nodes.sites.unpack(parent.getChild(probe)).compareTo(nodes.sites.unpack(id));
       }
