@@ -1,8 +1,8 @@
 package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -22,8 +22,8 @@ import keel.core.state.Node;
 import keel.core.state.NodeBacking;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
-import keel.core.tree.NodeHashes;
 import keel.core.state.StateOverlay;
+import keel.core.tree.NodeHashes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +77,8 @@ final class NodeRecords implements NodeBacking {
 
   /** Returns a copy for another thread, which reads it with {@code headerCopy}. */
   NodeRecords copy(Header headerCopy) {
-    NodeRecords copy = new NodeRecords(headerCopy, store, changes.clone(), deferred.copy(), new ArrayList<>());
+    NodeRecords copy =
+        new NodeRecords(headerCopy, store, changes.clone(), deferred.copy(), new ArrayList<>());
     copy.states.putAll(states);
     return copy;
   }

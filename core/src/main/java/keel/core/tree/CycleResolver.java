@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import keel.core.MalformedDataException;
+import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
@@ -57,8 +58,12 @@ final class CycleResolver {
       }
     }
     int firstStamp = nodes.createVisitStamp();
+    int changedCount = worklist.size();
     for (int index = 0; index < worklist.size(); index++) {
       Node start = worklist.get(index);
+      if (index < changedCount && isLeafUnderLiveParent(start)) {
+        continue;
+      }
       for (Node member = findCycle(start, firstStamp);
           member != null;
           member = findCycle(start, firstStamp)) {
@@ -66,6 +71,15 @@ final class CycleResolver {
       }
     }
     summary.rejectingNodes = rejections.getRejectingNodes();
+  }
+
+  /**
+   * Such a node needs no walk. If it is on a cycle, the path from its parent consists of listed
+   * nodes up to the next changed one, which therefore has a child and is walked.
+   */
+  private boolean isLeafUnderLiveParent(Node node) {
+    Node parent = node.getChildCount() == 0 ? nodes.getParent(node) : null;
+    return parent != null && parent.state == NodeState.LIVE && !parent.isPending;
   }
 
   private void setPlacement(Node node, Entry.Placement candidate) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Updates {@link Node#state} and {@link Node#isListed} after placements or delete markers changed.
- * A move or an inserted leaf under a live parent takes constant time. Any other change costs its
- * depth plus the size of the subtrees that are not live before or after.
+ * A change costs the size of the subtrees that are not live before or after it, plus its depth if
+ * its parent is not live. So moving a live chapter takes constant time.
  */
 final class LivenessResolver {
   private record Visit(Node node, Node[] reachingParent) {}
@@ -29,6 +29,14 @@ final class LivenessResolver {
 
   private final ArrayList<Node> nonLiveNodes = new ArrayList<>();
 
+  /** Marks the nodes that were visited on the assumption of {@link #resolveNode}. */
+  private int tentativeStamp;
+
+  /** Marks the nodes that were visited with all deletions that reach them. */
+  private int finalStamp;
+
+  private boolean hasRevisitedNode;
+
   LivenessResolver(NodeTable nodes, TreeSummary summary, ChildLists childLists) {
     this.nodes = nodes;
     this.summary = summary;
@@ -37,11 +45,13 @@ final class LivenessResolver {
 
   /** All of {@code changedNodes} are listed; each of {@code formerParents} lost a child. */
   void resolve(List<Node> changedNodes, List<Node> formerParents) {
-    int stamp = nodes.createVisitStamp();
+    tentativeStamp = nodes.createVisitStamp();
+    finalStamp = nodes.createVisitStamp();
+    hasRevisitedNode = false;
     for (int index = 0; index < changedNodes.size(); index++) {
       Node node = changedNodes.get(index);
-      if (node.visitStamp != stamp) {
-        resolveNode(node, stamp);
+      if (node.visitStamp != tentativeStamp && node.visitStamp != finalStamp) {
+        resolveNode(node);
       }
     }
     for (int index = 0; index < formerParents.size(); index++) {
@@ -57,19 +67,24 @@ final class LivenessResolver {
     updatePins();
   }
 
-  private void resolveNode(Node node, int stamp) {
+  /**
+   * Assumes that a live parent stays live, which saves the walk to the root. If a deletion later in
+   * the batch reaches that parent, it visits the subtree again. After the first such revisit the
+   * batch makes no more assumptions, so that nested deletions do not take quadratic time.
+   */
+  private void resolveNode(Node node) {
     Node parent = nodes.getParent(node);
-    if (parent != null
-        && parent.state == NodeState.LIVE
+    boolean isParentLive = parent == null || parent.state == NodeState.LIVE;
+    if (isParentLive
         && !node.hasKind(EntryKind.DELETE)
         && (node.state == NodeState.LIVE || node.getChildCount() == 0)) {
-      // The node gets no stamp: if a deletion in this batch reaches the parent, it visits the node.
       setState(node, NodeState.LIVE);
-      return;
+    } else if (isParentLive && !hasRevisitedNode) {
+      updateSubtree(node, Deletions.NONE, tentativeStamp);
+    } else {
+      updateSubtree(node, Deletions.findReaching(nodes, parent), finalStamp);
+      updateAncestors(parent, node.state.isVisible());
     }
-    // Walks to the root, as the states of the ancestors may not be updated yet.
-    updateSubtree(node, Deletions.findReaching(nodes, parent), stamp);
-    updateAncestors(parent, node.state.isVisible());
   }
 
   /** Recomputes {@link Node#isPinned} from {@link #nonLiveNodes} down. */
@@ -115,7 +130,8 @@ final class LivenessResolver {
     while (!stack.isEmpty()) {
       Visit visit = stack.removeLast();
       Node node = visit.node();
-      if (node.visitStamp != stamp) {
+      if (node.visitStamp != finalStamp) {
+        hasRevisitedNode |= node.visitStamp == tentativeStamp;
         node.visitStamp = stamp;
         Node[] reaching = Deletions.descend(visit.reachingParent(), node);
         if (updateNode(node, reaching)) {
