@@ -3,7 +3,10 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
@@ -173,10 +176,9 @@ final class WordChangeRecorder {
         continue;
       }
       // A side that only repeats a shown word is superseded, so keystrokes do not pile up sides.
-      String shownWords = " " + shown + " ";
+      Set<String> shownWords = new HashSet<>(Arrays.asList(shown.split(" ", -1)));
       List<Entry.WordChange> hidden = new ArrayList<>(collision.changes());
-      hidden.removeIf(
-          change -> !change.word().isEmpty() && shownWords.contains(" " + change.word() + " "));
+      hidden.removeIf(change -> !change.word().isEmpty() && shownWords.contains(change.word()));
       for (Entry.WordChange change : hidden.isEmpty() ? collision.changes() : hidden) {
         disputedIds.add(change.id());
       }

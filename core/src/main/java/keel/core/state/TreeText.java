@@ -125,6 +125,7 @@ final class TreeText extends Text {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public Text replace(int index, int count, @Nullable Run run, String replacement) {
     if (runs.size == 0) {
       return EMPTY.replace(index, count, run, replacement);
@@ -135,19 +136,34 @@ final class TreeText extends Text {
     Run[] removed = getRuns(first.index(), end);
     int from = index - first.offset();
     Run[] added = Runs.replace(removed, from, from + count, run);
+    int start = 0;
+    int keptTailCount = 0;
+    int commonCount = Math.min(removed.length, added.length);
+    while (start < commonCount && removed[start] == added[start]) {
+      start++;
+    }
+    while (start + keptTailCount < commonCount
+        && removed[removed.length - 1 - keptTailCount] == added[added.length - 1 - keptTailCount]) {
+      keptTailCount++;
+    }
+    int addedEnd = added.length - keptTailCount;
     TreeText result =
         new TreeText(
             characters.replace(index, index + count, replacement),
-            runs.replace(first.index(), end, createList(added)),
+            runs.replace(
+                first.index() + start,
+                end - keptTailCount,
+                PersistentList.fromArray(added, start, addedEnd, Run::length)),
             lineage);
-    if (runIndex != null) {
-      result.runIndex = runIndex;
+    RunIndex movedIndex = runIndex;
+    if (movedIndex != null) {
       runIndex = null;
-      for (Run old : removed) {
-        result.runIndex.removeRun(old);
+      result.runIndex = movedIndex;
+      for (int at = start; at < removed.length - keptTailCount; at++) {
+        movedIndex.removeRun(removed[at]);
       }
-      for (Run current : added) {
-        result.runIndex.addRun(current);
+      for (int at = start; at < addedEnd; at++) {
+        movedIndex.addRun(added[at]);
       }
     }
     return result;

@@ -64,7 +64,7 @@ public final class WordChanges {
 
   /** Returns the index of {@code change}, or the complement of the index that it would get. */
   public int search(WordChange change, EntryOrder order) {
-    Location<WordChange> last = changes.findLast(other -> order.compare(other, change) <= 0);
+    Location<WordChange> last = changes.findLast(other -> compare(other, change, order) <= 0);
     if (last == null) {
       return ~0;
     }
@@ -103,7 +103,7 @@ public final class WordChanges {
     ListCursor<WordChange> current = ListCursor.open(changes);
     ListCursor<WordChange> old = ListCursor.open(earlier.changes);
     for (current.skipShared(old); !current.isAtEnd(); current.skipShared(old)) {
-      int comparison = old.isAtEnd() ? -1 : order.compare(current.getElement(), old.getElement());
+      int comparison = old.isAtEnd() ? -1 : compare(current.getElement(), old.getElement(), order);
       if (comparison < 0) {
         added.add(current.getElement());
       } else {
@@ -151,6 +151,14 @@ public final class WordChanges {
       changesById = null;
     }
     return result;
+  }
+
+  /**
+   * Agrees with {@code order}, and skips its dispatch on the kind unless the first keys are equal.
+   */
+  private static int compare(WordChange first, WordChange second, EntryOrder order) {
+    int comparison = OrderKeys.compare(first.first(), second.first(), order.sites());
+    return comparison != 0 || first.id() == second.id() ? comparison : order.compare(first, second);
   }
 
   private static int scanForId(PersistentList<WordChange> list, long id) {
