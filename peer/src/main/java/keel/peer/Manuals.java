@@ -146,7 +146,12 @@ public final class Manuals {
     try (JsonGenerator json = Json.createGenerator(output)) {
       json.writeStartObject();
       StatusJson.writeManual(
-          json, manual.manifest(), manual.document(), manual.hasMemoryArea(), manual.hasHistory());
+          json,
+          manual.manifest(),
+          manual.document(),
+          manual.hasMemoryArea(),
+          manual.hasHistory(),
+          true);
       json.writeNumberField("connectedPeerCount", 0);
       json.writeBooleanField("online", false);
       StatusJson.writeSizes(json, manual.sizes());

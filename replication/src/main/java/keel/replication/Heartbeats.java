@@ -102,8 +102,9 @@ final class Heartbeats {
     }
   }
 
+  /** With deferred edits the hash is costly, so the latest recorded pair is sent again. */
   private void recordTreeHash() {
-    if (context.replica.hasManual()) {
+    if (context.replica.hasManual() && !context.replica.hasDeferredEdits()) {
       long digest = context.replica.getVersionDigest();
       if (digest != pastDigests[latestIndex]) {
         latestIndex = (latestIndex + 1) % HASH_HISTORY_LENGTH;

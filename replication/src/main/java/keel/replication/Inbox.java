@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import keel.core.MalformedDataException;
+import keel.core.Version;
 
 /**
  * The stream items from one neighbour that the {@link Merger} has not consumed. They are consumed
@@ -90,6 +91,12 @@ final class Inbox {
     announcedEditCount += batch.editCount;
     batch.to.forEachSite(connection.remoteVersion::raiseCounter);
     unplanned.add(announcement);
+  }
+
+  /** Returns whether {@code version} lacks an announced edit. */
+  boolean hasMissingBatch(Version version) {
+    return items.stream()
+        .anyMatch(item -> item instanceof Announcement next && !next.batch.isCoveredBy(version));
   }
 
   void resetPlan() {

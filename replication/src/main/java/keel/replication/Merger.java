@@ -26,7 +26,7 @@ final class Merger {
   /** The same for a round that sends a local edit. */
   private static final long LOCAL_INTERVAL_MILLIS = 2;
 
-  private static final long SLICE_NANOS = 2_000_000;
+  private static final long SLICE_NANOS = 1_000_000;
   private static final int MAX_STAGED_BYTES = 32 << 10;
   static final int BULK_EDIT_COUNT = 2000;
   private static final long RETRY_MILLIS = 250;
@@ -34,6 +34,7 @@ final class Merger {
   private final Context context;
   private final Fetcher fetcher;
   private final Timer timer;
+  private final DeferredEditApplier deferredEdits;
   private final ReadThrottle throttle;
   private final List<Edit> localEdits = new ArrayList<>();
 
@@ -48,7 +49,8 @@ final class Merger {
   private long pausedUntilMillis;
   private int firstNeighborIndex;
 
-  Merger(Context context, ReadThrottle throttle) {
+  Merger(Context context, ReadThrottle throttle, DeferredEditApplier deferredEdits) {
+    this.deferredEdits = deferredEdits;
     this.context = context;
     this.throttle = throttle;
     this.fetcher = new Fetcher(context);
@@ -96,11 +98,17 @@ final class Merger {
     requestRound();
   }
 
-  /** Returns the longest run of announced edits that some neighbour has yet to deliver. */
+  /**
+   * Returns the longest run of announced edits that some neighbour has yet to deliver; 0 if all are
+   * held.
+   */
   long getPendingEditCount() {
     long editCount = 0;
     for (Connection connection : context.neighbors) {
-      editCount = Math.max(editCount, connection.inbox.announcedEditCount);
+      Inbox inbox = connection.inbox;
+      if (inbox.announcedEditCount > editCount && inbox.hasMissingBatch(context.version)) {
+        editCount = inbox.announcedEditCount;
+      }
     }
     return editCount;
   }
@@ -132,6 +140,7 @@ final class Merger {
       connection.outbox.drain();
       connection.flush();
     }
+    deferredEdits.scheduleSlice();
     if (hasLiveEdits) {
       hasLiveEdits = false;
       throttle.suspendReading(roundMillis + ROUND_INTERVAL_MILLIS);
@@ -243,6 +252,7 @@ final class Merger {
     }
     batch.to.forEachSite(context.version::raiseCounter);
     clearStaged();
+    deferredEdits.postpone();
     publishItem(batch);
     connection.inbox.consumeItem();
     fetcher.recordProgress();

@@ -62,7 +62,14 @@ public interface Replica {
   /** Returns the digest of the version that {@link #getTreeHash} reflects. */
   long getVersionDigest();
 
+  /** Takes constant time unless {@link #hasDeferredEdits}. */
   long getTreeHash();
+
+  /** Returns whether some merged edits are visible but not yet written into their nodes. */
+  boolean hasDeferredEdits();
+
+  /** Writes the deferred edits of up to {@code nodeCount} nodes. A failure may be retried. */
+  void applyDeferredEdits(int nodeCount);
 
   /**
    * Integrates and logs remote edits, each the next of its site. After an exception, {@link

@@ -24,6 +24,7 @@ public final class Replicator implements LinkListener {
   private final Overlay overlay;
   private final MemberDirectory directory;
   private final Merger merger;
+  private final DeferredEditApplier deferredEdits;
   private final MessageDispatcher dispatcher;
   private final UnsentEdits unsentEdits = new UnsentEdits();
   private final Heartbeats heartbeats;
@@ -48,7 +49,8 @@ public final class Replicator implements LinkListener {
     this.context = new Context(replica, scheduler, random, listener);
     this.overlay = new Overlay(context, this::onNeighborRemoved);
     ReadThrottle throttle = new ReadThrottle(context);
-    this.merger = new Merger(context, throttle);
+    this.deferredEdits = new DeferredEditApplier(context);
+    this.merger = new Merger(context, throttle, deferredEdits);
     this.directory = new MemberDirectory(context, overlay, unsentEdits, addressStore);
     this.heartbeats = new Heartbeats(context, unsentEdits);
     this.checkpointServer = new CheckpointServer(context);
@@ -328,6 +330,7 @@ public final class Replicator implements LinkListener {
       heartbeatMillis = now + HEARTBEAT_MILLIS;
       directory.gossipMembers(now);
       sendHeartbeats();
+      deferredEdits.scheduleSlice(); // For those of a log replay or an installed checkpoint.
       history.maintainDownload(isCatchingUp());
     }
     timer.scheduleAt(heartbeatMillis);

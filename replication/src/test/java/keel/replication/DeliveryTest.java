@@ -54,6 +54,23 @@ class DeliveryTest {
   }
 
   @Test
+  void deferredEditsAreAppliedAfterTheMergeAndNotByHeartbeats() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replica.defersEdits = true;
+    laptop.side = 1;
+    cluster.peers.getFirst().makeEdits(5000, 100);
+    cluster.network.runFor(20_000);
+    cluster.heal();
+
+    cluster.network.runUntil(() -> laptop.replica.deferredNodeCount == 5000, 2000);
+    cluster.network.runUntil(() -> !laptop.replica.hasDeferredEdits(), 1000);
+
+    cluster.awaitConvergence();
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @Test
   void catchUpIsDownloadedAboutOnceByEachPeer() {
     SimulatedCluster cluster = new SimulatedCluster(1, 30);
     SimulatedPeer laptop = cluster.peers.getLast();

@@ -48,6 +48,8 @@ final class FakeReplica implements Replica {
   int flushCount;
   long estimatedEditBytes;
   long checkpointBytes;
+  boolean defersEdits;
+  int deferredNodeCount;
 
   private final int deviceId;
 
@@ -130,7 +132,20 @@ final class FakeReplica implements Replica {
 
   @Override
   public long getTreeHash() {
+    if (hasDeferredEdits()) {
+      throw new AssertionError("the tree hash forced " + deferredNodeCount + " deferred nodes");
+    }
     return digest + treeHashOffset;
+  }
+
+  @Override
+  public boolean hasDeferredEdits() {
+    return deferredNodeCount > 0;
+  }
+
+  @Override
+  public void applyDeferredEdits(int nodeCount) {
+    deferredNodeCount = Math.max(0, deferredNodeCount - nodeCount);
   }
 
   @Override
@@ -139,6 +154,7 @@ final class FakeReplica implements Replica {
       throw new UncheckedIOException(new IOException("no space left on device"));
     }
     for (Edit edit : remoteEdits) {
+      deferredNodeCount += defersEdits ? 1 : 0;
       if (!hasMemoryArea && edit.lastCounter() % 20 == 0) {
         throw new ArchiveUnavailableException(edit + " needs the memory area");
       }

@@ -15,16 +15,20 @@ import keel.storage.StorageSizes;
 public final class StatusJson {
   private StatusJson() {}
 
-  /** Writes the fields that describe the manual. */
+  /** Writes the fields that describe the manual; {@code treeHash} is null unless included. */
   public static void writeManual(
       JsonGenerator json,
       Manifest manifest,
       DocumentView document,
       boolean hasMemoryArea,
-      boolean hasHistory)
+      boolean hasHistory,
+      boolean includesTreeHash)
       throws IOException {
     json.writeStringField("version", formatVersion(document));
-    json.writeStringField("treeHash", HexFormat.of().toHexDigits(document.getTreeHash()));
+    Json.writeNullableField(
+        json,
+        "treeHash",
+        includesTreeHash ? HexFormat.of().toHexDigits(document.getTreeHash()) : null);
     json.writeNumberField("nodeCount", document.getNodeCount());
     json.writeStringField("manualId", manifest.manualId().toString());
     json.writeNumberField("deviceId", manifest.deviceId());

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import keel.core.document.Document;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.replication.ReplicationStatus;
 import keel.storage.Replica;
 import keel.storage.StorageSizes;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatusResource implements Handler {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int SLICE_NODE_COUNT = 80;
 
   private final ApiContext context;
   private @Nullable StorageSizes sizes;
@@ -30,6 +33,15 @@ final class StatusResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) {
+    Document document = context.replica().getDocument();
+    if (document.getDeferredNodeCount() > 0
+        && context.network().getStatus().pendingEditCount() == 0) {
+      // The tree hash needs the deferred edits. Other requests are served between the slices.
+      document.applyDeferredEdits(SLICE_NODE_COUNT);
+      var _ =
+          exchange.getEventLoop().schedule(() -> exchange.runStep(this), 0, TimeUnit.MILLISECONDS);
+      return;
+    }
     boolean hasDetail = "true".equals(exchange.getQueryParameter("detail"));
     boolean hasProcess = "true".equals(exchange.getQueryParameter("process"));
     if (hasDetail) {
@@ -45,14 +57,16 @@ final class StatusResource implements Handler {
   private void writeStatus(JsonGenerator json, boolean hasMembers, boolean hasProcess)
       throws IOException {
     Replica replica = context.replica();
+    ReplicationStatus status = context.network().getStatus();
     StatusJson.writeManual(
         json,
         replica.getManifest(),
         replica.getDocument(),
         replica.hasMemoryArea(),
-        replica.hasHistory());
+        replica.hasHistory(),
+        status.pendingEditCount() == 0 || replica.getDocument().getDeferredNodeCount() == 0);
     StatusJson.writeRepair(json, replica.getRepairStatus());
-    StatusJson.writeReplication(json, context.network().getStatus());
+    StatusJson.writeReplication(json, status);
     if (sizes != null) {
       StatusJson.writeSizes(json, sizes);
     }

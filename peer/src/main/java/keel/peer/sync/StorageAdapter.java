@@ -76,6 +76,16 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public boolean hasDeferredEdits() {
+    return getReplica().getDocument().getDeferredNodeCount() > 0;
+  }
+
+  @Override
+  public void applyDeferredEdits(int nodeCount) {
+    getReplica().getDocument().applyDeferredEdits(nodeCount);
+  }
+
+  @Override
   public void mergeEdits(List<Edit> edits) {
     getReplica().appendRemoteEdits(edits);
   }
