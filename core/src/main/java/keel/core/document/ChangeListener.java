@@ -8,4 +8,12 @@ import keel.core.TreeChange;
 public interface ChangeListener {
   /** Called once {@code edit} is committed. May read the document, but not change it. */
   void onEdit(Edit edit, List<TreeChange> changes);
+
+  /** An edit that certainly has more changes than this is passed to {@link #onOverflow} instead. */
+  default int getMaxChangeCount() {
+    return Integer.MAX_VALUE;
+  }
+
+  /** Called once {@code edit} is committed, if its executed form was not computed. */
+  default void onOverflow(Edit edit) {}
 }

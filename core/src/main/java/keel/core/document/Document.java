@@ -75,6 +75,9 @@ public final class Document extends StateView {
   private int siteIndex = NO_SITE;
   private boolean isEditPending;
 
+  /** Whether the latest edit had too many changes for the listener. */
+  private boolean isOverflow;
+
   private Document(
       Header header,
       NodeStore store,
@@ -364,7 +367,14 @@ public final class Document extends StateView {
   }
 
   private List<TreeChange> computeChanges() {
-    return listener == null ? List.of() : ExecutedForm.compute(nodes, workspace.revisions());
+    // Each node that becomes visible is one change.
+    isOverflow =
+        listener != null
+            && header.summary.visibleNodeCount - committedSummary.visibleNodeCount
+                > listener.getMaxChangeCount();
+    return listener == null || isOverflow
+        ? List.of()
+        : ExecutedForm.compute(nodes, workspace.revisions());
   }
 
   private void commit(long timestamp) {
@@ -381,7 +391,9 @@ public final class Document extends StateView {
   }
 
   private void notifyListener(Edit edit, List<TreeChange> changes) {
-    if (listener != null) {
+    if (listener != null && isOverflow) {
+      listener.onOverflow(edit);
+    } else if (listener != null) {
       listener.onEdit(edit, changes);
     }
   }

@@ -18,6 +18,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.tree.ChildLists;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -68,7 +69,7 @@ final class InsertOperations {
 
   void splitChildren(Node node, Node at, @Nullable String label) {
     checkSplittable(node);
-    int index = node.findChild(at.id);
+    int index = ChildLists.findChild(edit.nodes, node, at);
     if (index < 0) {
       throw Arguments.createBadRequest(
           "at="
@@ -169,7 +170,12 @@ final class InsertOperations {
     Node family = edit.nodes.getNode(dividesChildren ? node.childFamily : node.textFamily);
     Node parent = Objects.requireNonNull(edit.nodes.getParent(node));
     int[] nextKey =
-        ChildGap.before(edit.nodes, parent, parent.findChild(node.id) + 1, PackedIds.NONE).right();
+        ChildGap.before(
+                edit.nodes,
+                parent,
+                ChildLists.findChild(edit.nodes, parent, node) + 1,
+                PackedIds.NONE)
+            .right();
     int[] nodeBoundary = KeyRange.ofMember(family, kind, node.id).lower();
 
     // The initial placement is beside the node's own, and so in a family older than both.

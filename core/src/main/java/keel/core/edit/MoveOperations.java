@@ -78,7 +78,7 @@ final class MoveOperations {
             Node sibling = edit.getNode(after.sibling());
             int siblingIndex =
                 sibling.state.isVisible() == parent.state.isVisible()
-                    ? parent.findChild(sibling.id)
+                    ? ChildLists.findChild(nodes, parent, sibling)
                     : -1;
             yield siblingIndex < 0 ? parent.getChildCount() : siblingIndex + 1;
           }

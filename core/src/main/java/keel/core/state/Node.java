@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * for a text family also the text and the marks of all members.
  */
 public final class Node {
+  /** Up to this many children, the first change in a transaction copies the whole child list. */
+  public static final int MAX_FLAT_CHILD_COUNT = 512;
+
   private static final long[] NO_CHILDREN = {};
   private static final int[][] NO_KEYS = {};
   private static final int KIND_SHIFT = 56;
@@ -84,6 +87,9 @@ public final class Node {
   /** The key of each child, or null where it is not loaded; only initial keys are stored. */
   private int[][] childKeys = NO_KEYS;
 
+  /** Replaces both arrays once there are more than {@link #MAX_FLAT_CHILD_COUNT} children. */
+  private @Nullable ChunkedChildList chunkedChildren;
+
   private int childCount;
 
   public Node(
@@ -139,6 +145,7 @@ public final class Node {
     mayHaveLateEdit = source.mayHaveLateEdit;
     children = source.children;
     childKeys = source.childKeys;
+    chunkedChildren = source.chunkedChildren;
     childCount = source.childCount;
   }
 
@@ -250,13 +257,13 @@ public final class Node {
 
   /** Returns the id of a listed child; the list is in key order. */
   public long getChild(int index) {
-    return children[index];
+    return chunkedChildren == null ? children[index] : chunkedChildren.getId(index);
   }
 
   /** Returns the index of {@code child} in the child list, or -1. */
   public int findChild(long child) {
     int index = childCount - 1;
-    while (index >= 0 && children[index] != child) {
+    while (index >= 0 && getChild(index) != child) {
       index--;
     }
     return index;
@@ -264,24 +271,37 @@ public final class Node {
 
   /** Returns the key of a listed child, or null if only the child itself has it. */
   public int @Nullable [] findChildKey(int index) {
-    return childKeys[index];
+    return chunkedChildren == null ? childKeys[index] : chunkedChildren.findKey(index);
   }
 
-  /** Remembers the key of a listed child; the node must be touched. */
+  /** Remembers the key of a listed child. It also holds for a copy that shares the list. */
   public void setChildKey(int index, int[] key) {
-    prepareChildren(childCount);
-    childKeys[index] = key;
+    if (chunkedChildren == null) {
+      childKeys[index] = key;
+    } else {
+      chunkedChildren.setKey(index, key);
+    }
   }
 
   public void insertChild(int index, long child, int[] key) {
+    if (chunkedChildren != null) {
+      chunkedChildren = chunkedChildren.insertChild(index, child, key);
+      childCount++;
+      return;
+    }
     prepareChildren(childCount + 1);
     System.arraycopy(children, index, children, index + 1, childCount - index);
     System.arraycopy(childKeys, index, childKeys, index + 1, childCount++ - index);
     children[index] = child;
     childKeys[index] = key;
+    chunkLongChildList();
   }
 
   public void removeChild(int index) {
+    if (chunkedChildren != null) {
+      chunkedChildren = --childCount == 0 ? null : chunkedChildren.removeChild(index);
+      return;
+    }
     prepareChildren(childCount);
     System.arraycopy(children, index + 1, children, index, --childCount - index);
     System.arraycopy(childKeys, index + 1, childKeys, index, childCount - index);
@@ -291,7 +311,17 @@ public final class Node {
   public void setChildren(long[] ids, int[][] keys) {
     children = ids;
     childKeys = keys;
+    chunkedChildren = null;
     childCount = ids.length;
+    chunkLongChildList();
+  }
+
+  private void chunkLongChildList() {
+    if (childCount > MAX_FLAT_CHILD_COUNT) {
+      chunkedChildren = ChunkedChildList.copyOf(children, childKeys, childCount);
+      children = NO_CHILDREN;
+      childKeys = NO_KEYS;
+    }
   }
 
   /**

@@ -35,10 +35,18 @@ public final class ChildLists {
       long id = parent.getChild(index);
       Node child = nodes.peekNode(id);
       key = (child != null ? child : nodes.getNode(id)).placement.key();
-      nodes.touch(parent);
       parent.setChildKey(index, key);
     }
     return key;
+  }
+
+  /** Returns the index of {@code node} in the child list of {@code parent}, or -1. */
+  public static int findChild(NodeTable nodes, Node parent, Node node) {
+    if (parent.getChildCount() <= Node.MAX_FLAT_CHILD_COUNT) {
+      return parent.findChild(node.id); // A search by key might have to read siblings.
+    }
+    int rank = getRank(nodes, parent, node.placement.key(), node.id);
+    return rank < parent.getChildCount() && parent.getChild(rank) == node.id ? rank : -1;
   }
 
   void attach(Node node) {
@@ -51,7 +59,7 @@ public final class ChildLists {
     if (parent != null) {
       nodes.touch(parent);
       parent.insertChild(
-          getRank(parent, node.placement.key(), node.id), node.id, node.placement.key());
+          getRank(nodes, parent, node.placement.key(), node.id), node.id, node.placement.key());
     }
   }
 
@@ -60,7 +68,7 @@ public final class ChildLists {
       nodes.touch(node);
       nodes.touch(parent);
       node.isListed = false;
-      parent.removeChild(parent.findChild(node.id));
+      parent.removeChild(findChild(nodes, parent, node));
     }
   }
 
@@ -68,7 +76,7 @@ public final class ChildLists {
   void splitChildren(Node owner, int[] key, Node member) {
     nodes.touch(owner);
     nodes.touch(member);
-    int start = getRank(owner, key, PackedIds.NONE);
+    int start = getRank(nodes, owner, key, PackedIds.NONE);
     for (int index = start; index < owner.getChildCount(); index++) {
       Node child = nodes.getNode(owner.getChild(index));
       nodes.touch(child); // The executed form moves it.
@@ -80,11 +88,11 @@ public final class ChildLists {
   }
 
   /** Only a malformed edit repeats a key. The id then decides, so that peers still agree. */
-  private int getRank(Node parent, int[] key, long id) {
+  private static int getRank(NodeTable nodes, Node parent, int[] key, long id) {
     int low = 0;
     int high = parent.getChildCount();
     // A new parent is filled in order, so its last child is probed first.
-    int probe = NodeTable.getBefore(parent) == null ? high - 1 : high >>> 1;
+    int probe = parent.isNew() ? high - 1 : high >>> 1;
     while (low < high) {
       int order = OrderKeys.compare(getChildKey(nodes, parent, probe), key, nodes.sites);
       if (order == 0 && id != PackedIds.NONE) {

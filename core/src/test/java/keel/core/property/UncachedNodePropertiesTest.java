@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
 import keel.core.NodeRecord;
 import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.TreeChange;
+import keel.core.document.ChangeListener;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
@@ -62,6 +66,10 @@ class UncachedNodePropertiesTest {
             peer.document.integrate(batch);
             cached.integrate(batch);
             assertSameState(peer.document, cached, mirror);
+            if (history.random.nextBoolean()) { // A rollback also invalidates the rejection index.
+              Operation operation = history.operations.createOperation(cached, List.of());
+              peer.document.prepareEdit("author", List.of(operation), 1).abort();
+            }
           }
         });
   }
@@ -96,6 +104,48 @@ class UncachedNodePropertiesTest {
           assertThat(listArchivableKeys(peer.store.scanRecords()))
               .isEqualTo(listArchivableKeys(cached.createSnapshot().encodeChangedRecords()));
         });
+  }
+
+  @Test
+  void restoreAboveTheListenersLimitIsReportedAsOverflow() {
+    UncachedPeer peer = new UncachedPeer(new Random(1));
+    Document document = peer.document;
+    commitOperation(
+        document, new Operation.Insert(null, Position.LAST, NodeContent.of("book", "", "")));
+    NodeContent paragraph = NodeContent.of("para", "", "text");
+    NodeContent section =
+        new NodeContent("section", "", "", Map.of(), List.of(), List.of(paragraph, paragraph));
+    commitOperation(document, new Operation.Insert(document.getRootId(), Position.LAST, section));
+    Id id = document.getChildren(document.getRootId()).getFirst();
+    List<String> events = new ArrayList<>();
+    for (int limit : List.of(2, 3)) {
+      document.setChangeListener(
+          new ChangeListener() {
+            @Override
+            public void onEdit(Edit edit, List<TreeChange> changes) {
+              events.add("changeCount=" + changes.size());
+            }
+
+            @Override
+            public int getMaxChangeCount() {
+              return limit;
+            }
+
+            @Override
+            public void onOverflow(Edit edit) {
+              events.add("overflow");
+            }
+          });
+      commitOperation(document, new Operation.Delete(id));
+      peer.installCheckpoint();
+      commitOperation(document, new Operation.Restore(id));
+    }
+    assertThat(events)
+        .containsExactly("changeCount=1", "overflow", "changeCount=1", "changeCount=3");
+  }
+
+  private static void commitOperation(Document document, Operation operation) {
+    document.prepareEdit("author", List.of(operation), 1).commit();
   }
 
   private static List<Long> listArchivableKeys(Iterator<NodeRecord> records) {

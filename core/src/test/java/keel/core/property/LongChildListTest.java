@@ -1,0 +1,103 @@
+package keel.core.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import keel.core.Id;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
+import keel.core.document.PendingEdit;
+import keel.core.state.Node;
+import org.junit.jupiter.api.Test;
+
+/** Compares a child list that is long enough to be chunked with a plain list. */
+class LongChildListTest {
+  private static final NodeContent ROW = NodeContent.of("row", "", "");
+
+  private final Random random = new Random(1);
+  private final Document author = Document.open(MemoryNodeStore.EMPTY, 0, random);
+  private final Document receiver = Document.open(MemoryNodeStore.EMPTY, 1, random);
+  private MemoryNodeStore store = MemoryNodeStore.EMPTY;
+
+  @Test
+  void insertsMovesDeletesAndAbortsMatchAList() {
+    Id table = createTable(Node.MAX_FLAT_CHILD_COUNT - 5);
+    List<Id> expected = new ArrayList<>(author.getChildren(table));
+    for (int step = 0; step < 3000; step++) {
+      // Half of the edits go to the first rows, so that their chunk is split repeatedly.
+      int index = random.nextInt(random.nextBoolean() ? 5 : expected.size());
+      Id row = expected.get(random.nextInt(expected.size()));
+      List<Id> updated = new ArrayList<>(expected);
+      int kind = random.nextInt(5);
+      if (kind < 3) {
+        updated.remove(row);
+      }
+      Position position = index == 0 ? Position.FIRST : new Position.After(updated.get(index - 1));
+      Operation operation =
+          switch (kind) {
+            case 0 -> new Operation.Delete(row);
+            case 1, 2 -> new Operation.Move(row, table, position);
+            default -> new Operation.Insert(table, position, ROW);
+          };
+      PendingEdit pending = author.prepareEdit("author", List.of(operation), 1);
+      if (kind > 0) {
+        updated.add(index, kind < 3 ? row : pending.getCreated().getFirst());
+      }
+      if (random.nextInt(8) == 0) {
+        pending.abort();
+      } else {
+        commitEdit(pending);
+        expected = updated;
+      }
+      if (step % 300 == 0) {
+        DocumentSnapshot snapshot = author.createSnapshot();
+        store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
+        author.installCheckpoint(snapshot, store);
+      }
+      assertThat(author.getChildren(table)).isEqualTo(expected);
+    }
+    assertThat(expected.size()).isGreaterThan(2 * Node.MAX_FLAT_CHILD_COUNT - 100);
+    assertThat(receiver.getChildren(table)).isEqualTo(expected);
+  }
+
+  @Test
+  void splitAtTheFirstRowEmptiesTheList() {
+    Id table = createTable(2 * Node.MAX_FLAT_CHILD_COUNT);
+    List<Id> rows = author.getChildren(table);
+    Id sibling = applyOperation(new Operation.Split(table, rows.getFirst(), null)).getFirst();
+    List<Id> inserted = applyOperation(new Operation.Insert(table, Position.LAST, ROW));
+    for (Document document : List.of(author, receiver)) {
+      assertThat(document.getChildren(table)).isEqualTo(inserted);
+      assertThat(document.getChildren(sibling)).isEqualTo(rows);
+    }
+  }
+
+  private Id createTable(int rowCount) {
+    Id root =
+        applyOperation(new Operation.Insert(null, Position.LAST, NodeContent.of("book", "", "")))
+            .getFirst();
+    NodeContent table =
+        new NodeContent("tbody", "", "", Map.of(), List.of(), Collections.nCopies(rowCount, ROW));
+    return applyOperation(new Operation.Insert(root, Position.LAST, table)).getFirst();
+  }
+
+  /** Returns the created nodes. */
+  private List<Id> applyOperation(Operation operation) {
+    PendingEdit pending = author.prepareEdit("author", List.of(operation), 1);
+    commitEdit(pending);
+    return pending.getCreated();
+  }
+
+  private void commitEdit(PendingEdit pending) {
+    pending.commit();
+    receiver.integrate(List.of(pending.getEdit()));
+  }
+}
