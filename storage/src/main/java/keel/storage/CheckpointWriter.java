@@ -43,6 +43,7 @@ final class CheckpointWriter implements AutoCloseable {
   static void deleteObsoleteTables(Disk disk, List<RecordTable> tables, List<RecordTable> current) {
     for (RecordTable table : tables) {
       if (!current.contains(table)) {
+        table.closeDescriptor();
         table.releasePages(0, table.getSize());
         DiskFiles.deleteQuietly(disk, table.getName());
       }

@@ -99,7 +99,9 @@ final class Checkpointer {
     return result;
   }
 
+  /** Is called once a second. */
   void startCheckpointIfDue() {
+    checkpoint.store().liveTables().forEach(RecordTable::limitResidentPages);
     if (!jobs.isIdle()) {
       return;
     }
@@ -112,7 +114,8 @@ final class Checkpointer {
 
   /** Completes after all jobs, a flush and, if it is worthwhile, a last checkpoint. */
   CompletableFuture<Void> finishJobs() {
-    return jobs.enqueue(() -> replica.flush().thenCompose(_ -> checkpointBeforeClose()));
+    return jobs.enqueue(() -> replica.flush().thenCompose(_ -> checkpointBeforeClose()))
+        .whenComplete((_, _) -> checkpoint.listTables().forEach(RecordTable::closeDescriptor));
   }
 
   private CompletableFuture<Void> checkpointBeforeClose() {

@@ -12,7 +12,8 @@ import keel.storage.disk.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table of uncompressed blocks that are searched in the mapping itself.
+ * A table of uncompressed blocks that are searched in the mapping itself, or one at a time through
+ * a {@link BlockReader}.
  *
  * <p>Block layout, little-endian: the record count (4 bytes); for each record its key (8) and the
  * end of its body within the block (4); the bodies. A body is a flag byte (1: archivable, 2:
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveTable extends RecordTable {
   static final int BLOCK_BYTES = 4 << 10;
+
+  /** A smaller table may as well be resident. */
+  private static final long MIN_RELEASED_BYTES = 1 << 20;
+
   private static final int SLOT_BYTES = 12;
   private static final int INDEX_BYTES = 17;
   private static final int ARCHIVABLE = 1;
@@ -28,15 +33,37 @@ final class LiveTable extends RecordTable {
   /** The record count of each block whose checksum has passed, else 0. Races only repeat work. */
   private final int[] recordCounts;
 
+  private final BlockReader reader;
+
+  /** Whether a lookup has used the mapping since its pages were released. */
+  private boolean hasResidentPages;
+
   LiveTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.LIVE_TABLE);
     mapping.order(ByteOrder.LITTLE_ENDIAN);
     recordCounts = new int[firstKeys.length];
+    reader = new BlockReader(disk, file);
   }
 
   @Override
   void expireChecks() {
     Arrays.fill(recordCounts, 0);
+  }
+
+  @Override
+  void limitResidentPages() {
+    if (mapping.isDirect()
+        && getSize() >= MIN_RELEASED_BYTES
+        && reader.startInterval()
+        && hasResidentPages) {
+      hasResidentPages = false;
+      releasePages(0, getSize());
+    }
+  }
+
+  @Override
+  void closeDescriptor() {
+    reader.closeDescriptor();
   }
 
   static byte[] encodeBlock(List<NodeRecord> records) {
@@ -108,27 +135,38 @@ final class LiveTable extends RecordTable {
 
   @Override
   byte @Nullable [] searchBlock(int blockIndex, long key) {
+    ByteBuffer block = reader.readBlock(blockIndex);
+    if (block != null) {
+      return searchSlots(block, 0, block.getInt(0), blockIndex, key);
+    }
     int start = (int) file.getOffset(blockIndex);
     int recordCount = recordCounts[blockIndex];
     if (recordCount == 0) {
       file.checkBlock(blockIndex, mapping.slice(start, file.getLength(blockIndex)));
       recordCount = mapping.getInt(start);
       recordCounts[blockIndex] = recordCount;
+      hasResidentPages = true;
     }
+    return searchSlots(mapping, start, recordCount, blockIndex, key);
+  }
+
+  /** Searches the block that begins at {@code start} in {@code bytes}. */
+  private byte @Nullable [] searchSlots(
+      ByteBuffer bytes, int start, int recordCount, int blockIndex, long key) {
     // Keys are nearly evenly spaced, so interpolation usually hits the slot. The first and last
     // keys of the block bound both loops.
     long firstKey = firstKeys[blockIndex];
     double fraction = (key - firstKey) / (double) Math.max(1, lastKeys[blockIndex] - firstKey);
     int firstSlot = start + Integer.BYTES;
     int slot = firstSlot + ((int) (fraction * (recordCount - 1) + 0.5)) * SLOT_BYTES;
-    long slotKey = mapping.getLong(slot);
+    long slotKey = bytes.getLong(slot);
     while (slotKey < key) {
       slot += SLOT_BYTES;
-      slotKey = mapping.getLong(slot);
+      slotKey = bytes.getLong(slot);
     }
     while (slotKey > key) {
       slot -= SLOT_BYTES;
-      slotKey = mapping.getLong(slot);
+      slotKey = bytes.getLong(slot);
     }
     if (slotKey != key) {
       return null;
@@ -136,10 +174,10 @@ final class LiveTable extends RecordTable {
     int bodyStart =
         slot == firstSlot
             ? firstSlot + recordCount * SLOT_BYTES
-            : start + mapping.getInt(slot - Integer.BYTES);
-    bodyStart += (mapping.get(bodyStart) & INDEXED) == 0 ? 1 : 1 + INDEX_BYTES;
-    byte[] body = new byte[start + mapping.getInt(slot + Long.BYTES) - bodyStart];
-    mapping.get(bodyStart, body);
+            : start + bytes.getInt(slot - Integer.BYTES);
+    bodyStart += (bytes.get(bodyStart) & INDEXED) == 0 ? 1 : 1 + INDEX_BYTES;
+    byte[] body = new byte[start + bytes.getInt(slot + Long.BYTES) - bodyStart];
+    bytes.get(bodyStart, body);
     return body;
   }
 }

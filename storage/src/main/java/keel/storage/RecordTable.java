@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, memory-mapped file of records in ascending order of key; {@link TableWriter} has
- * the layout. Thread-safe. It holds no descriptor, and stays readable after its file is deleted, so
+ * the layout. Thread-safe. It needs no descriptor, and stays readable after its file is deleted, so
  * snapshots may outlive a compaction. No block is used before its checksum is checked.
  */
 abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
@@ -60,6 +60,11 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
 
   /** Has each block checked again at its next use, since its pages may be read again from disk. */
   void expireChecks() {}
+
+  /** Is called once a second on the tables of a replica, until {@link #closeDescriptor}. */
+  void limitResidentPages() {}
+
+  void closeDescriptor() {}
 
   final String getName() {
     return file.getName();

@@ -2,6 +2,7 @@ package keel.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** An open file. Thread-safe; a thread must not be interrupted during a call. */
 public interface DiskFile extends Closeable {
@@ -9,6 +10,11 @@ public interface DiskFile extends Closeable {
 
   /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
   byte[] read(long position, int length) throws IOException;
+
+  /** Fills the remainder of {@code target}, or throws {@link java.io.EOFException}. */
+  default void readFully(long position, ByteBuffer target) throws IOException {
+    target.put(read(position, target.remaining()));
+  }
 
   /** Writes the first {@code length} bytes; after a failure, any prefix may have been written. */
   void write(long position, byte[] bytes, int length) throws IOException;

@@ -206,15 +206,21 @@ public final class LocalDisk implements Disk {
     @Override
     public byte[] read(long position, int length) throws IOException {
       byte[] bytes = new byte[length];
-      for (int done = 0; done < length; ) {
-        ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER_BYTES));
-        int byteCount = channel.read(part, position + done);
-        if (byteCount < 0) {
-          throw new EOFException("file ends before offset " + (position + length));
-        }
-        done += byteCount;
+      for (int done = 0; done < length; done += MAX_TRANSFER_BYTES) {
+        readFully(
+            position + done,
+            ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER_BYTES)));
       }
       return bytes;
+    }
+
+    @Override
+    public void readFully(long position, ByteBuffer target) throws IOException {
+      for (long end = position + target.remaining(); target.hasRemaining(); ) {
+        if (channel.read(target, end - target.remaining()) < 0) {
+          throw new EOFException("file ends before offset " + end);
+        }
+      }
     }
 
     @Override
