@@ -24,7 +24,10 @@ import keel.storage.StorageEnvironment;
  * another peer's catch-up. Idle workers end.
  */
 final class PeerThreads implements Scheduler {
-  private static final int STORAGE_WORKER_COUNT = 2;
+  /** A join transcodes its chunks on all of them. */
+  private static final int STORAGE_WORKER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4);
+
   private static final int REQUEST_WORKER_COUNT = 4;
   private static final int STREAM_WORKER_COUNT = 16;
   private static final int MAX_QUEUED_REQUEST_COUNT = 256;

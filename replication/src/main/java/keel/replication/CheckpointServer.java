@@ -19,7 +19,7 @@ final class CheckpointServer {
   private static final int MAX_UPLOAD_COUNT = 4;
 
   /** The chunks of one upload that workers compress at once. */
-  private static final int MAX_READ_COUNT = 2;
+  private static final int MAX_READ_COUNT = 4;
 
   /** A memory area this many times smaller than the live part is not worth a second commit. */
   private static final int SMALL_MEMORY_AREA_RATIO = 16;

@@ -1,5 +1,6 @@
 package keel.storage;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -10,9 +11,9 @@ import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds chunks in order to a {@link ChunkDecoder} on a worker, and hands the finished parts to a
- * target. Tables that the target has not committed are deleted at the end. Used on the owner
- * thread.
+ * Decodes a few chunks at once on workers, feeds them in order to a {@link ChunkDecoder}, and hands
+ * the finished parts to a target. Tables that the target has not committed are deleted at the end.
+ * Used on the owner thread.
  */
 final class CheckpointDownload implements CheckpointReceiver {
   /** Commits received tables. After a failure other than {@code FAILED}, none is referenced. */
@@ -29,6 +30,9 @@ final class CheckpointDownload implements CheckpointReceiver {
     default void releaseResources() {}
   }
 
+  /** The chunks that may be decoded and not yet stored; each takes about 1 MB. */
+  private static final int MAX_DECODED_COUNT = 5;
+
   private final Disk disk;
   private final StorageEnvironment environment;
   private final Target target;
@@ -36,6 +40,12 @@ final class CheckpointDownload implements CheckpointReceiver {
   private final JobQueue jobs = new JobQueue();
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
   private final List<RecordTable> committedTables = new ArrayList<>();
+
+  /** The results of the latest chunks, the oldest first. */
+  private final ArrayDeque<CompletableFuture<Boolean>> recentResults = new ArrayDeque<>();
+
+  private @Nullable CompletableFuture<TransferChunk> firstChunk;
+  private int acceptedCount;
   private @Nullable StorageException failure;
   private @Nullable CompletableFuture<Void> drained;
   private boolean isCommitting;
@@ -56,10 +66,32 @@ final class CheckpointDownload implements CheckpointReceiver {
 
   @Override
   public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
+    CompletableFuture<Boolean> result = storeChunk(decodeChunk(chunk));
+    recentResults.add(result);
+    return result;
+  }
+
+  private CompletableFuture<TransferChunk> decodeChunk(byte[] bytes) {
+    int index = acceptedCount++;
+    if (firstChunk == null) {
+      firstChunk = Tasks.callOnWorker(environment, () -> TransferChunk.decode(bytes, index, null));
+      return firstChunk;
+    }
+    CompletableFuture<TransferChunk> ready =
+        recentResults.size() < MAX_DECODED_COUNT
+            ? firstChunk
+            : recentResults.remove().thenCombine(firstChunk, (_, first) -> first);
+    return ready.thenCompose(
+        first -> Tasks.callOnWorker(environment, () -> TransferChunk.decode(bytes, index, first)));
+  }
+
+  private CompletableFuture<Boolean> storeChunk(CompletableFuture<TransferChunk> decoded) {
     return jobs.enqueue(
         () -> {
           checkUsable();
-          return Tasks.callOnWorker(environment, () -> decoder.decodeChunk(chunk))
+          return decoded
+              .thenCompose(
+                  chunk -> Tasks.callOnWorker(environment, () -> decoder.storeChunk(chunk)))
               .thenCompose(this::commitPart)
               .whenComplete(
                   (_, cause) -> {

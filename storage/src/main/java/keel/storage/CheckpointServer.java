@@ -3,6 +3,8 @@ package keel.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import keel.core.codec.TokenDictionary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens checkpoints for other peers, and keeps the latest few for transfers that resume. Used on
@@ -16,10 +18,14 @@ final class CheckpointServer {
 
   private record OpenedImage(TransferImage image, long openedMillis) {}
 
+  /** The dictionary of the oldest live table, which changes only in a merge of all tables. */
+  private record SampledTable(RecordTable table, CompletableFuture<TokenDictionary> dictionary) {}
+
   private final StorageEnvironment environment;
   private final Manifest manifest;
   private final Checkpointer checkpointer;
   private final List<OpenedImage> images = new ArrayList<>();
+  private @Nullable SampledTable sampledTable;
 
   CheckpointServer(StorageEnvironment environment, Manifest manifest, Checkpointer checkpointer) {
     this.environment = environment;
@@ -41,17 +47,41 @@ final class CheckpointServer {
                 StorageException.Code.HISTORY_UNAVAILABLE,
                 "this peer is still fetching the memory area");
           }
-          return checkpointer.checkpointIfChanged().thenApply(_ -> keepImage(createImage()));
+          var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
+          return checkpointer
+              .checkpointIfChanged()
+              .thenCompose(_ -> getDictionary())
+              .thenApply(dictionary -> keepImage(createImage(dictionary)));
         });
   }
 
   void expireImages() {
     long nowMillis = environment.clock().millis();
     images.removeIf(opened -> Math.abs(nowMillis - opened.openedMillis()) > IMAGE_LIFETIME_MILLIS);
+    if (images.isEmpty() && sampledTable != null && sampledTable.dictionary().isDone()) {
+      sampledTable = null;
+    }
   }
 
-  private TransferImage createImage() {
-    return new TransferImage(environment, manifest, checkpointer.getCheckpoint().store());
+  private CompletableFuture<TokenDictionary> getDictionary() {
+    List<RecordTable> tables = checkpointer.getCheckpoint().store().liveTables();
+    if (tables.isEmpty()) {
+      return CompletableFuture.completedFuture(TokenDictionary.fromSample(new byte[0], 1));
+    }
+    RecordTable table = tables.getLast();
+    if (sampledTable == null
+        || !sampledTable.table().equals(table)
+        || sampledTable.dictionary().isCompletedExceptionally()) {
+      sampledTable =
+          new SampledTable(
+              table, Tasks.callOnWorker(environment, () -> LiveChunks.createDictionary(table)));
+    }
+    return sampledTable.dictionary();
+  }
+
+  private TransferImage createImage(TokenDictionary dictionary) {
+    return new TransferImage(
+        environment, manifest, checkpointer.getCheckpoint().store(), dictionary);
   }
 
   private CheckpointSource keepImage(TransferImage image) {

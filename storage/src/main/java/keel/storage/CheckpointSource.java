@@ -3,7 +3,7 @@ package keel.storage;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One checkpoint as a sequence of opaque, compressed, checksummed chunks of about 100 KB for a
+ * One checkpoint as a sequence of opaque, compressed, checksummed chunks of 100 to 300 KB for a
  * {@link CheckpointReceiver}: the live part first, then the memory area. A chunk is larger only if
  * one node or the header is. It holds no resource, and later checkpoints do not affect it.
  */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import keel.core.ByteReader;
 import keel.core.MalformedDataException;
 import keel.core.NodeRecord;
 import keel.storage.TransferImage.Kind;
@@ -21,8 +20,6 @@ final class ChunkDecoder implements AutoCloseable {
     CHECKPOINT
   }
 
-  private static final Kind[] KINDS = Kind.values();
-
   private final Disk disk;
   private final UUID manualId;
   private final AtomicLong fileNumbers;
@@ -32,7 +29,6 @@ final class ChunkDecoder implements AutoCloseable {
   private @Nullable SegmentCopier segment;
   private byte[] header = new byte[0];
   private List<RecordTable> liveTables = List.of();
-  private long imageId;
   private int liveChunkCount = Integer.MAX_VALUE;
   private int chunkCount = Integer.MAX_VALUE;
   private int nextIndex;
@@ -55,10 +51,9 @@ final class ChunkDecoder implements AutoCloseable {
     return Math.min(1, nextIndex / (double) liveChunkCount);
   }
 
-  Result decodeChunk(byte[] chunk) throws IOException {
-    String name = "checkpoint chunk " + nextIndex;
-    ByteReader reader = FileFormat.TRANSFER_CHUNK.decodeEnvelope(name, chunk);
-    return Failures.decode(name, () -> decodePayload(reader));
+  /** Stores the chunk that follows those stored so far. */
+  Result storeChunk(TransferChunk chunk) throws IOException {
+    return Failures.decode(TransferChunk.formatName(nextIndex), () -> storeContent(chunk));
   }
 
   @Override
@@ -70,24 +65,25 @@ final class ChunkDecoder implements AutoCloseable {
     }
   }
 
-  private Result decodePayload(ByteReader reader) throws IOException {
-    long chunkImageId = reader.readLong();
-    int index = reader.readInt(Integer.MAX_VALUE);
-    Kind kind = KINDS[reader.readInt(KINDS.length - 1)];
-    byte[] body = Encodings.readField(reader);
-    if (index != nextIndex || !isExpected(kind)) {
-      throw new MalformedDataException("unexpected index=" + index + ", kind=" + kind);
+  private Result storeContent(TransferChunk chunk) throws IOException {
+    Kind kind = chunk.kind();
+    if (!isExpected(kind)) {
+      throw new MalformedDataException("unexpected index=" + chunk.index() + ", kind=" + kind);
     }
-    if (index > 0 && chunkImageId != imageId) {
-      throw new MalformedDataException("it belongs to another transfer");
-    }
-    imageId = chunkImageId;
     nextIndex++;
     switch (kind) {
-      case DESCRIPTOR -> decodeDescriptor(new ByteReader(Compression.decompress(body)));
-      case LIVE_RECORDS -> addRecords(body, liveWriter);
-      case DELETED_RECORDS -> addRecords(body, deletedWriter);
-      case SEGMENT_BYTES, SEGMENT_END -> copySegment(body, kind == Kind.SEGMENT_END);
+      case DESCRIPTOR -> acceptDescriptor(chunk.descriptor());
+      case LIVE_RECORDS -> {
+        for (TableBlock block : chunk.blocks()) {
+          liveWriter.addBlock(block);
+        }
+      }
+      case DELETED_RECORDS -> {
+        for (NodeRecord record : CompressedRecords.decode(chunk.body())) {
+          deletedWriter.addRecord(record);
+        }
+      }
+      case SEGMENT_BYTES, SEGMENT_END -> copySegment(chunk.body(), kind == Kind.SEGMENT_END);
     }
     if (nextIndex == liveChunkCount) {
       liveTables = liveWriter.finish();
@@ -112,12 +108,6 @@ final class ChunkDecoder implements AutoCloseable {
     };
   }
 
-  private static void addRecords(byte[] body, TableWriter writer) throws IOException {
-    for (NodeRecord record : CompressedRecords.decode(body)) {
-      writer.addRecord(record);
-    }
-  }
-
   private void copySegment(byte[] body, boolean isEnd) throws IOException {
     if (segment == null) {
       segment = new SegmentCopier(disk, fileNumbers.incrementAndGet());
@@ -129,18 +119,13 @@ final class ChunkDecoder implements AutoCloseable {
     }
   }
 
-  private void decodeDescriptor(ByteReader reader) {
-    UUID sourceId = new UUID(reader.readLong(), reader.readLong());
-    if (!sourceId.equals(manualId)) {
-      throw new MalformedDataException("it is of manual " + sourceId + ", expected " + manualId);
-    }
-    liveChunkCount = reader.readInt(Integer.MAX_VALUE);
-    chunkCount = reader.readInt(Integer.MAX_VALUE);
-    if (liveChunkCount < 2 || chunkCount <= liveChunkCount) {
+  private void acceptDescriptor(TransferChunk.Descriptor descriptor) {
+    if (!descriptor.manualId().equals(manualId)) {
       throw new MalformedDataException(
-          "liveChunkCount=%d, chunkCount=%d; expected 2 <= liveChunkCount < chunkCount"
-              .formatted(liveChunkCount, chunkCount));
+          "it is of manual " + descriptor.manualId() + ", expected " + manualId);
     }
-    header = Encodings.readField(reader);
+    liveChunkCount = descriptor.liveChunkCount();
+    chunkCount = descriptor.chunkCount();
+    header = descriptor.header();
   }
 }

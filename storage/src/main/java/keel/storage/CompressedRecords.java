@@ -12,9 +12,9 @@ import keel.core.NodeRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A compressed run of records, in memory-area segments and in transfers. An object is one such run,
- * and is thread-safe. It decompresses only the keys until a record is read, so a lookup that misses
- * is cheap.
+ * A compressed run of records, in memory-area segments and in transfers of deleted records. An
+ * object is one such run, and is thread-safe. It decompresses only the keys until a record is read,
+ * so a lookup that misses is cheap.
  *
  * <p>Layout: three columns, each a length-prefixed Zstandard frame, since prose and binary fields
  * compress better apart. The first has varints for each record: the key minus the previous key; the

@@ -25,6 +25,11 @@ final class Compression {
     return Zstd.compress(content, LEVEL);
   }
 
+  /** For content with few repetitions, where a search for them gains nothing. */
+  static byte[] compressFast(byte[] content) {
+    return Zstd.compress(content, 1);
+  }
+
   static byte[] decompress(byte[] frame) {
     long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
     if (size < 0 || size > Math.min(MAX_CONTENT_BYTES, frame.length * MAX_RATIO)) {

@@ -1,15 +1,29 @@
 package keel.storage;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Predicate;
 import keel.core.NodeRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Merges a few sorted runs, given newest first, and yields the newest record of each key. */
 final class MergingIterator implements Iterator<NodeRecord> {
-  private final List<Iterator<NodeRecord>> runs = new ArrayList<>();
-  private final List<NodeRecord> heads = new ArrayList<>();
+  /** A run and its next record. */
+  private static final class Cursor {
+    final Iterator<NodeRecord> records;
+    NodeRecord head;
+
+    Cursor(Iterator<NodeRecord> records) {
+      this.records = records;
+      head = records.next();
+    }
+  }
+
+  private Cursor[] cursors = {};
+  private Predicate<NodeRecord> filter = _ -> true;
+  private @Nullable NodeRecord nextRecord;
 
   MergingIterator(Iterator<NodeRecord> newest, List<RecordTable> olderTables) {
     addRun(newest);
@@ -25,31 +39,45 @@ final class MergingIterator implements Iterator<NodeRecord> {
     }
   }
 
+  /** Skips each key whose newest record fails {@code test}, and returns this iterator. */
+  MergingIterator filterRecords(Predicate<NodeRecord> test) {
+    filter = test;
+    return this;
+  }
+
   @Override
   public boolean hasNext() {
-    return !heads.isEmpty();
+    while (nextRecord == null && cursors.length > 0) {
+      NodeRecord record = takeLowest();
+      nextRecord = filter.test(record) ? record : null;
+    }
+    return nextRecord != null;
   }
 
   @Override
   public NodeRecord next() {
-    if (heads.isEmpty()) {
+    NodeRecord record = hasNext() ? nextRecord : null;
+    if (record == null) {
       throw new NoSuchElementException();
     }
-    NodeRecord lowest = heads.getFirst();
-    for (int index = 1; index < heads.size(); index++) {
-      if (heads.get(index).key() < lowest.key()) {
-        lowest = heads.get(index);
-      }
+    nextRecord = null;
+    return record;
+  }
+
+  private NodeRecord takeLowest() {
+    Cursor[] all = cursors;
+    NodeRecord lowest = all[0].head;
+    for (Cursor cursor : all) {
+      lowest = cursor.head.key() < lowest.key() ? cursor.head : lowest;
     }
-    for (int index = heads.size() - 1; index >= 0; index--) {
-      if (heads.get(index).key() != lowest.key()) {
+    for (Cursor cursor : all) {
+      if (cursor.head.key() != lowest.key()) {
         continue;
       }
-      if (runs.get(index).hasNext()) {
-        heads.set(index, runs.get(index).next());
+      if (cursor.records.hasNext()) {
+        cursor.head = cursor.records.next();
       } else {
-        runs.remove(index);
-        heads.remove(index);
+        removeCursor(cursor);
       }
     }
     return lowest;
@@ -57,8 +85,12 @@ final class MergingIterator implements Iterator<NodeRecord> {
 
   private void addRun(Iterator<NodeRecord> run) {
     if (run.hasNext()) {
-      runs.add(run);
-      heads.add(run.next());
+      cursors = Arrays.copyOf(cursors, cursors.length + 1);
+      cursors[cursors.length - 1] = new Cursor(run);
     }
+  }
+
+  private void removeCursor(Cursor ended) {
+    cursors = Arrays.stream(cursors).filter(cursor -> cursor != ended).toArray(Cursor[]::new);
   }
 }

@@ -1,10 +1,8 @@
 package keel.storage;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import keel.core.ByteWriter;
-import keel.core.MalformedDataException;
 import keel.core.NodeRecord;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
@@ -17,44 +15,48 @@ import org.jspecify.annotations.Nullable;
  * metadata of the index.
  */
 final class TableWriter implements AutoCloseable {
-  /** The approximate bytes that a record takes beyond its own. */
-  static final int RECORD_OVERHEAD_BYTES = 13;
-
   private final Disk disk;
   private final String name;
   private final boolean isCompressed;
-  private final List<NodeRecord> block = new ArrayList<>();
+  private final TableBlock.Builder builder;
   private final ByteWriter keyRanges = new ByteWriter(256);
   private final TableIndexWriter index = new TableIndexWriter();
   private @Nullable BlockFileWriter file;
-  private long blockBytes;
   private long lastKey;
-  private long lastBlockKey;
   private int blockCount;
 
   TableWriter(Disk disk, FileNames.Kind kind, long number) {
     this.disk = disk;
     this.name = FileNames.format(kind, number);
     this.isCompressed = kind == FileNames.Kind.MEMORY;
+    this.builder = new TableBlock.Builder(kind);
   }
 
   void addRecord(NodeRecord record) throws IOException {
-    if (record.key() <= lastKey) {
-      throw new MalformedDataException("record key " + record.key() + " follows key " + lastKey);
+    if (builder.addRecord(record)) {
+      addBlock(builder.takeBlock());
     }
-    lastKey = record.key();
-    index.addRecord(record);
-    block.add(record);
-    blockBytes += record.bytes().length + RECORD_OVERHEAD_BYTES;
-    if (blockBytes >= (isCompressed ? MemorySegmentTable.BLOCK_BYTES : LiveTable.BLOCK_BYTES)) {
-      flushBlock();
+  }
+
+  /** Adds records that were encoded elsewhere. Not to be mixed with {@link #addRecord}. */
+  void addBlock(TableBlock block) throws IOException {
+    TableBlock.checkOrder(lastKey, block.firstKey());
+    if (file == null) {
+      FileFormat format = isCompressed ? FileFormat.MEMORY_SEGMENT : FileFormat.LIVE_TABLE;
+      file = new BlockFileWriter(disk, name, format);
     }
+    file.addBlock(block.bytes());
+    block.indexedRecords().forEach(index::addRecord);
+    keyRanges.writeVarint(block.firstKey() - lastKey);
+    keyRanges.writeVarint(block.lastKey() - block.firstKey());
+    lastKey = block.lastKey();
+    blockCount++;
   }
 
   /** Returns a list of the finished table, or an empty list if there is no record. */
   List<RecordTable> finish() throws IOException {
-    if (!block.isEmpty()) {
-      flushBlock();
+    if (!builder.isEmpty()) {
+      addBlock(builder.takeBlock());
     }
     if (file == null) {
       return List.of();
@@ -74,20 +76,5 @@ final class TableWriter implements AutoCloseable {
       file.close();
       file = null;
     }
-  }
-
-  private void flushBlock() throws IOException {
-    if (file == null) {
-      FileFormat format = isCompressed ? FileFormat.MEMORY_SEGMENT : FileFormat.LIVE_TABLE;
-      file = new BlockFileWriter(disk, name, format);
-    }
-    file.addBlock(isCompressed ? CompressedRecords.encode(block) : LiveTable.encodeBlock(block));
-    long firstKey = block.getFirst().key();
-    keyRanges.writeVarint(firstKey - lastBlockKey);
-    keyRanges.writeVarint(lastKey - firstKey);
-    lastBlockKey = lastKey;
-    blockCount++;
-    block.clear();
-    blockBytes = 0;
   }
 }

@@ -1,6 +1,7 @@
 package keel.storage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import keel.core.ByteWriter;
 import keel.core.Hashes;
 import keel.core.NodeRecord;
+import keel.core.codec.TokenDictionary;
 
 /**
  * Divides a checkpoint into chunks, each of which is made from the mapped tables when it is read.
@@ -22,11 +24,16 @@ import keel.core.NodeRecord;
 final class TransferImage implements CheckpointSource {
   /** What the body of a chunk is. */
   enum Kind {
-    /** A Zstandard frame of the manual id, the live and total chunk counts, and the header. */
+    /**
+     * A Zstandard frame of the manual id, the live and total chunk counts, and the length-prefixed
+     * header and list of the {@link TokenDictionary}.
+     */
     DESCRIPTOR,
-    /** {@link CompressedRecords} that are not archivable; keys ascend through these chunks. */
+    /**
+     * {@link LiveChunks} of the records that are not archivable; keys ascend through these chunks.
+     */
     LIVE_RECORDS,
-    /** The same for the archivable records that no memory-area segment has yet. */
+    /** {@link CompressedRecords} of the archivable records that no memory-area segment has yet. */
     DELETED_RECORDS,
     /** The next bytes of the file of a memory-area segment. The newest segment comes first. */
     SEGMENT_BYTES,
@@ -34,17 +41,27 @@ final class TransferImage implements CheckpointSource {
     SEGMENT_END
   }
 
-  private static final int BLOCKS_PER_CHUNK = (256 << 10) / LiveTable.BLOCK_BYTES;
+  /** Each column of a live chunk has its own code table, which smaller chunks would repeat. */
+  private static final int LIVE_CHUNK_BLOCK_COUNT = (1 << 20) / LiveTable.BLOCK_BYTES;
+
+  private static final int DELETED_CHUNK_BLOCK_COUNT = (256 << 10) / LiveTable.BLOCK_BYTES;
   private static final int SEGMENT_CHUNK_BYTES = 128 << 10;
 
   private record ChunkPlan(Kind kind, Supplier<byte[]> body) {}
 
   private final StorageEnvironment environment;
   private final long id;
+  private final TokenDictionary dictionary;
   private final List<ChunkPlan> chunks = new ArrayList<>();
   private final int liveChunkCount;
 
-  TransferImage(StorageEnvironment environment, Manifest manifest, TableStore store) {
+  /** {@code dictionary} must depend only on {@code store}, as the id of the image does. */
+  TransferImage(
+      StorageEnvironment environment,
+      Manifest manifest,
+      TableStore store,
+      TokenDictionary dictionary) {
+    this.dictionary = dictionary;
     this.environment = environment;
     long hash = Hashes.combine(manifest.deviceId(), Arrays.hashCode(store.header()));
     for (RecordTable table : store.listTables()) {
@@ -53,10 +70,13 @@ final class TransferImage implements CheckpointSource {
     id = Math.max(1, hash >>> 1);
     chunks.add(new ChunkPlan(Kind.DESCRIPTOR, () -> encodeDescriptor(manifest.manualId(), store)));
     List<RecordTable> tables = store.liveTables();
-    planRecords(Kind.LIVE_RECORDS, tables);
+    planRecords(Kind.LIVE_RECORDS, tables, LIVE_CHUNK_BLOCK_COUNT);
     liveChunkCount = chunks.size();
     // The oldest live table has no archivable record.
-    planRecords(Kind.DELETED_RECORDS, tables.subList(0, Math.max(0, tables.size() - 1)));
+    planRecords(
+        Kind.DELETED_RECORDS,
+        tables.subList(0, Math.max(0, tables.size() - 1)),
+        DELETED_CHUNK_BLOCK_COUNT);
     store.memorySegments().forEach(this::planSegment);
   }
 
@@ -97,33 +117,31 @@ final class TransferImage implements CheckpointSource {
     writer.writeVarint(liveChunkCount);
     writer.writeVarint(chunks.size());
     Encodings.writeField(writer, store.header());
+    Encodings.writeField(writer, dictionary.getList());
     return Compression.compress(writer.toByteArray());
   }
 
   /** Plans at least one chunk, each for a key range that has a bounded number of blocks. */
-  private void planRecords(Kind kind, List<RecordTable> tables) {
+  private void planRecords(Kind kind, List<RecordTable> tables, int blockCount) {
     LongArrayList keys = new LongArrayList();
     tables.forEach(table -> keys.addElements(keys.size(), table.firstKeys));
     Arrays.sort(keys.elements(), 0, keys.size());
-    for (int start = 0; start == 0 || start < keys.size(); start += BLOCKS_PER_CHUNK) {
-      int end = start + BLOCKS_PER_CHUNK;
+    for (int start = 0; start == 0 || start < keys.size(); start += blockCount) {
+      int end = start + blockCount;
       long minKey = start == 0 ? 0 : keys.getLong(start);
       long maxKey = end < keys.size() ? keys.getLong(end) - 1 : Long.MAX_VALUE;
       chunks.add(new ChunkPlan(kind, () -> encodeRecords(kind, tables, minKey, maxKey)));
     }
   }
 
-  private static byte[] encodeRecords(
-      Kind kind, List<RecordTable> tables, long minKey, long maxKey) {
-    List<NodeRecord> selected = new ArrayList<>();
-    for (Iterator<NodeRecord> records = new MergingIterator(tables, minKey, maxKey);
-        records.hasNext(); ) {
-      NodeRecord record = records.next();
-      if (record.isArchivable() == (kind == Kind.DELETED_RECORDS)) {
-        selected.add(record);
-      }
-    }
-    return CompressedRecords.encode(selected);
+  private byte[] encodeRecords(Kind kind, List<RecordTable> tables, long minKey, long maxKey) {
+    boolean isArchivable = kind == Kind.DELETED_RECORDS;
+    Iterator<NodeRecord> records =
+        new MergingIterator(tables, minKey, maxKey)
+            .filterRecords(record -> record.isArchivable() == isArchivable);
+    return isArchivable
+        ? CompressedRecords.encode(new ObjectArrayList<>(records))
+        : LiveChunks.encodeRecords(records, dictionary);
   }
 
   private void planSegment(RecordTable segment) {

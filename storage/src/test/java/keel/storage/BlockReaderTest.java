@@ -49,7 +49,7 @@ class BlockReaderTest {
     BlockReader reader = new BlockReader(disk, table.file);
     assertThat(reader.readBlock(0)).isNull();
     assertThat(reader.startInterval()).isTrue();
-    assertThat(reader.readBlock(1)).isEqualTo(ByteBuffer.wrap(table.readBlock(1)));
+    assertThat(reader.readBlock(1).rewind()).isEqualTo(ByteBuffer.wrap(table.readBlock(1)));
     for (int index = 0; index < RECORD_COUNT; index++) {
       reader.readBlock(0);
     }

@@ -37,7 +37,7 @@ class TransferTest {
   private final Replica origin;
 
   TransferTest() {
-    Fixtures.create(runtime, disk, createManual(10, 1500));
+    Fixtures.create(runtime, disk, createManual(10, 4000));
     origin = open(runtime, disk);
   }
 
@@ -134,9 +134,11 @@ class TransferTest {
     sendChunks(runtime, chunks.subList(0, chunks.size() - 1), receiver);
     runtime.runAllTasks();
     CompletableFuture<Boolean> installed = receiver.acceptChunk(chunks.getLast());
-    // The worker decodes the chunk, and the owner begins the installation.
-    runtime.workerTasks.removeFirst().run();
-    runtime.ownerTasks.remove().run();
+    // Workers decode and then store the chunk, and the owner begins the installation.
+    for (int step = 0; step < 2; step++) {
+      runtime.workerTasks.removeFirst().run();
+      runtime.ownerTasks.remove().run();
+    }
 
     assertThatThrownBy(() -> laptop.appendRemoteEdits(remoteEdits))
         .isInstanceOf(ArchiveUnavailableException.class);

@@ -170,7 +170,7 @@ public final class NodeEncoder extends EntryEncoder {
     writeId(PackedIds.pack(key[at + 1], (int) (magnitude / 2)));
   }
 
-  private static long encodeZigzag(long value) {
+  static long encodeZigzag(long value) {
     return (value << 1) ^ (value >> 63);
   }
 

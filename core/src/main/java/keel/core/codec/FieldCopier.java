@@ -1,0 +1,187 @@
+package keel.core.codec;
+
+import keel.core.MalformedDataException;
+import keel.core.state.PackedIds;
+
+/**
+ * Copies the fields of stored records to columns, or back, and returns their values. With one
+ * method for both directions, {@link NodeTranscoder} states the layout once. Used by one thread.
+ */
+final class FieldCopier {
+  /** The symbols from this one on are slots of the cache of {@link #copyRepeatedVarint}. */
+  private static final int FIRST_CACHE_SYMBOL = 128;
+
+  private static final int CACHE_MISS = 255;
+
+  private final boolean isEncoding;
+  private final BitStream bits;
+  private final IdModel ids;
+  private final Column strings;
+  private final Column uncachedValues;
+  private final long[] cachedValues = new long[CACHE_MISS - FIRST_CACHE_SYMBOL];
+  private final Column record = new Column(new byte[0]);
+
+  /** The state of {@link NodeEncoder#writeId}. */
+  private long latestId;
+
+  private long otherId;
+
+  FieldCopier(ColumnSet columns) {
+    isEncoding = columns.isEncoding;
+    bits = columns.bits;
+    strings = columns.strings;
+    ids = new IdModel(bits, columns.nextColumn());
+    uncachedValues = columns.nextColumn();
+  }
+
+  /** Starts the record of {@code id}; {@code bytes} is ignored when decoding. */
+  void startRecord(long id, byte[] bytes) {
+    if (isEncoding) {
+      record.bytes = bytes;
+    }
+    record.position = 0;
+    latestId = id;
+    otherId = PackedIds.NONE;
+  }
+
+  /** Returns the record that was copied. */
+  byte[] finishRecord() {
+    if (isEncoding && record.position < record.bytes.length) {
+      throw new MalformedDataException("record has bytes after offset " + record.position);
+    }
+    return isEncoding ? record.bytes : record.toByteArray();
+  }
+
+  int copyByte(Column column) {
+    int value = (isEncoding ? record : column).readByte();
+    (isEncoding ? column : record).writeByte(value);
+    return value;
+  }
+
+  long copyVarint(Column column) {
+    // A value below 128 is the same byte on both sides.
+    Column source = isEncoding ? record : column;
+    long value = source.bytes[source.position];
+    if (value >= 0) {
+      source.position++;
+      (isEncoding ? column : record).writeByte((int) value);
+    } else if (isEncoding) {
+      value = record.readVarint();
+      bits.writeNumber(column, value);
+    } else {
+      value = bits.readNumber(column);
+      record.writeVarint(value);
+    }
+    return value;
+  }
+
+  /** Copies a varint as its distance from {@code prediction}. */
+  long copyPredictedVarint(Column column, long prediction) {
+    long value;
+    if (isEncoding) {
+      value = record.readVarint();
+      bits.writeNumber(column, NodeEncoder.encodeZigzag(value - prediction));
+    } else {
+      value = prediction + EntryDecoder.decodeZigzag(bits.readNumber(column));
+      record.writeVarint(value);
+    }
+    return value;
+  }
+
+  /** Copies a varint of a field that has few distinct values, some of them large. */
+  long copyRepeatedVarint(Column column) {
+    long value;
+    if (isEncoding) {
+      value = record.readVarint();
+      if (value >= 0 && value < FIRST_CACHE_SYMBOL) {
+        column.writeByte((int) value);
+        return value;
+      }
+      int slot = findCacheSlot(value);
+      if (cachedValues[slot] == value) {
+        column.writeByte(FIRST_CACHE_SYMBOL + slot);
+      } else {
+        column.writeByte(CACHE_MISS);
+        bits.writeNumber(uncachedValues, value);
+        cachedValues[slot] = value;
+      }
+      return value;
+    }
+    value = column.readByte();
+    if (value == CACHE_MISS) {
+      value = bits.readNumber(uncachedValues);
+      cachedValues[findCacheSlot(value)] = value;
+    } else if (value >= FIRST_CACHE_SYMBOL) {
+      value = cachedValues[(int) value - FIRST_CACHE_SYMBOL];
+    }
+    record.writeVarint(value);
+    return value;
+  }
+
+  long copyId(Column column, long prediction) {
+    long id;
+    if (isEncoding) {
+      id = readStoredId();
+      ids.writeId(column, id, prediction);
+    } else {
+      id = ids.readId(column, prediction);
+      writeStoredId(id);
+    }
+    return id;
+  }
+
+  void copyString() {
+    if (isEncoding) {
+      strings.copyBytes(record, (int) record.readVarint());
+      strings.writeByte(TokenScanner.TERMINATOR);
+    } else {
+      int length = strings.measureUntil(TokenScanner.TERMINATOR);
+      record.writeVarint(length);
+      record.copyBytes(strings, length);
+      strings.position++;
+    }
+  }
+
+  private int findCacheSlot(long value) {
+    long hash = (value * 0x9e3779b97f4a7c15L) >>> Integer.SIZE;
+    return (int) ((hash * cachedValues.length) >>> Integer.SIZE);
+  }
+
+  private long readStoredId() {
+    long code = record.readVarint();
+    if (code == 0) {
+      return PackedIds.NONE;
+    }
+    if ((code & 1) != 0) {
+      latestId += EntryDecoder.decodeZigzag(code >>> 1);
+      return latestId;
+    }
+    long id =
+        (code & 2) != 0
+            ? otherId + EntryDecoder.decodeZigzag(code >>> 2)
+            : PackedIds.pack((int) (code >>> 2), (int) record.readVarint());
+    otherId = latestId;
+    latestId = id;
+    return id;
+  }
+
+  private void writeStoredId(long id) {
+    if (id == PackedIds.NONE) {
+      record.writeByte(0);
+      return;
+    }
+    int siteIndex = PackedIds.getSiteIndex(id);
+    if (siteIndex == PackedIds.getSiteIndex(latestId)) {
+      record.writeVarint(NodeEncoder.encodeZigzag(id - latestId) << 1 | 1);
+    } else {
+      if (siteIndex == PackedIds.getSiteIndex(otherId)) {
+        record.writeVarint(NodeEncoder.encodeZigzag(id - otherId) << 2 | 2);
+      } else {
+        record.writeVarint((long) siteIndex << 2);
+        record.writeVarint(PackedIds.getCounter(id));
+      }
+      otherId = latestId;
+    }
+    latestId = id;
+  }
+}

@@ -1,0 +1,170 @@
+package keel.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import keel.core.MalformedDataException;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
+import keel.core.NodeRecord;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.codec.RecordColumns;
+import keel.core.codec.TokenDictionary;
+import keel.core.document.Document;
+import keel.testkit.fuzz.Fuzzer;
+import keel.testkit.fuzz.SampleHistory;
+import org.junit.jupiter.api.Test;
+
+class LiveChunksTest {
+  private static final List<MemoryNodeStore> STORES = SampleHistory.create(1500).stores();
+  private static final List<NodeRecord> RECORDS = listRecords(STORES.getLast());
+
+  @Test
+  void restoresEveryByteOfConcurrentlyEditedRecords() {
+    TokenDictionary dictionary = createDictionary(RECORDS);
+    for (int editCount = 0; editCount < STORES.size(); editCount += 10) {
+      assertRoundTrip(listRecords(STORES.get(editCount)), dictionary);
+    }
+  }
+
+  @Test
+  void restoresAnyTextWithAnyDictionary() {
+    List<String> pieces =
+        List.of(
+            " ",
+            "  ",
+            "a",
+            "A",
+            "Z",
+            "@",
+            "[",
+            "`",
+            "{",
+            "pump",
+            "Pump",
+            "PUMP",
+            "\t",
+            "\n",
+            ".",
+            ". ",
+            "12.5",
+            "°C",
+            "弁",
+            "🔧",
+            "thirteenbytes",
+            "fourteenbytess",
+            "0123456789012345");
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> texts = new ArrayList<>();
+    for (int index = 0; index < 5000; index++) {
+      StringBuilder text = new StringBuilder();
+      for (int count = random.nextInt(8); count > 0; count--) {
+        text.append(pieces.get(random.nextInt(pieces.size())));
+      }
+      texts.add(text.toString());
+    }
+    List<NodeRecord> records = createParagraphs(texts);
+
+    for (int sampleSize : List.of(0, 50, records.size())) {
+      assertRoundTrip(records, createDictionary(records.subList(0, sampleSize)));
+    }
+  }
+
+  @Test
+  void codesMoreWordsThanTheDictionaryHolds() {
+    List<String> texts = new ArrayList<>();
+    for (int index = 0; index < 80_000; index += 2) {
+      String words = formatWord(index) + " " + formatWord(index + 1);
+      texts.add(words + " " + words);
+    }
+    List<NodeRecord> records = createParagraphs(texts);
+
+    assertRoundTrip(records, createDictionary(records));
+  }
+
+  @Test
+  void mutatedColumnIsDecodedOrRefused() {
+    TokenDictionary dictionary = createDictionary(RECORDS);
+    List<byte[]> columns = RecordColumns.encodeRecords(RECORDS.iterator(), dictionary);
+    Fuzzer.runCases(
+        3000,
+        random -> {
+          List<byte[]> mutated = new ArrayList<>(columns);
+          mutated.add(dictionary.getList());
+          int target = random.nextInt(mutated.size());
+          mutated.set(target, Fuzzer.mutateBytes(mutated.get(target), random));
+          try {
+            TokenDictionary received = TokenDictionary.fromList(mutated.removeLast());
+            RecordColumns.decodeRecords(mutated, received, _ -> {});
+            return false;
+          } catch (MalformedDataException e) {
+            return true;
+          }
+        });
+  }
+
+  private static void assertRoundTrip(List<NodeRecord> records, TokenDictionary dictionary) {
+    List<TableBlock> expected = new ArrayList<>();
+    TableBlock.Builder builder = new TableBlock.Builder(FileNames.Kind.LIVE);
+    for (int index = 0; index < records.size(); index++) {
+      if (builder.addRecord(records.get(index)) || index == records.size() - 1) {
+        expected.add(builder.takeBlock());
+      }
+    }
+
+    List<TableBlock> actual =
+        LiveChunks.decodeBlocks(
+            LiveChunks.encodeRecords(records.iterator(), dictionary),
+            TokenDictionary.fromList(dictionary.getList()));
+
+    assertThat(actual).hasSameSizeAs(expected);
+    for (int index = 0; index < actual.size(); index++) {
+      assertThat(Arrays.mismatch(actual.get(index).bytes(), expected.get(index).bytes()))
+          .as("first differing offset in block %d", index)
+          .isEqualTo(-1);
+    }
+  }
+
+  private static TokenDictionary createDictionary(List<NodeRecord> sample) {
+    return TokenDictionary.fromSample(RecordColumns.collectStrings(sample.iterator()), 1);
+  }
+
+  /** Returns all records, also the deleted ones, as live records. */
+  private static List<NodeRecord> listRecords(MemoryNodeStore store) {
+    return store.records().values().stream()
+        .map(
+            record ->
+                new NodeRecord(
+                    record.key(),
+                    record.bytes(),
+                    false,
+                    record.indexFlags(),
+                    record.indexFlags() == 0 ? 0 : record.indexValue(),
+                    record.indexFlags() == 0 ? 0 : record.indexTime()))
+        .toList();
+  }
+
+  private static List<NodeRecord> createParagraphs(List<String> texts) {
+    List<NodeContent> paragraphs =
+        texts.stream().map(text -> createContent(text, List.of())).toList();
+    Document document = SampleHistory.openDocument(MemoryNodeStore.EMPTY, 1);
+    Operation insert = new Operation.Insert(null, Position.LAST, createContent("", paragraphs));
+    document.prepareEdit("ada", List.of(insert), 1000).commit();
+    return listRecords(SampleHistory.createStore(MemoryNodeStore.EMPTY, document));
+  }
+
+  private static NodeContent createContent(String text, List<NodeContent> children) {
+    return new NodeContent("para", "", text, Map.of(), List.of(), children);
+  }
+
+  private static String formatWord(int number) {
+    StringBuilder word = new StringBuilder();
+    Integer.toString(number).chars().forEach(digit -> word.append((char) (digit - '0' + 'a')));
+    return word.toString();
+  }
+}
