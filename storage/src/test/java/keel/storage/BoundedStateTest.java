@@ -13,6 +13,8 @@ import java.util.List;
 import keel.core.Edit;
 import keel.core.Hashes;
 import keel.core.Id;
+import keel.core.NodeRecord;
+import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.codec.EditEncoder;
@@ -45,6 +47,29 @@ class BoundedStateTest {
   }
 
   /** The property {@code keel.editCount} sets the length of the history. */
+  @Test
+  void contentDeletedUnderRetainedSectionLeavesTheLivePart() {
+    TestRuntime runtime = new TestRuntime(1);
+    Replica replica = Fixtures.createAndOpen(runtime, new MemoryDisk());
+    Replica other = Fixtures.join(runtime, replica, new MemoryDisk());
+    Id retained = Fixtures.getChapter(replica, 0);
+    Operation move = new Operation.Move(Fixtures.getChapter(other, 1), retained, Position.LAST);
+    Fixtures.save(runtime, other, move);
+    Fixtures.save(runtime, replica, new Operation.Delete(retained));
+    Fixtures.sendEdits(runtime, other, replica);
+    assertThat(replica.getDocument().getNode(retained).state()).isEqualTo(NodeState.RETAINED);
+
+    Operation insert = new Operation.Insert(retained, Position.LAST, Fixtures.createManual(2, 50));
+    Id inserted = Fixtures.save(runtime, replica, insert).created().getFirst();
+    Fixtures.save(runtime, replica, new Operation.Delete(inserted));
+
+    assertThat(replica.getDocument().listMemoryRoots()).contains(inserted);
+    assertThat(replica.getDocument().createSnapshot().encodeChangedRecords())
+        .toIterable()
+        .filteredOn(NodeRecord::isArchivable)
+        .hasSize(1 + 2 + 2 * 50);
+  }
+
   @Test
   void relabelsAndMovesLeaveTheJoinFlat() {
     relabelAndMove(4000);

@@ -1,7 +1,10 @@
 package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -64,6 +67,27 @@ final class Deletions {
       reaching[count++] = node;
     }
     return Arrays.copyOf(reaching, count);
+  }
+
+  /**
+   * Returns whether the subtree of {@code root} is deleted whatever happens to its ancestors. Its
+   * parent then need not list it, and a retained parent does not keep it in the live tier.
+   */
+  static boolean isSelfDeleted(NodeSource nodes, Node root) {
+    List<Node> stack = new ArrayList<>(List.of(root));
+    List<Node[]> reachingParents = new ArrayList<>(Collections.singleton(NONE));
+    while (!stack.isEmpty()) {
+      Node node = stack.removeLast();
+      Node[] reaching = descend(reachingParents.removeLast(), node);
+      if (reaching.length == 0) {
+        return false;
+      }
+      for (int index = 0; index < node.getChildCount(); index++) {
+        stack.add(nodes.getNode(node.getChild(index)));
+        reachingParents.add(reaching);
+      }
+    }
+    return true;
   }
 
   /** Returns whether the context of a delete marker of {@code deletion} contains {@code id}. */

@@ -60,7 +60,10 @@ final class LivenessResolver {
     for (int index = 0; index < nonLiveNodes.size(); index++) {
       Node node = nonLiveNodes.get(index);
       Node parent = nodes.getParent(node);
-      if (node.state == NodeState.DELETED && parent != null && parent.state == NodeState.LIVE) {
+      if (node.state == NodeState.DELETED
+          && parent != null
+          && (parent.state == NodeState.LIVE
+              || (parent.state == NodeState.RETAINED && Deletions.isSelfDeleted(nodes, node)))) {
         childLists.detach(node, parent);
       }
     }
