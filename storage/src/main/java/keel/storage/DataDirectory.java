@@ -218,8 +218,10 @@ public final class DataDirectory {
     Manifest manifest = new Manifest(manualId, secret.clone(), random.nextInt(Integer.MAX_VALUE));
     Failures.run(disk::createDirectory);
     Closeable lock = acquireLock(false);
+    boolean hasSalvagedEdits;
     try {
       ManifestFile.begin(disk, manifest);
+      hasSalvagedEdits = !SalvageFile.listNames(disk).isEmpty();
     } catch (IOException | RuntimeException e) {
       DiskFiles.closeQuietly(lock);
       throw Failures.translate(e);
@@ -228,7 +230,12 @@ public final class DataDirectory {
     AtomicLong fileNumbers = new AtomicLong(random.nextLong(1L << 32));
     MonitoredDisk monitored = new MonitoredDisk(disk);
     JoinTarget target = new JoinTarget(monitored, lock, environment, manifest, fileNumbers);
-    return new CheckpointDownload(monitored, environment, manualId, fileNumbers, target);
+    CheckpointReceiver receiver =
+        new CheckpointDownload(monitored, environment, manualId, fileNumbers, target);
+    if (hasSalvagedEdits) {
+      receiver.deferCommit(); // They may need the memory area.
+    }
+    return receiver;
   }
 
   /** Reads the manual of a stopped peer; fails with {@code LOCKED} if the peer is running. */

@@ -67,6 +67,8 @@ final class JoinTarget implements CheckpointDownload.Target {
         .thenApply(
             created -> {
               replica = created;
+              // After a repair, the first reader must see this directory's saved edits.
+              created.applySalvagedEdits();
               return created;
             });
   }

@@ -124,7 +124,6 @@ class RepairTest {
     assertThat(opened.replica()).isNull();
     assertThat(opened.manifest().secret()).isEqualTo(replica.getManifest().secret());
     Replica rejoined = join(runtime, replica, damaged);
-    rejoined.runMaintenance();
     assertThat(dump(rejoined.getDocument())).isEqualTo(dump(joiner.getDocument()));
   }
 
@@ -142,7 +141,6 @@ class RepairTest {
     assertThat(openOrRepair(damaged)).isNull();
     assertThat(SalvageFile.listNames(damaged)).hasSize(3);
     Replica rejoined = join(runtime, replica, damaged);
-    rejoined.runMaintenance();
     runtime.runAllTasks();
     assertThat(dump(rejoined.getDocument()).equals(dump(joiner.getDocument()))).isTrue();
     assertThat(SalvageFile.listNames(damaged)).isEmpty();

@@ -137,8 +137,6 @@ final class Clients {
         replica.submitEdit("", List.of(request.operation), request.key);
     // A listener, as an open editor sets it, makes the document integrate edit by edit.
     replica.getDocument().setChangeListener(peer.machine.index % 2 == 0 ? null : (_, _) -> {});
-    // Simulated batches are small, and would otherwise seldom defer an edit.
-    replica.getDocument().setMinDeferredBatchSize(1);
     if (!applied.isEmpty()) {
       recordEdit(peer, request, applied.getFirst(), before);
     } else if (!reply.isCompletedExceptionally()) {

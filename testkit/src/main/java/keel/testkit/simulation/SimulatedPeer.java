@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.document.Document;
 import keel.peer.sync.Synchronizer;
@@ -165,13 +166,27 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     boolean hasMemoryArea = replica.hasMemoryArea();
     if (observation == null
         || document.getVersion().getDigest() != checkedDigest
-        || document.getTreeHash() != observation.treeHash()
+        || (!keepsDeferredEdits() && document.getTreeHash() != observation.treeHash())
         || hasMemoryArea != observation.tree().hasMemoryArea()) {
-      TreeView tree = callUnlessDamaged(() -> TreeView.read(document, hasMemoryArea));
-      if (tree != null) {
-        acceptTree(tree);
-      }
+      var _ = callUnlessDamaged(this::observeDocument);
     }
+  }
+
+  private TreeView observeDocument() {
+    Replica current = Objects.requireNonNull(replica);
+    DocumentView document =
+        keepsDeferredEdits() ? current.getDocument().createSnapshot() : current.getDocument();
+    TreeView tree = TreeView.read(document, current.hasMemoryArea());
+    acceptTree(document, tree);
+    return tree;
+  }
+
+  /**
+   * Reading a document's tree hash applies its deferred edits. These peers are read through
+   * snapshots instead, so that deferred edits meet later batches, local edits and checkpoints.
+   */
+  private boolean keepsDeferredEdits() {
+    return machine.index % 4 == 0;
   }
 
   /** Runs a reader of the document. If it meets a flipped bit, this peer shows nothing more. */
@@ -196,6 +211,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   /** Checks {@code tree}, which has just been read from this peer. */
   void acceptTree(TreeView tree) {
     Document document = Objects.requireNonNull(replica).getDocument();
+    acceptTree(keepsDeferredEdits() ? document.createSnapshot() : document, tree);
+  }
+
+  private void acceptTree(DocumentView document, TreeView tree) {
     observation = simulation.checker.checkState(document, tree, shownEdits, machine.diskRecord);
     shownEdits = observation.edits();
     checkedDigest = document.getVersion().getDigest();
@@ -245,6 +264,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   @Override
   public void onDocumentReplaced() {
+    deferContentEdits();
     observation = null;
     ownEdits.clear();
     simulation.countBranch(Branch.CHECKPOINT_CATCH_UP);
@@ -303,8 +323,14 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   private void attachReplica(Replica opened) {
     replica = opened;
+    deferContentEdits();
     opened.addListener(this);
     schedule(this::runMaintenance, MAINTENANCE_INTERVAL_MILLIS);
+  }
+
+  /** Simulated batches are small, and would otherwise seldom defer an edit. */
+  private void deferContentEdits() {
+    Objects.requireNonNull(replica).getDocument().setMinDeferredBatchSize(1);
   }
 
   private void runMaintenance() {
@@ -327,13 +353,24 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     }
   }
 
-  /** A joiner that lacks the memory area must be able to obtain it from two other directories. */
+  /**
+   * A peer that joins again must show its saved edits at once, unless a dependency is missing. One
+   * that lacks the memory area must be able to obtain it from two other directories.
+   */
   private void checkJoin(Replica joined) {
     simulation.countBranch(Branch.JOIN_COMPLETED);
+    BitSet edits = simulation.ledger.selectEdits(joined.getDocument().getVersion());
+    BitSet missing = Ledger.subtract(machine.diskRecord.promised, edits);
+    for (EditRecord record : simulation.ledger.listRecords(missing)) {
+      if (!machine.diskRecord.damaged.get(record.index())
+          && Ledger.subtract(record.dependencies(), edits).isEmpty()) {
+        simulation.reportViolation(
+            "P1", machine + " has joined again without its saved edit " + record.index());
+      }
+    }
     if (joined.hasMemoryArea()) {
       return;
     }
-    BitSet edits = simulation.ledger.selectEdits(joined.getDocument().getVersion());
     long holderCount =
         simulation.listDiskRecords().stream()
             .filter(disk -> disk.mayHaveHeldCompletely(edits))

@@ -20,31 +20,13 @@ import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import keel.testkit.process.Polling;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Nothing is read or changed without the token or the secret, and neither is disclosed. */
-class AccessTest {
+class AccessTest extends ProcessFixture {
   private static final String EDIT =
       "{\"operations\":[{\"op\":\"relabel\",\"node\":\"root\",\"label\":\"x\"}]}";
   private static final String MANUAL_WORD = "Pumps";
-
-  @TempDir Path directory;
-  private Workspace workspace;
-  private Path data;
-
-  @BeforeEach
-  void createManual() throws Exception {
-    workspace = new Workspace(directory);
-    data = workspace.createManual("first");
-  }
-
-  @AfterEach
-  void killPeers() {
-    workspace.close();
-  }
 
   @Test
   void everyDocumentedRequestNeedsTheTokenAndThePeersOwnHostAndOrigin() throws Exception {

@@ -8,39 +8,100 @@ import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import keel.testkit.process.Endpoint;
+import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RepairOnProcessTest {
-  @TempDir Path directory;
+class RepairOnProcessTest extends ProcessFixture {
+  /** The first byte after the header of a file. */
+  private static final int DAMAGE_OFFSET = 12;
 
   @Test
   void runningPeerRepairsADamagedTableAndNeverServesIt() throws Exception {
-    try (Workspace workspace = new Workspace(directory)) {
-      Path data = workspace.createManual("damaged");
-      PeerProcess peer = workspace.startPeer(data);
-      peer.createClient().postEdit(createInsert("root", "saved before the damage"));
-      String expected = peer.createClient().getExport("all");
-      try (DirectoryStream<Path> tables = Files.newDirectoryStream(data, "*.live");
-          RandomAccessFile file = new RandomAccessFile(tables.iterator().next().toFile(), "rw")) {
-        // The record count of the first block, which a reader takes anew after each check.
-        file.seek(12);
-        file.write(0xff);
+    PeerProcess peer = workspace.startPeer(data);
+    peer.createClient().postEdit(createInsert("root", "saved before the damage"));
+    String expected = peer.createClient().getExport("all");
+    damageFiles(data, "*.live");
+    awaitRepair(peer, expected);
+    assertThat(peer.readLog()).contains(".live is corrupt", "rebuilt from the edit archive");
+  }
+
+  @Test
+  void runningPeerWithADamagedTableAndArchiveJoinsAgainAndKeepsItsUnsentEdit() throws Exception {
+    PeerClient colleague = workspace.startPeer(data).createClient();
+    PeerProcess laptop = joinPeer("laptop");
+    PeerClient client = laptop.createClient();
+    Polling.waitUntil(
+        "the laptop has the history", () -> client.getStatus().get("hasHistory").asBoolean());
+    colleague.setOnline(false);
+    client.postEdit(createInsert("root", "unsent"));
+    String expected = client.getExport("all");
+    damageFiles(laptop.getDataDirectory(), "*.{live,edits}");
+    Polling.waitUntil(
+        "the laptop has met the damage",
+        () -> {
+          hasExport(laptop, expected);
+          return laptop.readLog().contains("the manual is fetched from another peer");
+        });
+
+    colleague.setOnline(true);
+    awaitRepair(laptop, expected);
+    PeerClient.awaitSameVersion(List.of(colleague, laptop.createClient()));
+    assertThat(colleague.getExport("all")).isEqualTo(expected);
+  }
+
+  @Test
+  void damagedRecordOfAnUnsentEditIsRestoredWithoutAnotherPeer() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    peer.createClient().postEdit(createInsert("root", "in the damaged record"));
+    peer.createClient().postEdit(createInsert("root", "after the damaged record"));
+    String expected = peer.createClient().getExport("all");
+    peer.kill();
+    damageFiles(data, "*.wal");
+    peer.restart();
+    assertThat(peer.createClient().getExport("all")).isEqualTo(expected);
+    assertThat(peer.readLog()).contains(".wal is corrupt", "restored from");
+  }
+
+  private static void damageFiles(Path dataDirectory, String glob) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(dataDirectory, glob)) {
+      for (Path path : paths) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+          file.seek(DAMAGE_OFFSET);
+          file.write(0xff);
+        }
       }
-      Polling.waitUntil(
-          "the peer has repaired itself",
-          () -> {
-            try {
-              assertThat(peer.createClient().getExport("all")).isEqualTo(expected);
-              return !peer.createClient().getStatus().path("repairs").isEmpty();
-            } catch (IOException e) {
-              return false;
-            }
-          });
-      assertThat(peer.createClient().getExport("all")).isEqualTo(expected);
-      assertThat(peer.readLog()).contains(".live is corrupt", "rebuilt from the edit archive");
     }
+  }
+
+  /** Returns false if the peer does not answer; fails if it serves another export. */
+  private static boolean hasExport(PeerProcess peer, String expected) throws InterruptedException {
+    try {
+      Endpoint endpoint = Endpoint.readFrom(peer.getDataDirectory()).orElse(null);
+      if (endpoint == null) {
+        return false;
+      }
+      assertThat(new PeerClient(endpoint).getExport("all")).isEqualTo(expected);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static void awaitRepair(PeerProcess peer, String expectedExport) throws Exception {
+    Polling.waitUntil(
+        "the peer has repaired itself",
+        () -> {
+          try {
+            return hasExport(peer, expectedExport)
+                && !peer.createClient().getStatus().path("repairs").isEmpty();
+          } catch (IOException e) {
+            return false;
+          }
+        });
+    assertThat(peer.createClient().getExport("all")).isEqualTo(expectedExport);
   }
 }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import keel.testkit.network.Partition;
 import keel.testkit.network.PeerAddresses;
 import keel.testkit.network.ProxyNetwork;
@@ -29,31 +28,14 @@ import keel.testkit.process.PeerProcess;
 import keel.testkit.process.Polling;
 import keel.testkit.workload.ExportValidator;
 import keel.testkit.workload.ExportedNode;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Failures that users of similar products have reported, on real processes. */
-class ScenarioTest {
+class ScenarioTest extends ProcessFixture {
   private static final long TIMEOUT_MILLIS = 100_000;
 
-  @TempDir Path directory;
   private final Random random = new Random(1);
   private final List<String> createdIds = new ArrayList<>();
-  private Workspace workspace;
-  private Path data;
-
-  @BeforeEach
-  void createManual() throws Exception {
-    workspace = new Workspace(directory);
-    data = workspace.createManual("first");
-  }
-
-  @AfterEach
-  void killPeers() {
-    workspace.close();
-  }
 
   @Test
   void chapterMovedDuringCatchUpSurvivesAKillAndMovesBack() throws Exception {
@@ -193,24 +175,18 @@ class ScenarioTest {
 
   @Test
   void joinerCutOffBeforeItsMemoryAreaEditsEveryVisibleNode() throws Exception {
-    StringBuilder manual = new StringBuilder(Workspace.MANUAL);
-    byte[] bytes = new byte[1000];
-    for (int id = 100; id < 1100; id++) {
-      random.nextBytes(bytes);
-      manual.append(
-          "{\"id\": %d, \"parent\": %d, \"type\": \"para\", \"state\": \"deleted\", \"text\": \"%s\"}\n"
-              .formatted(id, id % 4 + 1, HexFormat.of().formatHex(bytes)));
-    }
-    data = directory.resolve("source");
-    Path file = Files.writeString(directory.resolve("deleted.jsonl"), manual);
-    Workspace.KEEL.runCommand("init", "--data", data, "--import", file).requireSuccess();
+    importLargeMemoryArea();
     PeerAddresses addresses =
         new PeerAddresses(ThreadLocalRandom.current().nextInt(10_000, 30_000));
     // At 2 Mbit/s the memory area of 1 MB takes four seconds.
-    try (ProxyNetwork network = new ProxyNetwork(addresses, 2, Duration.ZERO, 2)) {
+    try (ProxyNetwork network = new ProxyNetwork(addresses, 3, Duration.ZERO, 2)) {
       PeerClient source = workspace.startPeer(data, listProxyOptions(addresses, 0)).createClient();
-      PeerProcess joiner = joinPeer("joiner", listProxyOptions(addresses, 1));
-      network.applyPartition(Partition.separateGroup(2, 1));
+      PeerClient witness = joinPeer("witness", listProxyOptions(addresses, 1)).createClient();
+      assertThat(witness.getStatus().get("hasMemoryArea").asBoolean())
+          .as("a joiner whose source is the only peer has the memory area at its first reply")
+          .isTrue();
+      PeerProcess joiner = joinPeer("joiner", listProxyOptions(addresses, 2));
+      network.applyPartition(Partition.separateGroup(3, 1));
       joiner.restart();
       PeerClient client = joiner.createClient();
       assertThat(client.getStatus().get("hasMemoryArea").asBoolean()).isFalse();
@@ -231,7 +207,7 @@ class ScenarioTest {
 
       Polling.waitUntil(
           "the memory area has arrived", () -> client.getStatus().get("hasMemoryArea").asBoolean());
-      assertConverged(List.of(source, client));
+      assertConverged(List.of(source, witness, client));
     }
   }
 
@@ -273,11 +249,19 @@ class ScenarioTest {
     assertThat(second.createClient().getExport("all")).isEqualTo(export);
   }
 
-  private PeerProcess joinPeer(String name, String... options) throws Exception {
-    Stream<String> joinOptions = Stream.of("--join", queryPeer("invite", data).strip());
-    return workspace.startPeer(
-        directory.resolve(name),
-        Stream.concat(joinOptions, Stream.of(options)).toArray(String[]::new));
+  /** Makes {@link #data} a manual with 1 MB of deleted paragraphs. */
+  private void importLargeMemoryArea() throws Exception {
+    StringBuilder manual = new StringBuilder(Workspace.MANUAL);
+    byte[] bytes = new byte[1000];
+    for (int id = 100; id < 1100; id++) {
+      random.nextBytes(bytes);
+      manual.append(
+          "{\"id\": %d, \"parent\": %d, \"type\": \"para\", \"state\": \"deleted\", \"text\": \"%s\"}\n"
+              .formatted(id, id % 4 + 1, HexFormat.of().formatHex(bytes)));
+    }
+    data = directory.resolve("source");
+    Path file = Files.writeString(directory.resolve("deleted.jsonl"), manual);
+    Workspace.KEEL.runCommand("init", "--data", data, "--import", file).requireSuccess();
   }
 
   private static String[] listProxyOptions(PeerAddresses addresses, int peer) {

@@ -18,22 +18,10 @@ import java.util.List;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Tests serve and invite. */
-class ServeCommandTest {
-  @TempDir Path directory;
-  @AutoClose Workspace workspace;
-  private Path data;
-
-  @BeforeEach
-  void createManual() throws Exception {
-    workspace = new Workspace(directory);
-    data = workspace.createManual("first");
-  }
+class ServeCommandTest extends ProcessFixture {
 
   @Test
   void tokenStaysInAPrivateFileThatSigtermRemoves() throws Exception {
