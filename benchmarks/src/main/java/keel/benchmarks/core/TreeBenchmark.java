@@ -116,26 +116,56 @@ public final class TreeBenchmark {
                   ? new Operation.Delete(parts.get(index / 2 % PART_COUNT))
                   : new Operation.Restore(parts.get(index / 2 % PART_COUNT)));
     }
+    timeRacingDeletes(parts);
+  }
+
+  /** A concurrent move inside the part retains it, which pins all its deleted nodes. */
+  private void timeRacingDeletes(List<Id> parts) {
+    long[] nanos = new long[parts.size()];
+    for (int index = 0; index < nanos.length; index++) {
+      Id part = parts.get(index);
+      Edit move =
+          commitEdit(
+              receiver,
+              new Operation.Move(receiver.getChildren(part).getLast(), part, Position.FIRST));
+      Edit delete = commitEdit(author, new Operation.Delete(part));
+      long startNanos = System.nanoTime();
+      receiver.integrate(List.of(delete));
+      nanos[index] = System.nanoTime() - startNanos;
+      author.integrate(List.of(move));
+    }
+    checkTreeHashes("racing deletes");
+    System.out.printf("delete that races with a move: remote %s%n", formatTimes(nanos));
   }
 
   private void timeEdits(String name, int editCount, IntFunction<Operation> operations) {
     long[] localNanos = new long[editCount];
     long[] remoteNanos = new long[editCount];
     for (int index = 0; index < editCount; index++) {
-      List<Operation> edit = List.of(operations.apply(index));
+      Operation operation = operations.apply(index);
       long startNanos = System.nanoTime();
-      PendingEdit pending = author.prepareEdit("engineer", edit, System.currentTimeMillis());
-      pending.commit();
+      Edit edit = commitEdit(author, operation);
       localNanos[index] = System.nanoTime() - startNanos;
       startNanos = System.nanoTime();
-      receiver.integrate(List.of(Edit.parse(pending.getEdit().bytes())));
+      receiver.integrate(List.of(Edit.parse(edit.bytes())));
       remoteNanos[index] = System.nanoTime() - startNanos;
     }
+    checkTreeHashes(name);
+    System.out.printf(
+        "%s: local %s; remote %s%n", name, formatTimes(localNanos), formatTimes(remoteNanos));
+  }
+
+  private void checkTreeHashes(String name) {
     if (author.getTreeHash() != receiver.getTreeHash()) {
       throw new IllegalStateException("the tree hashes differ after " + name);
     }
-    System.out.printf(
-        "%s: local %s; remote %s%n", name, formatTimes(localNanos), formatTimes(remoteNanos));
+  }
+
+  private static Edit commitEdit(Document document, Operation operation) {
+    PendingEdit pending =
+        document.prepareEdit("engineer", List.of(operation), System.currentTimeMillis());
+    pending.commit();
+    return pending.getEdit();
   }
 
   private Id pickId(List<Id> ids) {

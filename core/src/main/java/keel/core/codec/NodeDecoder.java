@@ -8,6 +8,7 @@ import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
+import keel.core.state.OverlayState;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
@@ -35,10 +36,12 @@ public final class NodeDecoder extends EntryDecoder {
     return (record[0] & NodeEncoder.STATE_MASK) == NodeState.LIVE.ordinal();
   }
 
-  /** Returns a copy of {@code record} that has {@code state} and is not pinned. */
-  public static byte[] replaceState(byte[] record, NodeState state) {
+  /** Returns a copy of {@code record} that has {@code state}. */
+  public static byte[] replaceState(byte[] record, OverlayState state) {
     byte[] copy = Arrays.copyOf(record, record.length); // C1 compiles clone() as a native call.
-    copy[0] = (byte) ((copy[0] & ~NodeEncoder.STATE_MASK) | state.ordinal());
+    int code =
+        state == OverlayState.PINNED ? NodeEncoder.PINNED_STATE : state.getNodeState().ordinal();
+    copy[0] = (byte) ((copy[0] & ~NodeEncoder.STATE_MASK) | code);
     return copy;
   }
 

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.NodeRecord;
-import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.codec.EditDecoder;
 import keel.core.codec.NodeDecoder;
@@ -20,6 +19,7 @@ import keel.core.history.MemoryArea;
 import keel.core.ot.ContentIntegrator;
 import keel.core.state.Node;
 import keel.core.state.NodeBacking;
+import keel.core.state.OverlayState;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.StateOverlay;
@@ -199,7 +199,7 @@ final class NodeRecords implements NodeBacking {
   }
 
   private byte[] applyState(long id, byte[] record) {
-    NodeState state = states.get(id);
+    OverlayState state = states.get(id);
     return state == null ? record : NodeDecoder.replaceState(record, state);
   }
 
@@ -268,7 +268,7 @@ final class NodeRecords implements NodeBacking {
     deferred.releaseBefore(savedPosition);
     StateOverlay remainingStates = states.subtract(saved.states);
     for (long id : remaining.keySet().toLongArray()) {
-      NodeState state = states.get(id);
+      OverlayState state = states.get(id);
       if (state != null) {
         remainingStates.put(id, state);
       }

@@ -14,7 +14,7 @@ public interface NodeBacking {
 
   void saveNode(Node node);
 
-  /** Changes only the state of each node in {@code states}, and unpins it. */
+  /** Changes only the state and the pin of each node in {@code states}. */
   default void saveStates(StateOverlay states) {
     throw new UnsupportedOperationException("peekNode returns no node");
   }

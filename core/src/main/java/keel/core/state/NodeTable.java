@@ -64,7 +64,11 @@ public final class NodeTable extends NodeSource {
    * otherwise. Only {@link #pendingStates} can change such a node.
    */
   public @Nullable Node peekNode(long id) {
-    return cache.containsKey(id) || pendingStates.contains(id) ? null : backing.peekNode(id);
+    Node node = cache.containsKey(id) ? null : backing.peekNode(id);
+    if (node != null) {
+      pendingStates.applyTo(node);
+    }
+    return node;
   }
 
   @Override

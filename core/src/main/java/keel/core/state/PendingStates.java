@@ -1,6 +1,7 @@
 package keel.core.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import keel.core.NodeState;
 
 /**
@@ -12,17 +13,17 @@ public final class PendingStates {
   private final SiteTable sites;
   private StateOverlay states = new StateOverlay();
   private long hashChange;
-  private int liveCount;
+  private boolean hasRestoredNode;
 
   PendingStates(SiteTable sites) {
     this.sites = sites;
   }
 
-  /** Gives {@code state}, live or deleted, to a node from {@link NodeTable#peekNode}. */
-  public void add(Node node, NodeState state) {
+  /** Gives {@code state} to a node from {@link NodeTable#peekNode}. */
+  public void put(Node node, OverlayState state) {
     states.put(node.id, state);
-    hashChange += hashStateChange(node, state);
-    liveCount += state == NodeState.LIVE ? 1 : 0;
+    hashChange += hashStateChange(node, state.getNodeState());
+    hasRestoredNode |= state == OverlayState.LIVE;
   }
 
   /** Returns what the pending states add to the tree hash. */
@@ -30,17 +31,15 @@ public final class PendingStates {
     return hashChange;
   }
 
-  /** Returns how many of the pending states are live. */
-  public int getLiveCount() {
-    return liveCount;
-  }
-
   /** Returns the nodes whose pending state is live. */
-  public LongArrayList listLiveNodes() {
-    LongArrayList ids = new LongArrayList(liveCount);
+  public LongList listLiveNodes() {
+    if (!hasRestoredNode) {
+      return LongList.of();
+    }
+    LongList ids = new LongArrayList();
     states.forEachId(
         id -> {
-          if (states.get(id) == NodeState.LIVE) {
+          if (states.get(id) == OverlayState.LIVE) {
             ids.add(id);
           }
         });
@@ -53,10 +52,10 @@ public final class PendingStates {
 
   /** Sets the pending state, if any, in the newly loaded {@code node}. */
   void applyTo(Node node) {
-    NodeState state = states.get(node.id);
+    OverlayState state = states.get(node.id);
     if (state != null) {
-      node.state = state;
-      node.isPinned = false;
+      node.state = state.getNodeState();
+      node.isPinned = state == OverlayState.PINNED;
     }
   }
 
@@ -66,7 +65,6 @@ public final class PendingStates {
     applyTo(node);
     states.remove(node.id);
     hashChange += hashStateChange(node, storedState);
-    liveCount -= node.state == NodeState.LIVE ? 1 : 0;
   }
 
   void saveTo(NodeBacking backing) {
@@ -80,7 +78,7 @@ public final class PendingStates {
       states = new StateOverlay();
     }
     hashChange = 0;
-    liveCount = 0;
+    hasRestoredNode = false;
   }
 
   private long hashStateChange(Node node, NodeState state) {

@@ -2,18 +2,18 @@ package keel.core.state;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongConsumer;
-import keel.core.NodeState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from node ids to live or deleted, for states that records do not have yet. The ids of a
- * subtree are nearly consecutive, so a word holds 32 of them: the low half has a bit for each live
- * node, and the high half for each deleted one. No word is 0.
+ * A map from node ids to states that their records do not have yet. The ids of a subtree are nearly
+ * consecutive, so a word holds 32 of them in two bits each: 0, or the state's ordinal plus 1. No
+ * word is 0.
  */
 public final class StateOverlay {
+  private static final OverlayState[] STATES = OverlayState.values();
   private static final int WORD_SHIFT = 5;
-  private static final int INDEX_MASK = Integer.SIZE - 1;
-  private static final long BOTH_HALVES = 1L << Integer.SIZE | 1;
+  private static final long CODE_MASK = 3;
+  private static final long LOW_BITS = 0x5555_5555_5555_5555L;
 
   private final Long2LongOpenHashMap words = new Long2LongOpenHashMap();
   private int size;
@@ -22,15 +22,14 @@ public final class StateOverlay {
     return size;
   }
 
-  public @Nullable NodeState get(long id) {
-    long bits = size == 0 ? 0 : words.get(id >>> WORD_SHIFT) & getMask(id);
-    return bits == 0 ? null : (int) bits != 0 ? NodeState.LIVE : NodeState.DELETED;
+  public @Nullable OverlayState get(long id) {
+    int code = size == 0 ? 0 : (int) ((words.get(id >>> WORD_SHIFT) >>> getShift(id)) & CODE_MASK);
+    return code == 0 ? null : STATES[code - 1];
   }
 
-  /** {@code state} is live or deleted. */
-  public void put(long id, NodeState state) {
-    long bit = 1L << ((id & INDEX_MASK) + (state == NodeState.LIVE ? 0 : Integer.SIZE));
-    replaceBits(id >>> WORD_SHIFT, getMask(id), bit);
+  public void put(long id, OverlayState state) {
+    replaceBits(
+        id >>> WORD_SHIFT, CODE_MASK << getShift(id), (state.ordinal() + 1L) << getShift(id));
   }
 
   public void putAll(StateOverlay source) {
@@ -38,19 +37,18 @@ public final class StateOverlay {
         .words
         .long2LongEntrySet()
         .fastForEach(
-            entry -> {
-              long word = entry.getLongValue();
-              replaceBits(entry.getLongKey(), word | Long.rotateLeft(word, Integer.SIZE), word);
-            });
+            entry ->
+                replaceBits(
+                    entry.getLongKey(), maskCodes(entry.getLongValue()), entry.getLongValue()));
   }
 
   public void remove(long id) {
     if (size > 0) {
-      replaceBits(id >>> WORD_SHIFT, getMask(id), 0);
+      replaceBits(id >>> WORD_SHIFT, CODE_MASK << getShift(id), 0);
     }
   }
 
-  /** Returns the entries that {@code other} lacks or has with the other state. */
+  /** Returns the entries that {@code other} lacks or has with another state. */
   public StateOverlay subtract(StateOverlay other) {
     StateOverlay result = new StateOverlay();
     words
@@ -58,7 +56,8 @@ public final class StateOverlay {
         .fastForEach(
             entry -> {
               long key = entry.getLongKey();
-              result.replaceBits(key, 0, entry.getLongValue() & ~other.words.get(key));
+              long word = entry.getLongValue();
+              result.replaceBits(key, 0, word & maskCodes(word ^ other.words.get(key)));
             });
     return result;
   }
@@ -69,10 +68,11 @@ public final class StateOverlay {
         .long2LongEntrySet()
         .fastForEach(
             entry -> {
-              for (long bits = entry.getLongValue(); bits != 0; bits &= bits - 1) {
-                consumer.accept(
-                    entry.getLongKey() << WORD_SHIFT
-                        | (Long.numberOfTrailingZeros(bits) & INDEX_MASK));
+              long firstId = entry.getLongKey() << WORD_SHIFT;
+              for (long bits = maskCodes(entry.getLongValue()) & LOW_BITS;
+                  bits != 0;
+                  bits &= bits - 1) {
+                consumer.accept(firstId + Long.numberOfTrailingZeros(bits) / 2);
               }
             });
   }
@@ -81,7 +81,7 @@ public final class StateOverlay {
     long oldWord = words.get(key);
     long word = (oldWord & ~mask) | bits;
     if (word != oldWord) {
-      size += Long.bitCount(word) - Long.bitCount(oldWord);
+      size += (Long.bitCount(maskCodes(word)) - Long.bitCount(maskCodes(oldWord))) / 2;
       if (word == 0) {
         words.remove(key);
       } else {
@@ -90,7 +90,12 @@ public final class StateOverlay {
     }
   }
 
-  private static long getMask(long id) {
-    return BOTH_HALVES << (id & INDEX_MASK);
+  /** Returns a mask with both bits of each code of {@code word} that is not 0. */
+  private static long maskCodes(long word) {
+    return ((word | word >>> 1) & LOW_BITS) * CODE_MASK;
+  }
+
+  private static int getShift(long id) {
+    return 2 * (int) (id & ((1 << WORD_SHIFT) - 1));
   }
 }

@@ -55,9 +55,7 @@ public final class ExecutedForm {
   public static List<TreeChange> compute(NodeTable nodes, RevisionIssuer revisions) {
     ExecutedForm form = new ExecutedForm(nodes, revisions);
     // Loading a node with a pending state touches it. A deleted one needs no change of its own.
-    if (nodes.pendingStates.getLiveCount() > 0) {
-      nodes.pendingStates.listLiveNodes().forEach(nodes::getNode);
-    }
+    nodes.pendingStates.listLiveNodes().forEach(nodes::getNode);
     List<Node> touchedNodes = List.copyOf(nodes.getTouchedNodes());
     form.addArrivals(touchedNodes);
     for (Node node : touchedNodes) {

@@ -8,6 +8,7 @@ import keel.core.NodeState;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.OverlayState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +94,7 @@ final class LivenessResolver {
   /** Recomputes {@link Node#isPinned} from {@link #nonLiveNodes} down. */
   private void updatePins() {
     for (int index = 0; index < toggledParents.size(); index++) {
-      addChildren(toggledParents.get(index), nonLiveNodes);
+      updateChildPins(toggledParents.get(index));
     }
     for (int index = 0; index < nonLiveNodes.size(); index++) {
       Node node = nonLiveNodes.get(index);
@@ -104,14 +105,26 @@ final class LivenessResolver {
       if (isPinned != node.isPinned) {
         touchWithFamilies(node);
         node.isPinned = isPinned;
-        addChildren(node, nonLiveNodes);
+        updateChildPins(node);
       }
     }
   }
 
-  private void addChildren(Node parent, List<Node> list) {
-    for (int index = 0; index < parent.getChildCount(); index++) {
-      list.add(nodes.getNode(parent.getChild(index)));
+  /** Updates the uncached descendants of {@code parent}, and adds the others to the worklist. */
+  private void updateChildPins(Node parent) {
+    boolean isPinned = parent.isVisibleOrPinned();
+    LongArrayList ids = new LongArrayList();
+    pushChildren(parent, ids);
+    while (!ids.isEmpty()) {
+      long id = ids.popLong();
+      Node node = nodes.peekNode(id);
+      // The executed form needs the root of each deleted subtree as a touched node.
+      if (node == null || isMember(node) || (parent.state.isVisible() && !node.state.isVisible())) {
+        nonLiveNodes.add(nodes.getNode(id));
+      } else if (node.state == NodeState.DELETED && node.isPinned != isPinned) {
+        nodes.pendingStates.put(node, isPinned ? OverlayState.PINNED : OverlayState.DELETED);
+        pushChildren(node, ids);
+      }
     }
   }
 
@@ -186,7 +199,8 @@ final class LivenessResolver {
       if (node == null || !followsParent(node, reaching)) {
         stack.add(new Visit(nodes.getNode(id), reaching));
       } else if (node.state != state) {
-        nodes.pendingStates.add(node, state);
+        nodes.pendingStates.put(
+            node, state == NodeState.LIVE ? OverlayState.LIVE : OverlayState.DELETED);
         summary.visibleNodeCount += state == NodeState.LIVE ? 1 : -1;
         pushChildren(node, ids);
       } else if (state == NodeState.DELETED) {
@@ -196,17 +210,15 @@ final class LivenessResolver {
   }
 
   /**
-   * Returns whether the same deletions reach {@code node} as its parent, and neither its other
-   * flags nor the record of a family need an update. A later change of its parent's pin loads it.
+   * Returns whether the same deletions reach {@code node} as its parent, and neither {@link
+   * Node#mayHaveLateEdit} nor the record of a family needs an update.
    */
   private static boolean followsParent(Node node, Node[] reaching) {
     return node.state != NodeState.RETAINED
         && !node.hasKind(EntryKind.DELETE)
-        && node.childFamily == node.id
-        && node.textFamily == node.id
+        && !isMember(node)
         && (reaching.length == 0
-            || (!node.isPinned
-                && Deletions.descend(reaching, node).length == reaching.length
+            || (Deletions.descend(reaching, node).length == reaching.length
                 && !hasNewLateEdit(node, reaching)));
   }
 
@@ -261,10 +273,14 @@ final class LivenessResolver {
     node.isPinned = false;
   }
 
+  private static boolean isMember(Node node) {
+    return node.childFamily != node.id || node.textFamily != node.id;
+  }
+
   /** The tier of a family's record depends on its members, so it is written again with them. */
   private void touchWithFamilies(Node node) {
     nodes.touch(node);
-    if (node.childFamily != node.id || node.textFamily != node.id) {
+    if (isMember(node)) {
       nodes.touch(nodes.getNode(node.childFamily));
       nodes.touch(nodes.getNode(node.textFamily));
     }

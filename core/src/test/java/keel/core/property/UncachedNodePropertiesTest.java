@@ -52,10 +52,11 @@ class UncachedNodePropertiesTest {
         history -> {
           history.runSteps(80);
           history.synchronizeAll();
-          Document cached = Document.open(MemoryNodeStore.EMPTY, 0, history.random);
-          UncachedPeer peer = new UncachedPeer(history.random);
+          Document cached = Document.open(MemoryNodeStore.EMPTY, 0, new Random(1));
+          UncachedPeer peer = new UncachedPeer(new Random(1));
           MirrorTree mirror = history.random.nextBoolean() ? new MirrorTree() : null;
           peer.document.setChangeListener(mirror);
+          cached.setChangeListener(mirror == null ? null : (_, _) -> {});
           List<Edit> edits =
               history.replicas.getLast().log.stream().map(Replica.Message::edit).toList();
           while (!edits.isEmpty()) {
@@ -69,8 +70,10 @@ class UncachedNodePropertiesTest {
             if (history.random.nextBoolean()) { // A rollback also invalidates the rejection index.
               Operation operation = history.operations.createOperation(cached, List.of());
               peer.document.prepareEdit("author", List.of(operation), 1).abort();
+              cached.prepareEdit("author", List.of(operation), 1).abort();
             }
           }
+          assertSameRecordFlags(peer, cached);
         });
   }
 
@@ -99,8 +102,7 @@ class UncachedNodePropertiesTest {
             assertSameState(peer.document, cached, mirror);
             operations = createDeletesAndRestores(cached, random);
           }
-          peer.installCheckpoint();
-          peer.installCheckpoint();
+          assertSameRecordFlags(peer, cached);
           assertThat(listArchivableKeys(peer.store.scanRecords()))
               .isEqualTo(listArchivableKeys(cached.createSnapshot().encodeChangedRecords()));
         });
@@ -146,6 +148,18 @@ class UncachedNodePropertiesTest {
 
   private static void commitOperation(Document document, Operation operation) {
     document.prepareEdit("author", List.of(operation), 1).commit();
+  }
+
+  /** Compares the first byte of each record, which has the node's state and pin. */
+  private static void assertSameRecordFlags(UncachedPeer peer, Document cached) {
+    peer.installCheckpoint();
+    peer.installCheckpoint();
+    cached
+        .createSnapshot()
+        .encodeChangedRecords()
+        .forEachRemaining(
+            record ->
+                assertThat(peer.store.readRecord(record.key())).startsWith(record.bytes()[0]));
   }
 
   private static List<Long> listArchivableKeys(Iterator<NodeRecord> records) {
