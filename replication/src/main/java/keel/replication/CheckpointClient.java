@@ -31,6 +31,12 @@ final class CheckpointClient {
   /** Leaves the processor to the start of a joined peer before a large memory area arrives. */
   private static final long MEMORY_AREA_DELAY_MILLIS = 250;
 
+  /**
+   * How long merging pauses after each chunk of a catch-up download. The installation would have to
+   * apply every edit that is merged meanwhile a second time.
+   */
+  private static final long MERGE_PAUSE_MILLIS = 1000;
+
   /** The chunks of one checkpoint that have been received, over one or more downloads. */
   private static final class Progress {
     final Replica.CheckpointSink sink;
@@ -54,6 +60,7 @@ final class CheckpointClient {
     final Connection source;
     final long number;
     boolean isOffered;
+    boolean isCatchUp;
     boolean isWitnessed;
     int unstoredCount;
     long progressMillis;
@@ -140,6 +147,7 @@ final class CheckpointClient {
     if (!sources.isEmpty()) {
       Connection source = context.pickRandom(sources);
       download = new Download(source, ++downloadCount, now);
+      download.isCatchUp = isComplete();
       source.sendNow(
           MessageType.CHECKPOINT_REQUEST.encodeMessage(
               downloadCount,
@@ -223,6 +231,9 @@ final class CheckpointClient {
         || !current.isOffered
         || current.unstoredCount >= CheckpointServer.WINDOW_CHUNK_COUNT) {
       throw new MalformedDataException("checkpoint chunk without an offer or beyond the window");
+    }
+    if (current.isCatchUp) {
+      merger.pause(MERGE_PAUSE_MILLIS);
     }
     if (received.chunkCount++ == received.liveChunkCount) {
       received.partByteCount = 0;

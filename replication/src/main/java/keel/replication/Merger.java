@@ -92,7 +92,12 @@ final class Merger {
     timer.scheduleAt(0);
   }
 
-  /** Ends the pause that follows a refused merge. */
+  /** Merges nothing for the next {@code millis}, or until {@link #resume}. */
+  void pause(long millis) {
+    pausedUntilMillis = context.getMillis() + millis;
+  }
+
+  /** Ends a pause. */
   void resume() {
     pausedUntilMillis = 0;
     requestRound();
@@ -342,7 +347,7 @@ final class Merger {
       if (!(e instanceof ArchiveUnavailableException)) {
         context.reportWarning("cannot store remote edits, and will retry: " + e);
       }
-      pausedUntilMillis = context.getMillis() + RETRY_MILLIS;
+      pause(RETRY_MILLIS);
       return false;
     }
   }

@@ -33,13 +33,14 @@ final class Overlay {
   private static final int PARTITION_DIAL_FACTOR = 2;
 
   private static final int HARD_NEIGHBOR_LIMIT = 64;
-  private static final int MAX_ATTEMPT_COUNT = 24;
+  private static final int MAX_ATTEMPT_COUNT = 36;
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int SLOW_CONNECT_TIMEOUT_MILLIS = 3000;
   private static final long PROMPT_CONNECT_MILLIS = 300;
   private static final long PROMPT_HANDSHAKE_MILLIS = 3000;
   private static final long SILENCE_TIMEOUT_MILLIS = 15_000;
   private static final long ISOLATED_PROBE_MILLIS = 125;
+  private static final long UNSENT_PROBE_MILLIS = 60;
   private static final long URGENT_PROBE_MILLIS = 250;
   private static final long MAX_PROBE_MILLIS = 1000;
   private static final long SHUFFLE_MILLIS = 60_000;
@@ -220,7 +221,7 @@ final class Overlay {
   }
 
   /** Retires, dials and trims links; returns the time at which to call it again. */
-  long maintainLinks(Transport transport) {
+  long maintainLinks(Transport transport, boolean hasUnsentEdits) {
     long now = context.getMillis();
     long nextMillis = Long.MAX_VALUE;
     int expectedCount = 0;
@@ -255,7 +256,7 @@ final class Overlay {
       }
     }
     trimLinks(now);
-    return Math.min(nextMillis, probeIfDue(transport, suspects));
+    return Math.min(nextMillis, probeIfDue(transport, suspects, hasUnsentEdits));
   }
 
   /** Returns whether an attempt will probably add a neighbour, which a pending probe will not. */
@@ -271,11 +272,11 @@ final class Overlay {
         < (attempt.state == State.CONNECTING ? PROMPT_CONNECT_MILLIS : PROMPT_HANDSHAKE_MILLIS);
   }
 
-  private long probeIfDue(Transport transport, List<Member> suspects) {
+  private long probeIfDue(Transport transport, List<Member> suspects, boolean hasUnsentEdits) {
     boolean isIsolated = countResponsiveNeighbors() == 0;
     long intervalMillis;
     if (isIsolated) {
-      intervalMillis = ISOLATED_PROBE_MILLIS;
+      intervalMillis = hasUnsentEdits ? UNSENT_PROBE_MILLIS : ISOLATED_PROBE_MILLIS;
     } else if (!suspects.isEmpty() || context.neighbors.size() < MIN_NEIGHBOR_COUNT) {
       intervalMillis = URGENT_PROBE_MILLIS;
     } else {

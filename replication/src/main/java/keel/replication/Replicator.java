@@ -336,7 +336,7 @@ public final class Replicator implements LinkListener {
     timer.scheduleAt(heartbeatMillis);
     if (isOnline) {
       overlay.table.getOrAdd(advertisedAddress).instanceId = overlay.instanceId;
-      timer.scheduleAt(overlay.maintainLinks(activeTransport));
+      timer.scheduleAt(overlay.maintainLinks(activeTransport, unsentEdits.getEditCount() > 0));
     }
     checkpointClient.maintainDownload();
     directory.saveStateIfDue(now);

@@ -8,7 +8,9 @@ final class CheckpointSchedule {
   /** A log that grows by this load between two polls is receiving a backlog. */
   private static final int BACKLOG_LOAD = 3;
 
-  private static final int MAX_POSTPONEMENT_COUNT = 3;
+  /** Polls are a second apart, so this covers the longest heal that is promised. */
+  private static final int MAX_POSTPONEMENT_COUNT = 10;
+
   private static final long RETRY_DELAY_MILLIS = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
 
