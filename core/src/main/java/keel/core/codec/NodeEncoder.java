@@ -107,7 +107,7 @@ public final class NodeEncoder extends EntryEncoder {
     }
     if (hasRuns) {
       runEncoder.writeRuns(node.text.getRuns());
-      runEncoder.writeWordChanges(node.listAllEntries(), entries.length, node.text);
+      runEncoder.writeWordChanges(node.wordChanges.toArray(), node.text);
     }
     return output.toByteArray();
   }

@@ -51,7 +51,7 @@ final class RunDecoder {
       }
       int to =
           (flags & RunEncoder.IS_WHOLE_WORD) != 0
-              ? RunEncoder.findWordEnd(characters, from)
+              ? RunEncoder.findWordEnd(characters, from, characters.length())
               : from + input.readInt(characters.length() - from);
       int[] first =
           (flags & RunEncoder.HAS_FIRST_CHARACTER) != 0

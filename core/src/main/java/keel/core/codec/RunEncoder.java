@@ -76,9 +76,9 @@ final class RunEncoder {
         : new Run(text.getKey(Math.clamp(index, 0, text.length() - 1)), 1, Run.ORIGINAL_ONLY);
   }
 
-  static int findWordEnd(String characters, int from) {
+  static int findWordEnd(String characters, int from, int limit) {
     int end = from;
-    while (end < characters.length() && !Words.isSeparator(characters.charAt(end))) {
+    while (end < limit && !Words.isSeparator(characters.charAt(end))) {
       end++;
     }
     return end;
@@ -104,15 +104,14 @@ final class RunEncoder {
     }
   }
 
-  /** Writes the entries from {@code start} on, which are word changes in order of first key. */
-  void writeWordChanges(Entry[] entries, int start, Text text) {
+  /** The {@code changes} are in order of first key. */
+  void writeWordChanges(Entry.WordChange[] changes, Text text) {
     Run[] runs = text.getRuns();
     String characters = text.getCharacters();
     int runIndex = 0;
     int runStart = 0;
     int previousFrom = 0;
-    for (int index = start; index < entries.length; index++) {
-      Entry.WordChange change = (Entry.WordChange) entries[index];
+    for (Entry.WordChange change : changes) {
       int from = findCharacter(text, runs, runIndex, runStart, change.first());
       int flags = from >= 0 ? HAS_FIRST_CHARACTER : 0;
       from = from >= 0 ? from : text.getRank(change.first(), sites);
@@ -124,7 +123,9 @@ final class RunEncoder {
       to = to > from ? to : Math.max(from, text.getRankAfter(change.last(), sites));
       boolean isShown =
           change.word().length() == to - from && characters.startsWith(change.word(), from);
-      flags |= (isShown ? IS_SHOWN : 0) | (findWordEnd(characters, from) == to ? IS_WHOLE_WORD : 0);
+      boolean isWholeWord =
+          findWordEnd(characters, from, Math.min(to + 1, characters.length())) == to;
+      flags |= (isShown ? IS_SHOWN : 0) | (isWholeWord ? IS_WHOLE_WORD : 0);
       int base = findBaseRun(runs, runIndex, change.id());
       long distance = base == NO_BASE_RUN ? 0 : change.id() - runs[runIndex + base].getNewestId();
       output.writeByte(flags | (distance == 1 ? FOLLOWS_RUN : 0) | base << BASE_RUN_SHIFT);

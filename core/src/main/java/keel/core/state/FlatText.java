@@ -60,7 +60,7 @@ final class FlatText extends Text {
 
   @Override
   public ListCursor<Run> openRunCursor() {
-    return ListCursor.open(getRuns());
+    return ListCursor.open(getRuns(), Run::length);
   }
 
   @Override

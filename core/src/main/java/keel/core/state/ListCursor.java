@@ -2,14 +2,15 @@ package keel.core.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
  * Reads a list in order. Two cursors can pass over what their lists share without reading it, so
  * comparing two versions of a {@link PersistentList} takes logarithmic time for each change.
  */
 public abstract sealed class ListCursor<E> {
-  static ListCursor<Run> open(Run[] runs) {
-    return new ArrayCursor(runs);
+  static <E> ListCursor<E> open(E[] elements, ToIntFunction<E> weigher) {
+    return new ArrayCursor<>(elements, weigher);
   }
 
   static <E> ListCursor<E> open(PersistentList<E> list) {
@@ -25,22 +26,24 @@ public abstract sealed class ListCursor<E> {
   /** Advances both cursors over elements that both lists share, and returns their weight. */
   public abstract int skipShared(ListCursor<E> other);
 
-  private static final class ArrayCursor extends ListCursor<Run> {
-    private final Run[] runs;
+  private static final class ArrayCursor<E> extends ListCursor<E> {
+    private final E[] elements;
+    private final ToIntFunction<E> weigher;
     private int index;
 
-    ArrayCursor(Run[] runs) {
-      this.runs = runs;
+    ArrayCursor(E[] elements, ToIntFunction<E> weigher) {
+      this.elements = elements;
+      this.weigher = weigher;
     }
 
     @Override
     public boolean isAtEnd() {
-      return index == runs.length;
+      return index == elements.length;
     }
 
     @Override
-    public Run getElement() {
-      return runs[index];
+    public E getElement() {
+      return elements[index];
     }
 
     @Override
@@ -50,11 +53,11 @@ public abstract sealed class ListCursor<E> {
 
     @Override
     @SuppressWarnings("ReferenceEquality")
-    public int skipShared(ListCursor<Run> other) {
+    public int skipShared(ListCursor<E> other) {
       int weight = 0;
-      if (other instanceof ArrayCursor that) {
-        while (!isAtEnd() && !that.isAtEnd() && runs[index] == that.runs[that.index]) {
-          weight += runs[index++].length();
+      if (other instanceof ArrayCursor<E> that) {
+        while (!isAtEnd() && !that.isAtEnd() && elements[index] == that.elements[that.index]) {
+          weight += weigher.applyAsInt(elements[index++]);
           that.index++;
         }
       }

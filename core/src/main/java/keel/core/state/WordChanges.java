@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable list of a text family's word changes, in {@link EntryOrder}, which is by first key.
- * It is an interval tree: updates and searches by key range take logarithmic time. All versions of
- * a list belong to one thread.
+ * A short list is an array. A long one is an interval tree, in which updates and searches by key
+ * range take logarithmic time. All versions of a list belong to one thread.
  */
 public final class WordChanges {
   /** Finds the greatest last key. */
@@ -27,44 +27,60 @@ public final class WordChanges {
     }
   }
 
-  public static final WordChanges EMPTY = new WordChanges(PersistentList.getEmpty());
+  private static final int MAX_ARRAY_LENGTH = 64;
+  private static final WordChange[] NONE = {};
 
-  private static final int MAX_SCANNED_COUNT = 32;
+  public static final WordChanges EMPTY = new WordChanges(NONE, null);
 
-  private final PersistentList<WordChange> changes;
+  /** Empty if there is a tree. */
+  private final WordChange[] array;
 
-  /** Only in a long list. Mutable, so an update hands it over to the next version. */
+  private final @Nullable PersistentList<WordChange> tree;
+
+  /** Only beside a tree. Mutable, so an update hands it over to the next version. */
   private @Nullable Long2ObjectOpenHashMap<WordChange> changesById;
 
-  private WordChanges(PersistentList<WordChange> changes) {
-    this.changes = changes;
+  private WordChanges(WordChange[] array, @Nullable PersistentList<WordChange> tree) {
+    this.array = array;
+    this.tree = tree;
   }
 
-  /** The {@code changes} must be in {@link EntryOrder}. */
+  /** Keeps {@code changes}, which must be in {@link EntryOrder}. */
   public static WordChanges fromSorted(WordChange[] changes) {
-    return changes.length == 0
-        ? EMPTY
-        : new WordChanges(PersistentList.fromArray(changes, 0, changes.length, _ -> 1));
+    if (changes.length > MAX_ARRAY_LENGTH) {
+      return new WordChanges(NONE, PersistentList.fromArray(changes, 0, changes.length, _ -> 1));
+    }
+    return changes.length == 0 ? EMPTY : new WordChanges(changes, null);
   }
 
   public int size() {
-    return changes.size;
+    return tree == null ? array.length : tree.size;
   }
 
   public WordChange get(int index) {
-    return changes.get(index);
+    return tree == null ? array[index] : tree.get(index);
   }
 
-  /** Returns a new array of {@code entries} followed by the changes. */
-  Entry[] appendTo(Entry[] entries) {
-    Entry[] result = Arrays.copyOf(entries, entries.length + size());
-    changes.copyTo(0, size(), result, entries.length);
-    return result;
+  /** Returns all changes; the caller must not modify the array. */
+  public WordChange[] toArray() {
+    return tree == null ? array : tree.copyTo(0, tree.size, new WordChange[tree.size], 0);
   }
 
   /** Returns the index of {@code change}, or the complement of the index that it would get. */
   public int search(WordChange change, EntryOrder order) {
-    Location<WordChange> last = changes.findLast(other -> compare(other, change, order) <= 0);
+    if (tree == null) {
+      int count = 0;
+      for (int high = array.length; count < high; ) {
+        int middle = (count + high) >>> 1;
+        if (compare(array[middle], change, order) <= 0) {
+          count = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return count > 0 && array[count - 1].id() == change.id() ? count - 1 : ~count;
+    }
+    Location<WordChange> last = tree.findLast(other -> compare(other, change, order) <= 0);
     if (last == null) {
       return ~0;
     }
@@ -73,12 +89,16 @@ public final class WordChanges {
 
   /** Returns the index of the change {@code id}, or -1. */
   public int findIndex(long id, EntryOrder order) {
-    if (size() <= MAX_SCANNED_COUNT) {
-      return scanForId(changes, id);
+    if (tree == null) {
+      int index = array.length - 1;
+      while (index >= 0 && array[index].id() != id) {
+        index--;
+      }
+      return index;
     }
     if (changesById == null) {
-      changesById = new Long2ObjectOpenHashMap<>(size());
-      for (WordChange change : changes.copyTo(0, size(), new WordChange[size()], 0)) {
+      changesById = new Long2ObjectOpenHashMap<>(tree.size);
+      for (WordChange change : toArray()) {
         changesById.put(change.id(), change);
       }
     }
@@ -91,17 +111,25 @@ public final class WordChanges {
    * key}, or the size. A null key is less than all others.
    */
   public int findEndingAfter(int @Nullable [] key, int from, SiteTable sites) {
-    return key == null
-        ? from
-        : changes.findFirst(
-            from, new LastKeys(sites), last -> OrderKeys.compare(last, key, sites) > 0);
+    if (key == null) {
+      return from;
+    }
+    if (tree != null) {
+      return tree.findFirst(
+          from, new LastKeys(sites), last -> OrderKeys.compare(last, key, sites) > 0);
+    }
+    int index = from;
+    while (index < array.length && OrderKeys.compare(array[index].last(), key, sites) <= 0) {
+      index++;
+    }
+    return index;
   }
 
   /** Returns the changes that {@code earlier} lacks. */
   public List<WordChange> listAddedSince(WordChanges earlier, EntryOrder order) {
     List<WordChange> added = new ArrayList<>();
-    ListCursor<WordChange> current = ListCursor.open(changes);
-    ListCursor<WordChange> old = ListCursor.open(earlier.changes);
+    ListCursor<WordChange> current = openCursor();
+    ListCursor<WordChange> old = earlier.openCursor();
     for (current.skipShared(old); !current.isAtEnd(); current.skipShared(old)) {
       int comparison = old.isAtEnd() ? -1 : compare(current.getElement(), old.getElement(), order);
       if (comparison < 0) {
@@ -117,26 +145,35 @@ public final class WordChanges {
   }
 
   public WordChanges insert(int index, WordChange change) {
-    WordChanges result =
-        createNextVersion(changes.replace(index, index, PersistentList.createSingleton(change, 1)));
-    if (result.changesById != null) {
-      result.changesById.put(change.id(), change);
+    if (tree == null) {
+      WordChange[] result = new WordChange[array.length + 1];
+      System.arraycopy(array, 0, result, 0, index);
+      result[index] = change;
+      System.arraycopy(array, index, result, index + 1, array.length - index);
+      return fromSorted(result);
     }
-    return result;
+    if (changesById != null) {
+      changesById.put(change.id(), change);
+    }
+    return createNextVersion(tree.replace(index, index, PersistentList.createSingleton(change, 1)));
   }
 
   public WordChanges remove(int index) {
-    WordChanges result =
-        createNextVersion(changes.replace(index, index + 1, PersistentList.getEmpty()));
-    if (result.changesById != null) {
-      result.changesById.remove(get(index).id());
+    if (tree == null) {
+      WordChange[] result = new WordChange[array.length - 1];
+      System.arraycopy(array, 0, result, 0, index);
+      System.arraycopy(array, index + 1, result, index, result.length - index);
+      return fromSorted(result);
     }
-    return result;
+    if (changesById != null) {
+      changesById.remove(tree.get(index).id());
+    }
+    return createNextVersion(tree.replace(index, index + 1, PersistentList.getEmpty()));
   }
 
   /** Returns a view without {@code excluded}, and leaves the index by id with this version. */
   public WordChanges exclude(List<WordChange> excluded, EntryOrder order) {
-    WordChanges result = new WordChanges(changes);
+    WordChanges result = new WordChanges(array, tree);
     for (WordChange change : excluded) {
       int index = result.search(change, order);
       result = index < 0 ? result : result.remove(index);
@@ -144,31 +181,27 @@ public final class WordChanges {
     return result;
   }
 
-  private WordChanges createNextVersion(PersistentList<WordChange> updated) {
-    WordChanges result = new WordChanges(updated);
-    if (changesById != null) {
-      result.changesById = changesById;
-      changesById = null;
-    }
+  /** Returns a new array of {@code entries} followed by the changes. */
+  Entry[] appendTo(Entry[] entries) {
+    Entry[] result = Arrays.copyOf(entries, entries.length + size());
+    System.arraycopy(toArray(), 0, result, entries.length, size());
     return result;
   }
 
-  /**
-   * Agrees with {@code order}, and skips its dispatch on the kind unless the first keys are equal.
-   */
+  private ListCursor<WordChange> openCursor() {
+    return tree == null ? ListCursor.open(array, _ -> 1) : ListCursor.open(tree);
+  }
+
+  private WordChanges createNextVersion(PersistentList<WordChange> updated) {
+    WordChanges result = new WordChanges(NONE, updated);
+    result.changesById = changesById;
+    changesById = null;
+    return result;
+  }
+
+  /** Agrees with {@code order}, and skips its dispatch on the kind unless the keys are equal. */
   private static int compare(WordChange first, WordChange second, EntryOrder order) {
     int comparison = OrderKeys.compare(first.first(), second.first(), order.sites());
     return comparison != 0 || first.id() == second.id() ? comparison : order.compare(first, second);
-  }
-
-  private static int scanForId(PersistentList<WordChange> list, long id) {
-    if (list.size == 0) {
-      return -1;
-    }
-    if (list.element.id() == id) {
-      return list.left.size;
-    }
-    int index = scanForId(list.right, id);
-    return index >= 0 ? list.left.size + 1 + index : scanForId(list.left, id);
   }
 }
