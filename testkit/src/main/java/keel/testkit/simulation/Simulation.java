@@ -200,6 +200,9 @@ public final class Simulation {
     int convergenceMillis = finalChecker.awaitConvergence();
     finalChecker.scrubDamagedDisks();
     finalChecker.compareWithReference();
+    QuiescenceChecker quiescence = new QuiescenceChecker(this);
+    quiescence.checkStoredEdits(machines.get(random.nextInt(machines.size())));
+    quiescence.awaitIdleStatus();
     finalChecker.verifyDirectory();
     return convergenceMillis;
   }
