@@ -2,10 +2,14 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -35,6 +39,13 @@ public class CachingView extends StateView {
 
   /** {@code source} is a {@link Document} or a {@link DocumentSnapshot}. */
   public CachingView(DocumentView source) {
+    this(source, 0);
+  }
+
+  /**
+   * Keeps only the nodes with at least {@code minChildCount} children, which cost most to decode.
+   */
+  public CachingView(DocumentView source, int minChildCount) {
     super(((StateView) source).header);
     this.source = (StateView) source;
     NodeSource uncached = this.source.getNodes();
@@ -46,13 +57,20 @@ public class CachingView extends StateView {
             Node node = cache.get(id);
             if (node == null) {
               node = uncached.findNode(id);
-              if (node != null) {
+              if (node != null && node.getChildCount() >= minChildCount) {
                 cache.put(id, node);
               }
             }
             return node;
           }
         };
+  }
+
+  /** Creates each id on demand, so a window into a long list costs only its own size. */
+  @Override
+  public List<Id> getChildren(Id id) {
+    Node parent = lookUp(id);
+    return parent.state == NodeState.LIVE ? new ChildList(parent) : super.getChildren(id);
   }
 
   /** Returns the identities of the text of {@code id}, which are unique within its family. */
@@ -96,5 +114,34 @@ public class CachingView extends StateView {
   @Override
   final LongArrayList findUnlisted(long family) {
     return source.findUnlisted(family);
+  }
+
+  /** The children of a live node, which lists no deleted child. */
+  private final class ChildList extends AbstractList<Id> implements RandomAccess {
+    private final Node parent;
+
+    ChildList(Node parent) {
+      this.parent = parent;
+    }
+
+    @Override
+    public Id get(int index) {
+      return header.sites.unpack(parent.getChild(Objects.checkIndex(index, size())));
+    }
+
+    @Override
+    public int size() {
+      return parent.getChildCount();
+    }
+
+    @Override
+    public int indexOf(@Nullable Object child) {
+      return child instanceof Id id ? parent.findChild(header.sites.pack(id)) : -1;
+    }
+
+    @Override
+    public boolean contains(@Nullable Object child) {
+      return indexOf(child) >= 0;
+    }
   }
 }

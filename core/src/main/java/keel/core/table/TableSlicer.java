@@ -1,10 +1,12 @@
 package keel.core.table;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -21,10 +23,16 @@ public final class TableSlicer {
   /** The least number of rows in a slice, and on each side of the row that a command names. */
   private static final int MIN_ROW_COUNT = 64;
 
+  /** A child of the table or a row group; {@code rowIndex} counts the rows before it. */
+  private record Part(Id id, Id parent, int rowIndex) {}
+
   private final DocumentView snapshot;
   private final Id table;
-  private final List<Id> rows = new ArrayList<>();
-  private final Map<Id, Integer> rowIndexes = new HashMap<>();
+  private final List<Part> rows = new ArrayList<>();
+  private final List<Part> otherParts = new ArrayList<>();
+
+  /** The table and its row groups. */
+  private final Set<Id> containers = new HashSet<>();
 
   /** Lists the rows of the plain table or CALS {@code tgroup} with the id {@code table}. */
   public TableSlicer(DocumentView snapshot, Id table) {
@@ -33,11 +41,13 @@ public final class TableSlicer {
     snapshot.walkSubtree(
         table,
         (node, depth) -> {
-          if (depth > 0 && node.type().equals("row")) {
-            rowIndexes.put(node.id(), rows.size());
-            rows.add(node.id());
+          if (depth > 0) {
+            Part part = new Part(node.id(), Objects.requireNonNull(node.parent()), rows.size());
+            (node.type().equals("row") ? rows : otherParts).add(part);
           }
-          return depth == 0 || (depth == 1 && TableSource.GROUP_TYPES.contains(node.type()));
+          boolean isContainer =
+              depth == 0 || (depth == 1 && TableSource.GROUP_TYPES.contains(node.type()));
+          return isContainer && containers.add(node.id());
         });
   }
 
@@ -56,7 +66,12 @@ public final class TableSlicer {
    * first row if the table lacks {@code row}.
    */
   public DocumentView sliceAround(@Nullable Id row, long distance) {
-    int rowIndex = rowIndexes.getOrDefault(row, 0);
+    int rowIndex =
+        rows.stream()
+            .filter(part -> part.id().equals(row))
+            .findFirst()
+            .map(Part::rowIndex)
+            .orElse(0);
     int margin = MIN_ROW_COUNT + Math.clamp(distance, 0, rows.size());
     int from = findStart(Math.max(0, rowIndex - margin));
     return new Slice(from, findEnd(from, rowIndex + margin));
@@ -99,7 +114,7 @@ public final class TableSlicer {
   }
 
   private List<NodeView> readEntries(int rowIndex) {
-    return snapshot.getChildren(rows.get(rowIndex)).stream()
+    return snapshot.getChildren(rows.get(rowIndex).id()).stream()
         .map(snapshot::getNode)
         .filter(TableSource::isEntry)
         .toList();
@@ -126,14 +141,17 @@ public final class TableSlicer {
 
     @Override
     public List<Id> getChildren(Id id) {
-      List<Id> children = new ArrayList<>();
-      for (Id child : super.getChildren(id)) {
-        Integer rowIndex = rowIndexes.get(child);
-        if (rowIndex == null || (from <= rowIndex && rowIndex < to)) {
-          children.add(child);
-        }
+      if (!containers.contains(id)) {
+        return super.getChildren(id);
       }
-      return children;
+      // The sort is stable, so another part stays before the row with its index.
+      return Stream.concat(
+              otherParts.stream(),
+              rows.subList(Math.min(from, rows.size()), Math.min(to, rows.size())).stream())
+          .filter(part -> part.parent().equals(id))
+          .sorted(Comparator.comparingInt(Part::rowIndex))
+          .map(Part::id)
+          .toList();
     }
   }
 }

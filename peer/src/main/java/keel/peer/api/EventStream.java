@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import keel.core.Edit;
 import keel.core.TreeChange;
+import keel.core.document.ChangeListener;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.JsonFields;
@@ -23,7 +24,7 @@ import keel.storage.ReplicaListener;
  * document computes executed forms only while somebody subscribes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
-public final class EventStream implements Handler, ReplicaListener {
+public final class EventStream implements Handler, ReplicaListener, ChangeListener {
   /** An edit with more changes is sent as a reset; encoding it would delay saves. */
   private static final int MAX_CHANGE_COUNT = 20_000;
 
@@ -139,17 +140,27 @@ public final class EventStream implements Handler, ReplicaListener {
   }
 
   private void updateChangeListener() {
-    replica
-        .getDocument()
-        .setChangeListener(!isObserved() || isSuspended ? null : this::publishEdit);
+    replica.getDocument().setChangeListener(!isObserved() || isSuspended ? null : this);
   }
 
-  private void publishEdit(Edit edit, List<TreeChange> changes) {
-    long editSequence = ++sequence;
+  @Override
+  public int getMaxChangeCount() {
+    return MAX_CHANGE_COUNT;
+  }
+
+  @Override
+  public void onOverflow(Edit edit) {
+    sequence++;
+    resetSubscribers();
+  }
+
+  @Override
+  public void onEdit(Edit edit, List<TreeChange> changes) {
     if (changes.size() > MAX_CHANGE_COUNT) {
-      resetSubscribers();
+      onOverflow(edit);
       return;
     }
+    long editSequence = ++sequence;
     for (Observer observer : observers) {
       observer.onChanges(changes);
     }

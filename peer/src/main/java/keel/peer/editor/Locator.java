@@ -12,6 +12,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.document.CachingView;
 import keel.formats.NodeJson;
 import keel.peer.api.ApiContext;
 import keel.peer.http.Exchange;
@@ -30,6 +31,9 @@ final class Locator {
   private static final int EVENT_LOOP_READ_LIMIT = 1500;
 
   private static final int CHILD_IDS_PER_READ = 16;
+
+  /** Reading a node reads its parent, which is slow if that has a long child list. */
+  private static final int MIN_CACHED_CHILD_COUNT = 64;
 
   /** Writes a reply. It may run twice, so it has no side effects. */
   interface Query {
@@ -55,7 +59,7 @@ final class Locator {
   }
 
   private Locator(DocumentView document, long readLimit) {
-    this.document = document;
+    this.document = new CachingView(document, MIN_CACHED_CHILD_COUNT);
     remainingReadCount = readLimit;
   }
 
