@@ -1,102 +1,96 @@
-/** Keystroke to paint on a large manual under load. docs/editing.md has the method and results. */
+/** Keystroke to paint on a large manual under load. docs/editor-speed.md has the results. */
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Locator, Page } from "@playwright/test";
-import type { NodeId, Operation } from "../src/api/types";
-import { createTable, getText, placeCaret } from "../tests/page/support";
-import { expect, test, waitForConvergence, waitUntilSaved } from "../tests/support/fixtures";
-import type { ExportedNode, TestPeer } from "../tests/support/peer";
+import { getText, placeCaret } from "../tests/page/support";
+import { expect, waitUntilSaved } from "../tests/support/fixtures";
+import { printSummary, startLoad, test } from "./measurement";
 
-const EDITS_PER_SECOND = 1000;
-const KEY_COUNT = 200;
-const KEY_INTERVAL_MILLIS = 70;
+const KEY_COUNT = 300;
+/** A fast typist: 120 words a minute, at uneven intervals. */
+const MIN_KEY_INTERVAL_MILLIS = 50;
+const MAX_KEY_INTERVAL_MILLIS = 150;
 
-/** Sends the usual load on a schedule: 5% moves, and 2% typing in `nearby`, on the open page. */
-function startLoad(peer: TestPeer, nodes: ExportedNode[], nearby: NodeId[]) {
-  const paragraphs = nodes.filter(({ type }) => type === "para").slice(10_000);
-  let state = 1;
-  const drawFraction = () => (state = (state * 48271) % 2147483647) / 2147483647;
-  const drawParagraph = () => paragraphs[Math.floor(drawFraction() ** 4 * paragraphs.length)]!;
-  const createOperation = (index: number): Operation => {
-    if (index % 20 === 1)
-      return { op: "move", node: drawParagraph().id, parent: drawParagraph().parent! };
-    const node = index % 50 === 0 ? nearby[(index / 50) % nearby.length]! : drawParagraph().id;
-    return {
-      op: "text",
-      node,
-      offset: 0,
-      delete: index % 50 === 0 ? 1 : 0,
-      insert: String(index % 7),
-    };
-  };
-  const startMillis = performance.now();
-  const replies: Promise<unknown>[] = [];
-  const timer = setInterval(() => {
-    while (replies.length < ((performance.now() - startMillis) * EDITS_PER_SECOND) / 1000) {
-      replies.push(peer.submitEdit("Load", createOperation(replies.length)));
-    }
-  }, 2);
-  return async () => {
-    clearInterval(timer);
-    await Promise.all(replies);
-    return Math.round((replies.length * 1000) / (performance.now() - startMillis));
-  };
-}
-
-/** Times each key from its event's timestamp to the first task after the frame that shows it. */
-async function measureTyping(page: Page, field: Locator): Promise<string> {
-  const samples = await page.evaluateHandle(() => {
-    const millis: number[] = [];
-    addEventListener("keydown", ({ timeStamp }) => {
-      const recordFrame = () => {
-        const { port1, port2 } = new MessageChannel();
-        port1.onmessage = () => millis.push(performance.now() - timeStamp);
-        port2.postMessage(null);
-      };
-      addEventListener("input", () => requestAnimationFrame(recordFrame), { once: true });
-    });
-    return millis;
+/**
+ * Times each key from its event's timestamp to the first task after the frame that shows it.
+ * `own` leaves out the idle time between the end of the key's task and the start of that frame.
+ */
+async function measureTyping(name: string, page: Page, field: Locator): Promise<void> {
+  const handle = await page.evaluateHandle(() => {
+    const samples: Record<"total" | "own" | "queue" | "handling" | "frame", number>[] = [];
+    addEventListener(
+      "keydown",
+      ({ timeStamp }) => {
+        const startMillis = performance.now();
+        let handledMillis = 0;
+        const recordFrame = () => {
+          const frameMillis = performance.now();
+          const { port1, port2 } = new MessageChannel();
+          port1.onmessage = () => {
+            const endMillis = performance.now();
+            const total = endMillis - timeStamp;
+            const [queue, handling] = [startMillis - timeStamp, handledMillis - startMillis];
+            const frame = endMillis - frameMillis;
+            samples.push({ total, own: queue + handling + frame, queue, handling, frame });
+          };
+          port2.postMessage(null);
+        };
+        // The editor has handled the change by then: it observes mutations, which come first.
+        const recordInput = () => {
+          handledMillis = performance.now();
+          requestAnimationFrame(recordFrame);
+        };
+        addEventListener("input", recordInput, { once: true });
+      },
+      { capture: true },
+    );
+    return samples;
   });
   const text = "check the seal ".repeat(KEY_COUNT).slice(0, KEY_COUNT);
-  for (const key of text) await Promise.all([page.keyboard.press(key), sleep(KEY_INTERVAL_MILLIS)]);
+  let state = 1;
+  for (const key of text) {
+    state = (state * 48271) % 2147483647;
+    const extraMillis = state % (MAX_KEY_INTERVAL_MILLIS - MIN_KEY_INTERVAL_MILLIS);
+    await Promise.all([page.keyboard.press(key), sleep(MIN_KEY_INTERVAL_MILLIS + extraMillis)]);
+  }
   await expect(field).toContainText(text);
-  await expect.poll(() => samples.jsonValue()).toHaveLength(KEY_COUNT);
-  const millis = await samples.jsonValue();
-  millis.sort((first, second) => first - second);
-  const format = (fraction: number) => millis[Math.ceil(fraction * KEY_COUNT) - 1]!.toFixed(1);
-  return `p50 ${format(0.5)}, p95 ${format(0.95)}, p99 ${format(0.99)} ms`;
+  await expect.poll(() => handle.jsonValue()).toHaveLength(KEY_COUNT);
+  const samples = await handle.jsonValue();
+  for (const part of ["total", "own", "queue", "handling", "frame"] as const) {
+    printSummary(
+      `${name}, ${part}`,
+      samples.map((sample) => sample[part]),
+    );
+  }
 }
 
-test("keystroke to paint", async ({ page: emptyPage, startPeers, openEditor }) => {
-  test.setTimeout(600_000);
-  await emptyPage.setContent("<p contenteditable></p>");
+test("keystroke to paint", async ({ page: emptyPage, largeManual, openEditor }) => {
+  const { local, paragraphs, getFirstCell } = largeManual;
+  const stopDistantLoad = startLoad(largeManual);
+  await emptyPage.setContent("<p contenteditable></p><div></div>");
   await emptyPage.locator("p").focus();
-  console.log(`empty page: ${await measureTyping(emptyPage, emptyPage.locator("p"))}`);
-  const manual = process.env.KEEL_MANUAL;
-  if (!manual) throw new Error("Set KEEL_MANUAL to the path of a 400,000-node manual.");
-  const [local, remote] = await startPeers(manual);
-  const nodes = await remote.exportNodes();
-  const paragraphs = nodes.filter(({ type }) => type === "para");
-  const siblings = paragraphs.filter(({ parent }) => parent === paragraphs[0]!.parent);
-  const rows = Array.from({ length: 20_000 }, (_, index) => [`PN-${index}`, "Bolt", "M8", "25 Nm"]);
-  const { created } = await remote.submitEdit("Load", {
-    op: "insert",
-    parent: nodes.find(({ type }) => type === "chapter")!.id,
-    node: { type: "section", label: "Parts", children: [createTable(...rows)] },
+  await measureTyping("empty page", emptyPage, emptyPage.locator("p"));
+  await emptyPage.goto("about:blank");
+  await emptyPage.setContent("<p contenteditable></p><div></div>");
+  await emptyPage.locator("p").focus();
+  await emptyPage.locator("div").evaluate((counter) => {
+    setInterval(() => (counter.textContent = String(Date.now())), 80);
   });
-  await waitForConvergence(local, remote);
-  const getFirstCell = (rowIndex: number) => created[3 + 5 * rowIndex]!;
+  await measureTyping("empty page with a counter", emptyPage, emptyPage.locator("p"));
+  await emptyPage.close();
+  await stopDistantLoad();
+
+  const siblings = paragraphs.filter(({ parent }) => parent === paragraphs[0]!.parent);
   const cases = {
     section: siblings.map(({ id }) => id),
     "20,000-row table": [10_000, 9996, 9998, 10_002, 10_004].map(getFirstCell),
   };
   for (const [name, [node, ...nearby]] of Object.entries(cases)) {
-    const stopLoad = startLoad(remote, nodes, nearby);
-    await sleep(3000); // The peers' compilers warm up.
+    const stopLoad = startLoad(largeManual, nearby);
     const page = await openEditor(local, "Ann", node);
     await placeCaret(page, node!);
-    const result = await measureTyping(page, getText(page, node!));
+    await measureTyping(name, page, getText(page, node!));
     await waitUntilSaved(page);
-    console.log(`${name}: ${result} at ${await stopLoad()} edits/s`);
+    console.log(`${name}: the load was ${await stopLoad()} edits/s`);
     await page.close();
   }
 });

@@ -1,0 +1,79 @@
+/** What the benchmarks share: a large manual with a long table, the usual load, and summaries. */
+import type { NodeId, Operation } from "../src/api/types";
+import { createTable } from "../tests/page/support";
+import { test as base, waitForConvergence } from "../tests/support/fixtures";
+import type { ExportedNode, TestPeer } from "../tests/support/peer";
+
+const EDITS_PER_SECOND = 1000;
+const ROW_COUNT = 20_000;
+
+export interface LargeManual {
+  /** The peer that serves the editor. */
+  local: TestPeer;
+  /** The peer that takes the load. */
+  remote: TestPeer;
+  paragraphs: ExportedNode[];
+  getFirstCell: (rowIndex: number) => NodeId;
+}
+
+export const test = base.extend<{ largeManual: LargeManual }>({
+  largeManual: async ({ startPeers }, use) => {
+    const manual = process.env.KEEL_MANUAL;
+    if (!manual) throw new Error("Set KEEL_MANUAL to the path of a 400,000-node manual.");
+    const [local, remote] = await startPeers(manual);
+    const nodes = await remote.exportNodes();
+    const rows = Array.from({ length: ROW_COUNT }, (_, row) => [
+      `PN-${row}`,
+      "Bolt",
+      "M8",
+      "25 Nm",
+    ]);
+    const { created } = await remote.submitEdit("Load", {
+      op: "insert",
+      parent: nodes.find(({ type }) => type === "chapter")!.id,
+      node: { type: "section", label: "Parts", children: [createTable(...rows)] },
+    });
+    await waitForConvergence(local, remote);
+    const paragraphs = nodes.filter(({ type }) => type === "para");
+    await use({ local, remote, paragraphs, getFirstCell: (row) => created[3 + 5 * row]! });
+  },
+});
+
+/**
+ * Sends the usual load on a schedule: 5% moves, and 2% typing in `nearby`, on the open page.
+ * Returns the function that stops it and returns the edits a second that were achieved.
+ */
+export function startLoad({ remote, paragraphs }: LargeManual, nearby: NodeId[] = []) {
+  const distant = paragraphs.slice(10_000);
+  let state = 1;
+  const drawFraction = () => (state = (state * 48271) % 2147483647) / 2147483647;
+  const drawParagraph = () => distant[Math.floor(drawFraction() ** 4 * distant.length)]!;
+  const createOperation = (index: number): Operation => {
+    if (index % 20 === 1) {
+      return { op: "move", node: drawParagraph().id, parent: drawParagraph().parent! };
+    }
+    const node = index % 50 === 0 ? nearby[(index / 50) % nearby.length] : undefined;
+    const insert = String(index % 7);
+    return { op: "text", node: node ?? drawParagraph().id, offset: 0, delete: +!!node, insert };
+  };
+  const startMillis = performance.now();
+  const replies: Promise<unknown>[] = [];
+  const timer = setInterval(() => {
+    while (replies.length < ((performance.now() - startMillis) * EDITS_PER_SECOND) / 1000) {
+      replies.push(remote.submitEdit("Load", createOperation(replies.length)));
+    }
+  }, 2);
+  return async () => {
+    clearInterval(timer);
+    await Promise.all(replies);
+    return Math.round((replies.length * 1000) / (performance.now() - startMillis));
+  };
+}
+
+export function printSummary(name: string, samples: number[]): void {
+  const sorted = samples.toSorted((first, second) => first - second);
+  const ranks = Object.entries({ p50: 0.5, p90: 0.9, p99: 0.99, worst: 1 }).map(
+    ([rank, fraction]) => `${rank} ${sorted[Math.ceil(fraction * sorted.length) - 1]!.toFixed(1)}`,
+  );
+  console.log(`${name}: ${ranks.join(", ")} ms (${sorted.length} samples)`);
+}

@@ -1,0 +1,94 @@
+/** Opening and search on a large manual under load. docs/editor-speed.md has the results. */
+import { readFile } from "node:fs/promises";
+import type { Page } from "@playwright/test";
+import type { NodeId } from "../src/api/types";
+import { printSummary, startLoad, test } from "./measurement";
+
+const OPEN_COUNT = 10;
+const QUERY_COUNT = 100;
+
+const QUERY_KINDS: Record<string, (words: string[]) => string> = {
+  "one word": (words) => words[1]!,
+  "two words": (words) => `${words[0]} ${words[3]}`,
+  phrase: (words) => `"${words[1]} ${words[2]}"`,
+  "absent word": (words) => `${words[2]}qz`,
+  "two letters": (words) => words[2]!.slice(0, 1) + words[3]!.slice(-1),
+};
+
+/** Returns the time from the input event to the frame after the results were rendered. */
+function measureSearch(page: Page, query: string): Promise<number> {
+  return page.evaluate(async (text) => {
+    const field = document.querySelector<HTMLInputElement>("#search-field")!;
+    const startMillis = performance.now();
+    field.value = text;
+    field.dispatchEvent(new Event("input", { bubbles: true }));
+    while (document.querySelector<HTMLElement>(".search-results")?.dataset.query !== text) {
+      await new Promise(requestAnimationFrame);
+    }
+    await new Promise((resolve) => setTimeout(resolve));
+    return performance.now() - startMillis;
+  }, query);
+}
+
+test("opening and search", async ({ largeManual, openEditor }) => {
+  const { local, paragraphs, getFirstCell } = largeManual;
+  const printMemory = async (moment: string) => {
+    const status = await readFile(`/proc/${local.endpoint.pid}/status`, "utf8");
+    const mebibytes = Math.round(Number(/VmRSS:\s*(\d+)/.exec(status)![1]) / 1024);
+    console.log(`peer ${moment}: ${mebibytes} MiB resident`);
+  };
+  const candidates = paragraphs
+    .map(({ id, text }) => ({ id, words: text.split(" ").filter((word) => word.length > 2) }))
+    .filter(({ words }) => words.length >= 4);
+  const sources = Array.from({ length: QUERY_COUNT }, () => {
+    return candidates[Math.floor(Math.random() * candidates.length)]!;
+  });
+  // A restart frees what the import and the join have used.
+  await local.kill();
+  await local.start();
+  const stopLoad = startLoad(largeManual);
+  const page = await openEditor(local, "Benchmark", getFirstCell(10_000));
+  await printMemory("before");
+  await page.locator("#search-field").focus();
+  printSummary("first search, which waits for the index", [await measureSearch(page, "the")]);
+  for (const [kind, createQuery] of Object.entries(QUERY_KINDS)) {
+    const samples = [];
+    for (const query of new Set(sources.map(({ words }) => createQuery(words)))) {
+      samples.push(await measureSearch(page, query));
+    }
+    printSummary(`search, ${kind}`, samples);
+  }
+  const rowSamples = [];
+  for (let row = 100; row < 20_000; row += 400)
+    rowSamples.push(await measureSearch(page, `PN-${row}`));
+  printSummary("search, part number in the table", rowSamples);
+  await printMemory("after");
+  await page.close();
+
+  const measureOpening = async (name: string, nodes: NodeId[]) => {
+    const samples = [];
+    for (const node of nodes) {
+      const page = await openEditor(local, "Benchmark", node);
+      const openMillis = await page.waitForFunction(
+        (id) =>
+          document.querySelector("[role=treeitem]") &&
+          document.querySelector(`[data-text="${id}"]`) &&
+          performance.now(),
+        node,
+      );
+      samples.push((await openMillis.jsonValue())!);
+      await page.close();
+    }
+    printSummary(`open with an empty cache, ${name}`, samples);
+  };
+  const first = sources.slice(0, OPEN_COUNT);
+  await measureOpening(
+    "section",
+    first.map(({ id }) => id),
+  );
+  await measureOpening(
+    "20,000-row table",
+    first.map((_, index) => getFirstCell(1999 * index)),
+  );
+  console.log(`the load was ${await stopLoad()} edits/s`);
+});
