@@ -70,6 +70,8 @@ export type Operation =
 export interface EditReply {
   edit: string;
   created: NodeId[];
+  /** Of a table command: all edits that its undo reverts, oldest first. */
+  edits?: string[];
 }
 
 export type TreeChange = { node: NodeId } & (

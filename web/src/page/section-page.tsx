@@ -2,6 +2,7 @@
 import { render } from "preact";
 import type { EditEvent, EditReply, NodeId } from "../api/types";
 import type { Collaborator, Page, PageHost } from "../page-contract";
+import { observeTyping, waitForTypingGap } from "../typing";
 import { appendParagraph } from "./commands/block-commands";
 import { copySelection, crossesWindowEdge, pasteNodes } from "./commands/clipboard-commands";
 import { cleanText, NODES_MEDIA_TYPE, parseClipboard } from "./commands/clipboard-parser";
@@ -26,9 +27,6 @@ import {
   planWindowMoves,
 } from "./view/windows";
 
-/** The toolbar is updated after the frame that shows a keystroke. */
-const CONTROLS_DELAY_MILLIS = 30;
-
 export class SectionPage implements Page {
   private readonly header = createBlock("page-header");
   private readonly scroller = createBlock("page-scroller");
@@ -39,7 +37,8 @@ export class SectionPage implements Page {
   private readonly deleters = new Map<NodeId, string>();
   /** The section that the page is opening by itself, because the caret's text went there. */
   private followedSection: NodeId | null = null;
-  private stateTimer: ReturnType<typeof setTimeout> | undefined;
+  private areControlsOutdated = false;
+  private caretNode: NodeId | undefined;
   private shownWindows = "";
   private lastCell: { row: NodeId; columnIndex: number } | undefined;
 
@@ -60,7 +59,13 @@ export class SectionPage implements Page {
       onBeforeRead: () => this.editor.flushInput(),
       onRead: (aliases, saved, reply) => this.showRead(aliases, saved, reply),
       onQueueChange: () => reporter.reportState(),
-      onRefusal: (intents, error) => reporter.reportRefusal(intents, error),
+      onRefusal: (intents, error) => {
+        const first = intents[0]!;
+        if (first.kind === "undo" && error.code === "unknown_edit") {
+          this.editor.history.dropLostSteps(first);
+        }
+        reporter.reportRefusal(intents, error);
+      },
       getWindowSize: computeWindowSize,
       getAuthor: () => host.getAuthor(),
     });
@@ -69,6 +74,7 @@ export class SectionPage implements Page {
     this.references = new References(host.api, () => this.refreshView());
     this.editor = this.createEditor(sheet);
     this.listenToInput(sheet);
+    observeTyping(sheet);
     host.events.subscribe({
       onEdit: (event) => this.handleEdit(event),
       onReset: () => {
@@ -305,14 +311,22 @@ export class SectionPage implements Page {
 
   private showState(): void {
     const { caret } = this.editor;
+    // Deleted content is on the page only while it holds the caret.
+    if (caret?.node !== this.caretNode) {
+      const previous = this.session.model.nodes.get(this.caretNode ?? "");
+      if (previous?.state === "deleted") void this.session.waitForRead();
+      this.caretNode = caret?.node;
+    }
     const location = caret && findCell(this.session.model, caret.node);
     this.lastCell = location ? { row: location.row.id, ...location.cell } : undefined;
-    this.stateTimer ??= setTimeout(() => this.showControls(), CONTROLS_DELAY_MILLIS);
+    if (this.areControlsOutdated) return;
+    this.areControlsOutdated = true;
+    void waitForTypingGap().then(() => this.showControls());
   }
 
   private showControls(): void {
     const { caret, selection } = this.editor;
-    this.stateTimer = undefined;
+    this.areControlsOutdated = false;
     render(<Toolbar context={this.context} banner={this.createBanner()} />, this.header);
     if (!caret || !selection) return this.host.reportCursor(null);
     if (isLocalId(caret.node)) return;

@@ -1,4 +1,5 @@
 import { ApiError } from "../api/client";
+import { waitForTypingGap } from "../typing";
 
 const RETRY_DELAY_MILLIS = 400;
 
@@ -56,6 +57,7 @@ export class RefreshLoop {
   private async runWhileOutdated(): Promise<void> {
     this.isRunning = true;
     while (this.isOutdated) {
+      await waitForTypingGap();
       this.isOutdated = this.isUrgent = false;
       const startMillis = performance.now();
       try {

@@ -1,4 +1,4 @@
-import { useEffect, useId, useRef, useState } from "preact/hooks";
+import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { NodeLocation, SearchHit, SearchReply } from "../api/types";
 import { parseLink } from "./navigation";
 import { Icon } from "./widgets/icon";
@@ -63,8 +63,9 @@ export function Search({
   const [isLoading, setLoading] = useState(false);
   const answered = useRef(request);
 
-  // One request at a time: keys typed meanwhile are covered by the next.
-  useEffect(() => {
+  // One request at a time: keys typed meanwhile are covered by the next. A plain effect would
+  // wait for a frame first.
+  useLayoutEffect(() => {
     if (isLoading || answered.current === request) return;
     answered.current = request;
     setLoading(true);

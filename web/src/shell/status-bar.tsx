@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { useRef } from "preact/hooks";
 import type { PeerStatus } from "../api/types";
 import { Icon, type IconName } from "./widgets/icon";
 import { formatCount } from "./wording";
@@ -69,6 +70,8 @@ function CatchUpIndicator({
 }: {
   status: PeerStatus;
 }) {
+  const peakCount = useRef(0);
+  peakCount.current = catchingUp ? Math.max(peakCount.current, pendingEditCount) : 0;
   if (!transfer && !catchingUp) return null;
   const label = transfer
     ? `Downloading ${transfer.part === "live" ? "the manual" : "the memory area"}`
@@ -78,6 +81,8 @@ function CatchUpIndicator({
       {label}
       {transfer ? (
         <progress aria-label={label} value={transfer.receivedBytes} max={transfer.totalBytes} />
+      ) : pendingEditCount > 0 ? (
+        <progress aria-label={label} value={1 - pendingEditCount / peakCount.current} />
       ) : (
         <progress aria-label={label} />
       )}

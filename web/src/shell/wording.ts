@@ -14,7 +14,6 @@ const ERROR_MESSAGES = new Map([
   ["cycle", "A section cannot be moved into itself."],
   ["not_live", "Someone has deleted this section. Restore it first."],
   ["unknown_conflict", "This conflict has changed or was resolved meanwhile."],
-  ["unknown_edit", "That step is too old to undo. History can still restore it."],
   ["unchanged", "This version is the same as the current one."],
   ["disk_full", "The disk is full. Free some space, and saving continues."],
   ["archive_unavailable", "Deleted content is still being downloaded to this computer."],

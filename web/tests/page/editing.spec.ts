@@ -34,6 +34,29 @@ test("types, splits, joins and formats, and keeps unknown markup", async ({
   await expect(page.locator(".ProseMirror b")).toHaveCount(0);
 });
 
+for (const source of ["an emoji picker", "an input method"]) {
+  test(`text from ${source} replaces a selection across blocks`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const blocks = [createParagraph("Drain"), { type: "warning", text: "Hot oil" }];
+    const [peer] = await startPeers(createManual(...blocks), 1);
+    const page = await openEditor(peer, "Ann", await peer.findNodeId("Pumps"));
+    await placeCaret(page, await peer.findNodeId("Drain"), 3);
+    await pressKey(page, "Shift+ArrowRight", 7);
+    const input = await page.context().newCDPSession(page);
+    for (const text of source === "an input method" ? ["に", "にほ"] : []) {
+      await input.send("Input.imeSetComposition", {
+        text,
+        selectionStart: text.length,
+        selectionEnd: text.length,
+      });
+    }
+    await input.send("Input.insertText", { text: "日本" });
+    await expectTexts(page, ["Dra日本", "oil"]);
+  });
+}
+
 test("builds steps, a warning and a heading by keyboard", async ({ startPeers, openEditor }) => {
   const [first] = await startPeers(createManual(createParagraph("Intro")));
   const section = await first.findNodeId("Pumps");

@@ -1,6 +1,6 @@
 import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import { createManual, createParagraph, createTable, describeExport, expectTexts } from "./support";
-import { placeCaret, pressKey, readTexts } from "./support";
+import { placeCaret, pressKey } from "./support";
 
 const TEXT = "Torque the bolts";
 const MANUAL = createManual(createParagraph("Intro"), createParagraph(TEXT));
@@ -245,46 +245,3 @@ test("an unanswered edit is not repeated once its key may have expired", async (
   await expect(page.getByTestId("notices")).toContainText("Your text: “ twice”");
   await expectTexts(page, ["Intro", TEXT]);
 });
-
-for (const seed of [1, 2, 3]) {
-  test(`random editing ends with each page equal to its export, seed ${seed}`, async ({
-    startPeers,
-    openEditor,
-  }) => {
-    const texts = ["one two", "three four", "five six"];
-    const peers = await startPeers(createManual(...texts.map(createParagraph)));
-    const section = await peers[0].findNodeId("Pumps");
-    const pages = [
-      await openEditor(peers[0], "Ann", section),
-      await openEditor(peers[1], "Bo", section),
-    ];
-    const keys =
-      "Enter Backspace Backspace Delete ArrowLeft Shift+ArrowLeft Shift+ArrowRight ArrowRight Home End ArrowDown Control+b Control+i Control+z Control+y Alt+ArrowUp".split(
-        " ",
-      );
-    for (const page of pages) await expectTexts(page, texts);
-    await Promise.all(
-      pages.map(async (page, index) => {
-        let state = seed * 1000 + index;
-        const drawIndex = (count: number) => (state = (state * 48271) % 2147483647) % count;
-        await page.locator("[data-text]").last().click();
-        for (let step = 0; step < 150; step++) {
-          if (index === 1 && step % 30 === 0) await peers[1].api.setOnline(step % 60 === 0);
-          if (drawIndex(2) === 0) await page.keyboard.type(["ab", " ", "😎", "7"][drawIndex(4)]!);
-          else await page.keyboard.press(keys[drawIndex(keys.length)]!);
-        }
-        await waitUntilSaved(page);
-      }),
-    );
-    await waitForConvergence(...peers);
-    for (const [index, page] of pages.entries()) {
-      // A deleted paragraph stays on the page only while it holds the caret.
-      await page.locator(".ProseMirror h1").click();
-      const lines = await describeExport(peers[index]!, section);
-      await expect
-        .poll(() => readTexts(page))
-        .toEqual(lines.map((line) => line.replace(/^ *para:/, "")));
-      await expect(page.getByTestId("notices")).not.toContainText("could not be saved");
-    }
-  });
-}

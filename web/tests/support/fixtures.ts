@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { test as base, expect, type BrowserContext, type Page } from "@playwright/test";
 import type { NewNode, NodeId } from "../../src/api/types";
 import { runKeel, TestPeer } from "./peer";
+import type { SlowLink } from "./slow-link";
 
 export { expect };
 
@@ -14,10 +15,11 @@ export const DEMO_MANUAL = join(
 );
 
 interface Fixtures {
-  /** Starts connected peers on `manual`, a tree or the path of a file to import. */
+  /** Starts connected peers on `manual`, a tree or a file to import, behind `links` if given. */
   startPeers: (
     manual: NewNode | string,
     peerCount?: number,
+    links?: SlowLink[],
   ) => Promise<[TestPeer, TestPeer, ...TestPeer[]]>;
   /**
    * Opens the editor of `peer` in a new browser profile, as the user `name` (null: a first visit).
@@ -56,24 +58,31 @@ export const test = base.extend<Fixtures>({
   startPeers: async ({}, use) => {
     const directory = await mkdtemp(join(tmpdir(), "keel-editor-"));
     const peers: TestPeer[] = [];
-    await use(async (manual, peerCount = 2) => {
+    const openLinks: SlowLink[] = [];
+    await use(async (manual, peerCount = 2, links = []) => {
+      openLinks.push(...links);
+      const startPeer = async (index: number, ...args: string[]) => {
+        const link = links[index];
+        if (link) args.push("--advertise", await link.listen());
+        const peer = (peers[index] = new TestPeer(join(directory, `peer-${index}`), args));
+        await peer.start();
+        if (link) link.target = peer.endpoint.listen;
+        return peer;
+      };
       const file = typeof manual === "string" ? manual : join(directory, "manual.jsonl");
       if (typeof manual !== "string") await writeFile(file, formatJsonLines(manual));
-      const first = new TestPeer(join(directory, "peer-0"));
-      peers.push(first);
-      await runKeel("init", "--data", first.dataDirectory, "--import", file);
-      await first.start();
+      await runKeel("init", "--data", join(directory, "peer-0"), "--import", file);
+      const first = await startPeer(0);
       const { invitation } = await first.api.requestJson<{ invitation: string }>(
         "GET",
         "/invitation",
       );
-      for (let index = 1; index < peerCount; index++) {
-        peers.push(new TestPeer(join(directory, `peer-${index}`), ["--join", invitation]));
-      }
-      await Promise.all(peers.slice(1).map((peer) => peer.start()));
+      const joinManual = (_: unknown, index: number) => startPeer(index + 1, "--join", invitation);
+      await Promise.all(Array.from({ length: peerCount - 1 }, joinManual));
       return peers as [TestPeer, TestPeer, ...TestPeer[]];
     });
     await Promise.all(peers.map((peer) => peer.kill()));
+    for (const link of openLinks) link.close();
     await rm(directory, { recursive: true });
   },
 

@@ -8,6 +8,7 @@ import type { NodeRange, Position } from "../model/anchors";
 import { createEmptyNode, findTable, isPlaceholder } from "../model/page-model";
 import type { PageModel, PageNode } from "../model/page-model";
 import { sliceRuns, type Run } from "../model/runs";
+import { getRole } from "../model/vocabulary";
 import type { Intent, LocalNode, NodeOperation } from "./intents";
 
 type Splice = Extract<Intent, { kind: "splice" }>;
@@ -147,6 +148,25 @@ function addSubtree(model: PageModel, content: LocalNode, parent: NodeId): void 
     isSection: type === "section" || type === "chapter",
   });
   for (const child of content.children) addSubtree(model, child, id);
+  if (getRole(model.nodes.get(id)!) === "table") layOutTable(model, content);
+}
+
+/** Lays out a new table that is a plain rectangle. Any other waits for the peer's layout. */
+function layOutTable(model: PageModel, table: LocalNode): void {
+  const rows = table.children
+    .flatMap((child) => (child.type === "row" ? child : child.children))
+    .filter(({ type }) => type === "row");
+  const entries = rows[0]?.children ?? [];
+  const isPlain = ({ attributes = {} }: LocalNode) => Object.keys(attributes).length === 0;
+  const isFull = ({ children }: LocalNode) =>
+    children.length === entries.length && children.every(isPlain);
+  if (entries.length === 0 || !rows.every(isFull)) return;
+  const columns = entries.map((_, index) => {
+    const id = String(index + 1);
+    return { id, isRetained: false, entryAttributes: { "keel-column": id } };
+  });
+  updateNode(model, table.id, { columns });
+  for (const row of rows) addToGrid(model, model.nodes.get(row.id)!);
 }
 
 function attachNode(model: PageModel, id: NodeId, parent: NodeId, after?: NodeId | null): void {

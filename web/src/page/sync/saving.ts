@@ -1,6 +1,7 @@
 /** Tells the shell what is unsaved or was refused, and sends the queues of closed tabs. */
 import type { ApiError } from "../../api/client";
-import type { PageHost } from "../../page-contract";
+import { LOST_UNDO_MESSAGE, type PageHost } from "../../page-contract";
+import { waitForTypingPause } from "../../typing";
 import { adoptQueues } from "./durable-queue";
 import { getTypedText, type Intent } from "./intents";
 import { PageSession } from "./session";
@@ -21,14 +22,30 @@ export class SaveReporter {
         onQueueChange: () => this.reportState(),
         onRefusal: (intents, error) => this.reportRefusal(intents, error),
       });
+      // Only the closed tab knew the edits that an unsent undo names.
+      const unsent = session.listUnsentIntents();
+      if (unsent.some(({ kind }) => kind === "undo")) {
+        const message = "An undo in a tab that was closed did not take effect. Check that section.";
+        this.host.showNotice({ message, tone: "warning", isPersistent: true });
+      }
       this.sessions.add(session);
       await session.commitIntents();
       this.sessions.delete(session);
     });
   }
 
+  /** "Saved" is shown only when typing pauses, so that the indicator does not flicker. */
   reportState(): void {
-    const busy = [...this.sessions].filter(({ queue }) => queue.intents.length > 0);
+    if (this.listBusySessions().length > 0) this.showState();
+    else void waitForTypingPause().then(() => this.showState());
+  }
+
+  private listBusySessions(): PageSession[] {
+    return [...this.sessions].filter(({ queue }) => queue.intents.length > 0);
+  }
+
+  private showState(): void {
+    const busy = this.listBusySessions();
     this.host.reportSaveState({
       unsavedCount: busy.reduce((count, { queue }) => count + queue.intents.length, 0),
       error: busy.find((session) => session.stallReason)?.stallReason,
@@ -39,7 +56,11 @@ export class SaveReporter {
   reportRefusal(intents: Intent[], error: ApiError): void {
     const text = intents.map(getTypedText).filter(Boolean).join("\n");
     const reason = describeRefusal(intents[0]!, error);
-    if (!text) return void this.host.showNotice({ message: reason, tone: "warning", key: "page" });
+    if (!text) {
+      const isPersistent = reason === LOST_UNDO_MESSAGE;
+      this.host.showNotice({ message: reason, tone: "warning", key: "page", isPersistent });
+      return;
+    }
     this.host.showNotice({
       message: `${reason} Your text: “${text.length > 300 ? `${text.slice(0, 300)}…` : text}”`,
       tone: "error",
@@ -53,12 +74,15 @@ function describeRefusal(intent: Intent, { code, message }: ApiError): string {
   if (code === "expired") {
     return "A change from over a day ago was never confirmed. Check whether the page has it.";
   }
-  if (intent.kind === "undo" && code === "unknown_edit") {
-    return "That change is too old to undo, or Keel has restarted since. History can restore it.";
-  }
+  if (intent.kind === "undo" && code === "unknown_edit") return LOST_UNDO_MESSAGE;
   if (intent.kind === "table" && code === "unknown_node") return "That row or column is gone.";
   if (intent.kind === "table" && intent.command.command === "setSpans") {
     return "A cell can only be merged with empty cells that are not merged themselves.";
   }
+  if (intent.kind === "table" && code === "bad_range") {
+    return "The table has changed meanwhile, so that command was not applied.";
+  }
+  if (code === "cycle")
+    return "Someone moved that content meanwhile, so your move was not applied.";
   return `A change could not be saved: ${message}`;
 }

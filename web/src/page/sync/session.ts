@@ -7,11 +7,13 @@
  */
 import { ApiError, type ApiClient } from "../../api/client";
 import type { EditEvent, EditReply, NodeId } from "../../api/types";
+import { waitForTypingGap } from "../../typing";
 import { createModel, getStoredId, type PageModel, type PageReply } from "../model/page-model";
 import { addTextAlias, createBatch, createNodeAliases, type Batch } from "./batch";
 import type { DurableQueue } from "./durable-queue";
 import { applyAliases, getTextNode, isLocalId, type Aliases, type Intent } from "./intents";
 import { applyIntent, previewIntents } from "./preview";
+import { SavedEdits } from "./saved-edits";
 
 export interface SessionListener {
   /** Returns the nodes of the selection, the caret's first. */
@@ -33,8 +35,6 @@ const RETRY_DELAY_MILLIS = 200;
 const MAX_BATCH_AGE_MILLIS = 23 * 60 * 60 * 1000;
 /** Others' edits cause at most one read in this interval. */
 const MIN_READ_INTERVAL_MILLIS = 80;
-/** Lets the frame that shows a keystroke be painted before the request is made. */
-const SEND_DELAY_MILLIS = 20;
 /** An edit elsewhere can still change a conflict or the length of a list here. */
 const BACKGROUND_READ_DELAY_MILLIS = 1000;
 /** Keeps the request line short; the queue's first intents come first. */
@@ -48,12 +48,12 @@ export class PageSession {
   stallReason: string | undefined;
   /** The section that the next read asks for. */
   requestedSection: NodeId = "root";
+  readonly savedEdits = new SavedEdits();
 
   private confirmed = this.model;
   private revealedNode: NodeId | undefined;
   private readonly windowStarts = new Map<NodeId, number>();
   private includedNodes = new Set<NodeId>();
-  private readonly editsByGroup = new Map<string, string[]>();
   private needsRead = true;
   private readTimeMillis = 0;
   private backgroundTimer: ReturnType<typeof setTimeout> | undefined;
@@ -61,6 +61,7 @@ export class PageSession {
   private bufferedEvents: EditEvent[] | null = null;
   private sequence = -1;
   private loop: Promise<void> | null = null;
+  private endDelay: (() => void) | undefined;
   private pause: { ended: Promise<void>; end: () => void } | null = null;
   private readWaiters: (() => void)[] = [];
 
@@ -109,16 +110,13 @@ export class PageSession {
   /** Stores the queue and starts to send it; resolves once it is empty. */
   commitIntents(): Promise<void> {
     this.saveQueue();
+    this.endDelay?.();
     return this.startLoop();
   }
 
   hasSentGroup(group: string): boolean {
     const isInFlight = this.queue.batch !== null && this.queue.intents[0]?.group === group;
-    return isInFlight || this.editsByGroup.has(group);
-  }
-
-  forgetGroup(group: string): void {
-    this.editsByGroup.delete(group);
+    return isInFlight || this.savedEdits.hasGroup(group);
   }
 
   /** While paused, nothing is sent and `model` changes only by new intents. */
@@ -170,16 +168,22 @@ export class PageSession {
   }
 
   private async runLoop(): Promise<void> {
-    await sleep(this.needsRead ? 0 : SEND_DELAY_MILLIS);
+    await sleep(0);
+    let hasBacklog = false;
     try {
       while (this.needsRead || this.queue.intents.length > 0) {
+        if (!hasBacklog) await waitForTypingGap();
         while (this.pause) await this.pause.ended;
         if (!this.queue.batch && this.queue.intents.length > 0) this.prepareBatch();
         const delayMillis = this.readTimeMillis + MIN_READ_INTERVAL_MILLIS - performance.now();
         if (!this.queue.batch && this.revealedNode === undefined && delayMillis > 0) {
-          await sleep(delayMillis);
+          await new Promise<void>((resolve) => {
+            this.endDelay = resolve;
+            setTimeout(resolve, delayMillis);
+          });
         } else {
           await this.runCycle();
+          hasBacklog = this.queue.intents.length > 0;
         }
       }
     } finally {
@@ -191,7 +195,7 @@ export class PageSession {
     const { intents } = this.queue;
     const node = getTextNode(intents[0]!);
     if (node === undefined || this.confirmed.nodes.has(node)) {
-      const listEdits = (group: string) => this.editsByGroup.get(group) ?? [];
+      const listEdits = (group: string) => this.savedEdits.getLastPart(group);
       this.queue.batch = createBatch(this.confirmed, intents, listEdits);
     } else if (isLocalId(node) || this.includedNodes.has(node)) {
       const error = new ApiError(404, "unknown_node", "This computer no longer has that text.");
@@ -205,6 +209,12 @@ export class PageSession {
     const events = (this.bufferedEvents = []);
     const outcome = batch?.body ? await this.sendBatch(batch) : null;
     const reply = outcome instanceof ApiError ? null : outcome;
+    if (reply && !this.savedEdits.addReply(intents[0]!, reply)) {
+      // The undo stays queued for its next part. The page is read after the last.
+      this.queue.batch = this.bufferedEvents = null;
+      this.needsRead = true;
+      return this.saveQueue();
+    }
     const aliases: Aliases =
       batch && reply ? createNodeAliases(batch, reply) : new Map<never, never>();
     const page = await this.readPage(aliases, reply);
@@ -214,8 +224,6 @@ export class PageSession {
     const finished = intents.splice(0, batch && !isRace ? batch.intentCount : 0);
     this.queue.batch = null;
     if (reply) {
-      const { group } = finished[0]!;
-      this.editsByGroup.set(group, [...(this.editsByGroup.get(group) ?? []), reply.edit]);
       addTextAlias(aliases, finished[0]!, page);
       applyAliases(intents, aliases);
     }

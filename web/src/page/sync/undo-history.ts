@@ -27,7 +27,7 @@ export class UndoHistory {
     const group = createLocalId();
     undo.push({ group, selection });
     for (const step of [...redo.splice(0), ...undo.splice(0, undo.length - MAX_STEP_COUNT)]) {
-      this.session.forgetGroup(step.group);
+      this.session.savedEdits.forgetGroup(step.group);
     }
     return group;
   }
@@ -61,9 +61,13 @@ export class UndoHistory {
     applyAliases(this.stacks, aliases);
   }
 
-  clear(): void {
-    this.stacks.undo.length = 0;
-    this.stacks.redo.length = 0;
+  /** The peer no longer knows the edits that `undo` names, and so none that are older. */
+  dropLostSteps(undo: Extract<Intent, { kind: "undo" }>): void {
+    const { savedEdits } = this.session;
+    const lost = new Set([undo.group, ...savedEdits.listGroupsUpTo(undo.undoneGroup)]);
+    for (const group of lost) savedEdits.forgetGroup(group);
+    this.stacks.undo = this.stacks.undo.filter(({ group }) => !lost.has(group));
+    this.stacks.redo = this.stacks.redo.filter(({ group }) => !lost.has(group));
   }
 
   /** Returns the size of `group` if all of it is unsent and at the end of the queue; else 0. */

@@ -61,15 +61,16 @@ export class Editor {
       state: EditorState.create({ doc: this.index.doc }),
       decorations: () => this.decorations,
       dispatchTransaction: (transaction) => this.handleTransaction(transaction),
-      handleTextInput: (_view, _from, _to, text) => {
-        const range = this.getRange();
-        if (range && isSameField(...range) && !this.isCaretHidden) return false;
-        this.typeText(text);
-        return true;
-      },
+      handleTextInput: (_view, _from, _to, text) => this.typeAcrossFields(text),
     });
     const { dom } = this.view;
     dom.addEventListener("keydown", () => this.flushInput(), { capture: true });
+    // Text from an emoji picker or dictation has no key event.
+    dom.addEventListener("beforeinput", (event) => {
+      if (event.inputType !== "insertText" || event.data === null) return;
+      this.flushInput();
+      if (this.typeAcrossFields(event.data)) event.preventDefault();
+    });
     dom.addEventListener("focus", () => setTimeout(() => this.adoptFirstSelection()));
     dom.addEventListener("compositionstart", () => this.beginComposition());
     // The browser's last change of the text may follow the event.
@@ -221,6 +222,14 @@ export class Editor {
       // The only other change that a browser makes by itself is to delete a selection.
       this.runCommand((draft) => (draft.isCollapsed ? undefined : deleteSelection(draft)));
     }
+  }
+
+  /** Returns false, and leaves the change to the browser, if the selection is in one field. */
+  private typeAcrossFields(text: string): boolean {
+    const range = this.getRange();
+    if (range && isSameField(...range) && !this.isCaretHidden) return false;
+    this.typeText(text);
+    return true;
   }
 
   private typeText(text: string, range?: [Position, Position], base?: Transaction): void {

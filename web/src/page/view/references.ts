@@ -1,5 +1,6 @@
 import { ApiError, type ApiClient } from "../../api/client";
 import type { EditEvent, NodeId, NodeSummary } from "../../api/types";
+import { waitForTypingGap } from "../../typing";
 import { isLocalId } from "../sync/intents";
 import type { ReferenceSource } from "./render";
 
@@ -53,6 +54,7 @@ export class References implements ReferenceSource {
   }
 
   private async refresh(): Promise<void> {
+    await waitForTypingGap();
     this.timer = undefined;
     try {
       const [hasNewAnchor, hasNewSummary] = [await this.readAnchors(), await this.readSummaries()];

@@ -1,4 +1,6 @@
+import { ApiError } from "../../api/client";
 import type { ManualNode, NodeId, NodeSummary, Operation, OutlineRow } from "../../api/types";
+import { LOST_UNDO_MESSAGE } from "../../page-contract";
 import { retryUntilAnswered } from "../scheduling";
 import { formatTitle } from "../wording";
 import type { OutlineModel } from "./model";
@@ -115,7 +117,15 @@ export class OutlineEditor {
   private async revertLatestEdit(source: string[], destination: string[]): Promise<void> {
     const edit = source.pop();
     if (edit === undefined) return;
-    destination.push((await this.model.workspace.submitEdit({ op: "undo", edit })).edit);
+    const { workspace } = this.model;
+    try {
+      destination.push((await workspace.submitEdit({ op: "undo", edit })).edit);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "unknown_edit")) throw error;
+      source.length = 0; // The others are older.
+      const notice = { message: LOST_UNDO_MESSAGE, key: "page", isPersistent: true };
+      workspace.feedback.showNotice({ ...notice, tone: "warning" });
+    }
     await this.model.reloadViewport();
   }
 

@@ -1,0 +1,197 @@
+/** Randomized editing. KEEL_SEEDS=FIRST-LAST runs other seeds than the usual two. */
+import type { Page } from "@playwright/test";
+import type { ApiError } from "../../src/api/client";
+import type { NodeId, Operation } from "../../src/api/types";
+import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import type { TestPeer } from "../support/peer";
+import { describePage, expectPageToEqualExport } from "./page-content";
+import { MIXED_MANUAL, RandomUser } from "./random-user";
+
+const [FIRST_SEED = 1, LAST_SEED = FIRST_SEED] = (process.env.KEEL_SEEDS ?? "1-2")
+  .split("-")
+  .map(Number);
+
+interface Observations {
+  /** Characters that a key or paste took off the page, or out of their field. */
+  removed: string[];
+  moved: string[];
+  inTitles: string[];
+  notices: string[];
+}
+
+/** Compares the page before each input event and directly after it, before any reply arrives. */
+function observePage(page: Page) {
+  return page.evaluateHandle(() => {
+    const observations: Observations = { removed: [], moved: [], inTitles: [], notices: [] };
+    const locateCharacters = () => {
+      const fields = document.querySelectorAll<HTMLElement>("[data-text], [data-label]");
+      return new Map(
+        [...fields].flatMap((field) => {
+          const copy = field.cloneNode(true) as Element;
+          copy.querySelectorAll(".ProseMirror-widget").forEach((widget) => widget.remove());
+          return Array.from(
+            copy.textContent,
+            (character) => [character, field.dataset.text] as const,
+          );
+        }),
+      );
+    };
+    let before = locateCharacters();
+    const comparePages = (event: Event) => {
+      const after = locateCharacters();
+      for (const [character, node] of after) {
+        if (node === undefined && !before.has(character)) observations.inTitles.push(character);
+      }
+      const isDeletion = !(event instanceof KeyboardEvent) || event.key !== "Enter";
+      for (const [character, node] of before) {
+        if (!after.has(character)) observations.removed.push(character);
+        else if (after.get(character) !== node && (isDeletion || hadSelection))
+          observations.moved.push(character);
+      }
+    };
+    let hadSelection = false;
+    for (const type of ["keydown", "beforeinput", "paste"]) {
+      addEventListener(
+        type,
+        () => {
+          before = locateCharacters();
+          hadSelection = !getSelection()!.isCollapsed;
+        },
+        { capture: true },
+      );
+    }
+    for (const type of ["keydown", "keypress", "beforeinput", "input"])
+      addEventListener(type, comparePages);
+    document
+      .querySelector(".page-sheet")!
+      .addEventListener("paste", comparePages, { capture: true });
+    const notices = document.querySelector("[data-testid=notices]")!;
+    new MutationObserver(() => observations.notices.push(notices.textContent)).observe(notices, {
+      childList: true,
+      subtree: true,
+      characterData: true,
+    });
+    return observations;
+  });
+}
+
+/** Moves, deletes, restores or splits a block of `section`, as a user of the outline does. */
+async function restructureSection(peer: TestPeer, section: NodeId, user: RandomUser) {
+  const nodes = await peer.exportNodes("all");
+  const sections = new Set([section]);
+  for (const { id, type, parent } of nodes) {
+    if (type === "section" && sections.has(parent!)) sections.add(id);
+  }
+  const { id: node, parent } = user.drawItem(nodes.filter(({ parent }) => sections.has(parent!)));
+  const move = { op: "move", node, parent: user.drawItem([...sections]) } as const;
+  const operation = user.drawItem<Operation>([
+    move,
+    { ...move, after: null },
+    { op: "delete", node },
+    { op: "restore", node },
+    parent === section ? move : { op: "split", node: parent!, at: node, label: "Split" },
+  ]);
+  // A cycle, a deleted target or a split at a deleted child is refused.
+  await peer.submitEdit("Dee", operation).catch((error: unknown) => {
+    expect([400, 409]).toContain((error as ApiError).status);
+  });
+}
+
+for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
+  test(`one user: saving changes nothing on the page, and undo reverts all, seed ${seed}`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [peer] = await startPeers(MIXED_MANUAL, 1);
+    const section = await peer.findNodeId("Pumps");
+    const page = await openEditor(peer, "Ann", section);
+    await expectPageToEqualExport(page, peer, section);
+    const observations = await observePage(page);
+    const initial = await describePage(page);
+    const abilities = { canUndo: false, canRunTableCommands: false };
+    const user = new RandomUser(page, seed, 0, abilities);
+    let released = Promise.resolve();
+    await page.route("**/edits", (route) => released.then(() => route.continue()));
+    await user.selectField();
+    for (let round = 0; round < 12; round++) {
+      let releaseEdits = () => {};
+      released = new Promise((resolve) => (releaseEdits = resolve));
+      for (let step = 0; step < 8; step++) await user.runAction();
+      const predicted = await describePage(page);
+      releaseEdits();
+      await waitUntilSaved(page);
+      expect(await describePage(page), user.actions.slice(-12).join(" ")).toEqual(predicted);
+    }
+    abilities.canRunTableCommands = true;
+    for (let step = 0; step < 50; step++) await user.runAction();
+    const revertAll = async (name: string) => {
+      const button = page.getByRole("button", { name, exact: true });
+      await waitUntilSaved(page);
+      while (await button.isEnabled()) await button.dispatchEvent("click");
+      await waitUntilSaved(page);
+      await page.locator(".ProseMirror h1").click();
+      await expectPageToEqualExport(page, peer, section);
+      return describePage(page);
+    };
+    const final = await revertAll("Redo");
+    expect(await revertAll("Undo"), user.actions.join(" ")).toEqual(initial);
+    expect(await revertAll("Redo"), user.actions.join(" ")).toEqual(final);
+    expect((await observations.jsonValue()).notices.join()).not.toContain("could not be saved");
+  });
+
+  test(`three users: no text is lost, and each page equals its export, seed ${seed}`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const peers = await startPeers(MIXED_MANUAL, 3);
+    const section = await peers[0].findNodeId("Pumps");
+    const pages = await Promise.all(
+      peers.map((peer, index) => openEditor(peer, `User ${index}`, section)),
+    );
+    for (const page of pages) await expect(page.locator(".ProseMirror h1")).toHaveText("Pumps");
+    const handles = await Promise.all(pages.map(observePage));
+    const users = pages.map((page, index) => {
+      return new RandomUser(page, seed, index, { canUndo: index === 0, canRunTableCommands: true });
+    });
+    await Promise.all(
+      users.map(async (user, index) => {
+        const peer = peers[index]!;
+        await user.selectField();
+        for (let step = 0; step < 120; step++) {
+          if (index === 0 && step % 15 === 14) await restructureSection(peer, section, user);
+          if (index === 1 && step % 20 === 10) await peer.api.setOnline(step % 40 === 30);
+          if (index === 2 && step === 40) await peer.kill();
+          if (index === 2 && step === 60) await peer.start();
+          await user.runAction();
+        }
+        await waitUntilSaved(user.page);
+      }),
+    );
+    await waitForConvergence(...peers);
+    for (const [index, page] of pages.entries()) {
+      await page.evaluate((node) => (location.hash = `#node=${node}`), section);
+      // A deleted paragraph stays on the page only while it holds the caret.
+      await page.locator(`h1[data-label="${section}"]`).click();
+      await expectPageToEqualExport(page, peers[index]!, section);
+    }
+
+    const observed = await Promise.all(handles.map((handle) => handle.jsonValue()));
+    expect(observed.flatMap(({ notices }) => notices).join()).not.toContain("could not be saved");
+    const nodes = await peers[0].exportNodes("all");
+    const everything = nodes.map(({ text }) => text).join("");
+    const removed = new Set(observed.flatMap(({ removed, inTitles }) => [...removed, ...inTitles]));
+    // The first user's undo removes its own text. A title is one value, which others overwrite.
+    for (const { typedCharacters, actions } of users.slice(1)) {
+      const lost = typedCharacters.find((text) => !removed.has(text) && !everything.includes(text));
+      const index = actions.findIndex((action) => action.includes(lost!));
+      expect(lost, actions.slice(Math.max(0, index - 8), index + 6).join(" ")).toBeUndefined();
+    }
+    // Joining two paragraphs copies text, so two concurrent joins can double it.
+    const moved = new Set(observed.flatMap((observations) => observations.moved));
+    const visible = (await peers[0].exportNodes()).map(({ text }) => text).join("");
+    const typed = users.flatMap((user) => user.typedCharacters);
+    expect(
+      typed.filter((character) => !moved.has(character) && visible.split(character).length > 2),
+    ).toEqual([]);
+  });
+}

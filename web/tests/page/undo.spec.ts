@@ -1,0 +1,65 @@
+import { LOST_UNDO_MESSAGE } from "../../src/page-contract";
+import { expect, test, waitUntilSaved } from "../support/fixtures";
+import { expectRows, getRow, SMALL_MANUAL } from "../support/shell";
+import { clickAction, createManual, createParagraph, createTable } from "./support";
+import { describeExport, expectTexts, placeCaret } from "./support";
+
+test("after a restart, undo reverts the later steps and then says that it ends", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(createManual(createParagraph("Drain")), 1);
+  const node = await peer.findNodeId("Drain");
+  const page = await openEditor(peer, "Ann", node);
+  await placeCaret(page, node);
+  await page.keyboard.type(" it\nVent");
+  await expectTexts(page, ["Drain it", "Vent"]);
+  await peer.kill();
+  await placeCaret(page, node);
+  await page.keyboard.insertText(" twice");
+  await peer.start();
+  await expectTexts(page, ["Drain it twice", "Vent"]);
+  await page.keyboard.press("Control+z");
+  await expectTexts(page, ["Drain it", "Vent"]);
+  await page.keyboard.press("Control+z");
+  await expect(page.getByTestId("notices")).toContainText(LOST_UNDO_MESSAGE);
+  await expect(page.getByRole("button", { name: "Undo", exact: true })).toBeDisabled();
+  await expectTexts(page, ["Drain it", "Vent"]);
+  await page.keyboard.press("Control+y");
+  await expectTexts(page, ["Drain it twice", "Vent"]);
+});
+
+test("after a restart, the outline's undo says that it ends", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const page = await openEditor(peer, "Ann");
+  await getRow(page, "3 Deck").click();
+  await page.keyboard.press("Alt+Shift+ArrowUp");
+  await expectRows(page, ["Manual", "1 Hull", "2 Deck", "3 Engine"]);
+  await peer.kill();
+  await peer.start();
+  await page.keyboard.press("Control+z");
+  await expect(page.getByTestId("notices")).toContainText(LOST_UNDO_MESSAGE);
+  await expectRows(page, ["Manual", "1 Hull", "2 Deck", "3 Engine"]);
+});
+
+test("one undo restores a column that took several edits to delete", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const rows = Array.from({ length: 700 }, (_, index) => [`part ${index}`, `bin ${index}`]);
+  const [peer] = await startPeers(createManual(createTable(...rows)), 1);
+  const [section, cell] = [await peer.findNodeId("Pumps"), await peer.findNodeId("part 350")];
+  const initial = await describeExport(peer, section);
+  const page = await openEditor(peer, "Ann", cell);
+  await placeCaret(page, cell);
+  await clickAction(page, "Delete column");
+  const withoutColumn = initial.filter((line) => !line.includes("part"));
+  for (const expected of [withoutColumn, initial, withoutColumn]) {
+    await waitUntilSaved(page);
+    expect(await describeExport(peer, section)).toEqual(expected);
+    await page.keyboard.press(expected === initial ? "Control+y" : "Control+z");
+  }
+});
