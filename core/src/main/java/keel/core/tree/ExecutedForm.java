@@ -182,7 +182,7 @@ public final class ExecutedForm {
         || (oldFamily.text.length() == 0 && family.text.length() == 0)) {
       return;
     }
-    for (long member : TextSlice.listMembers(oldFamily).toLongArray()) {
+    for (long member : TextMembers.listChanged(oldFamily, family, sites).toLongArray()) {
       if (before.findVisibleNode(member) == null || after.findVisibleNode(member) == null) {
         continue;
       }

@@ -11,6 +11,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
@@ -52,6 +53,11 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
     List<Mark> marks = new ArrayList<>();
     Map<Mark, Integer> siteIndexes = new HashMap<>();
     for (Entry.Markup markup : family.<Entry.Markup>getList(EntryKind.MARK)) {
+      if ((range.lower() != null && OrderKeys.compare(markup.last(), range.lower(), sites) < 0)
+          || (range.upper() != null
+              && OrderKeys.compare(markup.first(), range.upper(), sites) > 0)) {
+        continue;
+      }
       int from = Math.max(start, family.text.getRank(markup.first(), sites));
       int to = Math.min(end, family.text.getRankAfter(markup.last(), sites));
       Mark mark = new Mark(from - start, to - start, markup.type(), markup.attributes());

@@ -1,0 +1,95 @@
+package keel.core.tree;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.List;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/**
+ * Finds the members of a text family that a transaction may have changed. Paragraphs that are
+ * written one after the other are all split from the first, so a family can have very many.
+ */
+final class TextMembers {
+  private final List<Entry.Boundary> boundaries;
+  private final SiteTable sites;
+
+  /** Index 0 is the first member, and index i + 1 the member of boundary i. */
+  private final BitSet changedIndexes = new BitSet();
+
+  private TextMembers(List<Entry.Boundary> boundaries, SiteTable sites) {
+    this.boundaries = boundaries;
+    this.sites = sites;
+  }
+
+  /** Returns, in key order, at least the members of {@code before} whose text or marks differ. */
+  @SuppressWarnings("ReferenceEquality")
+  static LongArrayList listChanged(Node before, Node after, SiteTable sites) {
+    if (!before.hasKind(EntryKind.TEXT_BOUNDARY)) {
+      return LongArrayList.of(before.id);
+    }
+    TextMembers finder = new TextMembers(before.getList(EntryKind.TEXT_BOUNDARY), sites);
+    if (before.text != after.text) {
+      for (TextDifference splice : TextDifference.compute(before.text, after.text, sites)) {
+        finder.addCharacters(before.text, splice.oldIndex(), splice.deleteCount());
+        finder.addCharacters(after.text, splice.newIndex(), splice.insertCount());
+      }
+    }
+    if (before.getEntries() != after.getEntries()) {
+      finder.addMissingEntries(before, after);
+      finder.addMissingEntries(after, before);
+    }
+    LongArrayList members = new LongArrayList();
+    finder.changedIndexes.stream()
+        .forEach(
+            index ->
+                members.add(index == 0 ? before.id : finder.boundaries.get(index - 1).member()));
+    return members;
+  }
+
+  private void addCharacters(Text text, int index, int count) {
+    if (count > 0) {
+      addKeyRange(text.getKey(index), text.getKey(index + count - 1));
+    }
+  }
+
+  /** Adds the boundaries and marks that {@code node} has and {@code other} lacks. */
+  private void addMissingEntries(Node node, Node other) {
+    LongSet otherIds = new LongOpenHashSet(other.getEntries().length);
+    for (Entry entry : other.getEntries()) {
+      otherIds.add(entry.id());
+    }
+    for (Entry entry : node.getEntries()) {
+      if (entry instanceof Entry.Markup markup && !otherIds.contains(entry.id())) {
+        addKeyRange(markup.first(), markup.last());
+      } else if (entry instanceof Entry.Boundary boundary && !otherIds.contains(entry.id())) {
+        addKeyRange(boundary.key(), boundary.key());
+      }
+    }
+  }
+
+  private void addKeyRange(int[] first, int[] last) {
+    int from = countBoundariesBefore(first);
+    changedIndexes.set(from, Math.max(from, countBoundariesBefore(last)) + 1);
+  }
+
+  private int countBoundariesBefore(int[] key) {
+    int low = 0;
+    int high = boundaries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (OrderKeys.compare(boundaries.get(middle).key(), key, sites) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}
