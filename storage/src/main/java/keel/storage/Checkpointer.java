@@ -101,7 +101,7 @@ final class Checkpointer {
 
   /** Is called once a second. */
   void startCheckpointIfDue() {
-    checkpoint.store().liveTables().forEach(RecordTable::limitResidentPages);
+    checkpoint.store().listTables().forEach(RecordTable::limitResidentPages);
     if (!jobs.isIdle()) {
       return;
     }

@@ -1,6 +1,5 @@
 package keel.storage;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,51 +12,51 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A compressed run of records, in memory-area segments and in transfers of deleted records. An
- * object is one such run, and is thread-safe. It decompresses only the keys until a record is read,
- * so a lookup that misses is cheap.
+ * object is one such run, decompressed, and is immutable.
  *
- * <p>Layout: three columns, each a length-prefixed Zstandard frame, since prose and binary fields
- * compress better apart. The first has varints for each record: the key minus the previous key; the
- * byte count of its structure times 4, plus 2 if it is indexed, plus 1 if it is archivable; and if
- * it is indexed, the index flags, value and time. The second has the text of each record (see
- * {@link NodeRecord}) and a terminator. The third has the structures: the bytes around the text and
- * its length.
+ * <p>Layout: four length-prefixed columns. The first has each key minus the previous key; it is not
+ * compressed, so that a lookup that misses is cheap. The others are Zstandard frames, since prose
+ * and binary fields compress better apart. The second has varints for each record: the byte count
+ * of its text; that of its structure times 4, plus 2 if it is indexed, plus 1 if it is archivable;
+ * and if it is indexed, the index flags, value and time. The third has the texts (see {@link
+ * NodeRecord}). The fourth has the structures: the bytes around the text and its length.
  */
 final class CompressedRecords {
-  /** No UTF-8 text has this byte. It costs less than a length, as most texts end alike. */
-  private static final byte TERMINATOR = (byte) 0xff;
-
-  /** The decompressed second and third columns, and where each text starts. */
-  private record Bodies(byte[] texts, int[] textOffsets, byte[] structures) {}
-
+  private final long[] keys;
   private final byte[] headers;
-  private final byte[] textFrame;
-  private final byte[] structureFrame;
-  private final LongArrayList keys = new LongArrayList();
-  private final IntArrayList headerOffsets = new IntArrayList();
+  private final byte[] texts;
+  private final byte[] structures;
 
-  /** Ends with the length of the column. */
-  private final IntArrayList structureOffsets = IntArrayList.of(0);
-
-  private volatile @Nullable Bodies bodies;
+  /** For each record, its offsets in the three columns above. */
+  private final int[] offsets;
 
   CompressedRecords(byte[] encoded) {
     ByteReader columns = new ByteReader(encoded);
-    headers = Compression.decompress(Encodings.readField(columns));
-    textFrame = Encodings.readField(columns);
-    structureFrame = Encodings.readField(columns);
+    LongArrayList keyList = new LongArrayList(128);
     long key = 0;
-    int structureEnd = 0;
-    for (ByteReader header = new ByteReader(headers); header.hasRemaining(); ) {
-      key += header.readVarint();
-      keys.add(key);
-      headerOffsets.add(header.getPosition());
-      int tag = header.readInt(Integer.MAX_VALUE - structureEnd);
-      if (tag >> 2 == 0) {
-        throw new MalformedDataException("record " + key + " is empty");
+    for (ByteReader deltas = new ByteReader(Encodings.readField(columns));
+        deltas.hasRemaining(); ) {
+      key += deltas.readVarint();
+      keyList.add(key);
+    }
+    keys = keyList.toLongArray();
+    headers = Compression.decompress(Encodings.readField(columns));
+    texts = Compression.decompress(Encodings.readField(columns));
+    structures = Compression.decompress(Encodings.readField(columns));
+    offsets = new int[3 * keys.length];
+    ByteReader header = new ByteReader(headers);
+    int textOffset = 0;
+    int structureOffset = 0;
+    for (int index = 0; index < keys.length; index++) {
+      offsets[3 * index] = header.getPosition();
+      offsets[3 * index + 1] = textOffset;
+      offsets[3 * index + 2] = structureOffset;
+      textOffset += header.readInt(texts.length - textOffset);
+      int tag = header.readInt(Integer.MAX_VALUE);
+      if (tag >> 2 == 0 || tag >> 2 > structures.length - structureOffset) {
+        throw new MalformedDataException("record " + keys[index] + " has length " + (tag >> 2));
       }
-      structureEnd += tag >> 2;
-      structureOffsets.add(structureEnd);
+      structureOffset += tag >> 2;
       for (int field = (tag & 2) == 0 ? 0 : 3; field > 0; field--) {
         header.readVarint();
       }
@@ -65,9 +64,10 @@ final class CompressedRecords {
   }
 
   static byte[] encode(List<NodeRecord> records) {
-    ByteWriter headers = new ByteWriter(records.size() * 4);
+    ByteWriter keys = new ByteWriter(records.size() * 2);
+    ByteWriter headers = new ByteWriter(records.size() * 8);
     ByteWriter texts = new ByteWriter(records.size() * 64);
-    ByteWriter structures = new ByteWriter(records.size() * 32);
+    ByteWriter structures = new ByteWriter(records.size() * 48);
     long previousKey = 0;
     for (NodeRecord record : records) {
       byte[] bytes = record.bytes();
@@ -76,7 +76,9 @@ final class CompressedRecords {
       int textEnd = reader.getPosition();
       int structureLength = 1 + bytes.length - textEnd;
       boolean isIndexed = record.indexFlags() != 0;
-      headers.writeVarint(record.key() - previousKey);
+      keys.writeVarint(record.key() - previousKey);
+      previousKey = record.key();
+      headers.writeVarint(textEnd - textStart);
       headers.writeVarint(
           structureLength * 4L + (isIndexed ? 2 : 0) + (record.isArchivable() ? 1 : 0));
       if (isIndexed) {
@@ -84,13 +86,12 @@ final class CompressedRecords {
         headers.writeVarint(record.indexValue());
         headers.writeVarint(record.indexTime());
       }
-      previousKey = record.key();
       texts.writeBytes(bytes, textStart, textEnd - textStart);
-      texts.writeByte(TERMINATOR);
       structures.writeByte(bytes[0]);
       structures.writeBytes(bytes, textEnd, structureLength - 1);
     }
-    ByteWriter block = new ByteWriter((texts.size() + structures.size()) / 2 + 64);
+    ByteWriter block = new ByteWriter((texts.size() + structures.size()) / 2 + headers.size() + 64);
+    Encodings.writeField(block, keys.toByteArray());
     for (ByteWriter column : List.of(headers, texts, structures)) {
       Encodings.writeField(block, Compression.compress(column.toByteArray()));
     }
@@ -99,59 +100,46 @@ final class CompressedRecords {
 
   static List<NodeRecord> decode(byte[] encoded) {
     CompressedRecords block = new CompressedRecords(encoded);
-    List<NodeRecord> records = new ArrayList<>(block.keys.size());
-    for (int index = 0; index < block.keys.size(); index++) {
+    List<NodeRecord> records = new ArrayList<>(block.keys.length);
+    for (int index = 0; index < block.keys.length; index++) {
       records.add(block.getRecord(index));
     }
     return records;
   }
 
+  /** Returns whether the run {@code encoded} has {@code key}; its keys must ascend. */
+  static boolean containsKey(byte[] encoded, long key) {
+    ByteReader deltas = new ByteReader(Encodings.readField(new ByteReader(encoded)));
+    long current = 0;
+    while (current < key && deltas.hasRemaining()) {
+      current += deltas.readVarint();
+    }
+    return current == key;
+  }
+
   /** Returns the bytes of the record with {@code key}, or null; the keys must ascend. */
   byte @Nullable [] findRecord(long key) {
-    int index = Arrays.binarySearch(keys.elements(), 0, keys.size(), key);
+    int index = Arrays.binarySearch(keys, key);
     return index < 0 ? null : getRecord(index).bytes();
   }
 
   private NodeRecord getRecord(int index) {
-    Bodies columns = getBodies();
-    ByteReader header = new ByteReader(headers, headerOffsets.getInt(index), headers.length);
-    int tag = header.readInt(Integer.MAX_VALUE);
-    int textStart = columns.textOffsets[index];
-    int textLength = columns.textOffsets[index + 1] - 1 - textStart;
-    int structureStart = structureOffsets.getInt(index);
+    ByteReader header = new ByteReader(headers, offsets[3 * index], headers.length);
+    int textLength = (int) header.readVarint();
+    int tag = (int) header.readVarint();
+    int structureStart = offsets[3 * index + 2];
     ByteWriter bytes = new ByteWriter((tag >> 2) + textLength + 12);
-    bytes.writeByte(columns.structures[structureStart]);
+    bytes.writeByte(structures[structureStart]);
     bytes.writeVarint(textLength);
-    bytes.writeBytes(columns.texts, textStart, textLength);
-    bytes.writeBytes(columns.structures, structureStart + 1, (tag >> 2) - 1);
+    bytes.writeBytes(texts, offsets[3 * index + 1], textLength);
+    bytes.writeBytes(structures, structureStart + 1, (tag >> 2) - 1);
     boolean isIndexed = (tag & 2) != 0;
     return new NodeRecord(
-        keys.getLong(index),
+        keys[index],
         bytes.toByteArray(),
         (tag & 1) != 0,
         isIndexed ? header.readInt(255) : 0,
         isIndexed ? header.readVarint() : 0,
         isIndexed ? header.readVarint() : 0);
-  }
-
-  private Bodies getBodies() {
-    Bodies columns = bodies;
-    if (columns == null) {
-      byte[] texts = Compression.decompress(textFrame);
-      byte[] structures = Compression.decompress(structureFrame);
-      int[] textOffsets = new int[keys.size() + 1];
-      int count = 0;
-      for (int offset = 0; offset < texts.length && count < keys.size(); offset++) {
-        if (texts[offset] == TERMINATOR) {
-          textOffsets[++count] = offset + 1;
-        }
-      }
-      if (count < keys.size() || structures.length != structureOffsets.getInt(count)) {
-        throw new MalformedDataException("the columns do not hold " + keys.size() + " records");
-      }
-      columns = new Bodies(texts, textOffsets, structures);
-      bodies = columns;
-    }
-    return columns;
   }
 }

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A segment of the memory area: a table whose blocks are {@link CompressedRecords}. */
 final class MemorySegmentTable extends RecordTable {
-  static final int BLOCK_BYTES = 16 << 10;
+  static final int BLOCK_BYTES = 8 << 10;
   private static final int CACHED_BLOCK_COUNT = 32;
+
+  /** Each read maps up to 64 KB, so this bounds the resident pages of a segment. */
+  private static final int MAX_UNRELEASED_READ_COUNT = 128;
 
   private record CachedBlock(int index, CompressedRecords records) {}
 
@@ -18,8 +21,19 @@ final class MemorySegmentTable extends RecordTable {
   private final AtomicReferenceArray<@Nullable CachedBlock> cache =
       new AtomicReferenceArray<>(CACHED_BLOCK_COUNT);
 
+  /** A race only changes when the pages are released. */
+  private int unreleasedReadCount;
+
   MemorySegmentTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.MEMORY_SEGMENT);
+  }
+
+  @Override
+  void limitResidentPages() {
+    if (unreleasedReadCount > 0) {
+      unreleasedReadCount = 0;
+      releasePages(0, getSize());
+    }
   }
 
   @Override
@@ -31,8 +45,14 @@ final class MemorySegmentTable extends RecordTable {
   byte @Nullable [] searchBlock(int blockIndex, long key) {
     CachedBlock block = cache.get(blockIndex % CACHED_BLOCK_COUNT);
     if (block == null || block.index() != blockIndex) {
-      block = new CachedBlock(blockIndex, new CompressedRecords(readBlock(blockIndex)));
-      releasePages(file.getOffset(blockIndex), file.getOffset(blockIndex + 1));
+      byte[] encoded = readBlock(blockIndex);
+      if (++unreleasedReadCount >= MAX_UNRELEASED_READ_COUNT) {
+        limitResidentPages();
+      }
+      if (!CompressedRecords.containsKey(encoded, key)) {
+        return null;
+      }
+      block = new CachedBlock(blockIndex, new CompressedRecords(encoded));
       cache.set(blockIndex % CACHED_BLOCK_COUNT, block);
     }
     return block.records().findRecord(key);

@@ -154,7 +154,8 @@ class FileFuzzTest {
     List<byte[]> columns = new ArrayList<>();
     for (ByteReader reader = new ByteReader(CompressedRecords.encode(records));
         reader.hasRemaining(); ) {
-      columns.add(Compression.decompress(Encodings.readField(reader)));
+      byte[] field = Encodings.readField(reader);
+      columns.add(columns.isEmpty() ? field : Compression.decompress(field));
     }
     Fuzzer.runCases(
         5000,
@@ -162,11 +163,11 @@ class FileFuzzTest {
           int target = random.nextInt(columns.size());
           ByteWriter block = new ByteWriter(1024);
           for (int index = 0; index < columns.size(); index++) {
-            byte[] column = columns.get(index);
-            Encodings.writeField(
-                block,
-                Compression.compress(
-                    index == target ? Fuzzer.mutateBytes(column, random) : column));
+            byte[] column =
+                index == target
+                    ? Fuzzer.mutateBytes(columns.get(index), random)
+                    : columns.get(index);
+            Encodings.writeField(block, index == 0 ? column : Compression.compress(column));
           }
           try {
             CompressedRecords.decode(block.toByteArray());
