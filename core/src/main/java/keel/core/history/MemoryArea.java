@@ -2,7 +2,6 @@ package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -135,8 +134,7 @@ public final class MemoryArea {
     Selection selection = new Selection(cursor, limit);
     Long2LongOpenHashMap rootsByFamily = new Long2LongOpenHashMap();
     scanner.forEachNode(
-        // A record holds its label and text as UTF-8, so most records need not be decoded.
-        record -> foldCase(new String(record, StandardCharsets.UTF_8)).contains(folded),
+        new RecordFilter(folded),
         family -> {
           LongArrayList members = TextSlice.listMembers(family);
           for (int index = 0; index < members.size(); index++) {

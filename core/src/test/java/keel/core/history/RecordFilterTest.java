@@ -1,0 +1,29 @@
+package keel.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class RecordFilterTest {
+  private static final String ALPHABET = "aAbBiIİkK\u212a 5ßΣς";
+
+  @Test
+  void agreesWithComparisonOfFoldedStrings() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 50_000; round++) {
+      String text = createText(random, random.nextInt(30));
+      String query = MemoryArea.foldCase(createText(random, random.nextInt(1, 4)));
+      assertThat(new RecordFilter(query).test(text.getBytes(StandardCharsets.UTF_8)))
+          .as("%s in %s", query, text)
+          .isEqualTo(MemoryArea.foldCase(text).contains(query));
+    }
+  }
+
+  private static String createText(SplittableRandom random, int length) {
+    StringBuilder text = new StringBuilder();
+    random.ints(length, 0, ALPHABET.length()).forEach(index -> text.append(ALPHABET.charAt(index)));
+    return text.toString();
+  }
+}
