@@ -5,13 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
+import keel.core.NodeView;
 import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.state.Entry;
@@ -21,6 +22,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
+import keel.core.tree.NodeViews;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +33,18 @@ public final class DocumentSnapshot extends StateView {
   /** A walk that needs more lookups than this loads the index of unlisted nodes instead. */
   private static final int MAX_INDEX_LOOKUP_COUNT = 2000;
 
+  /** A power of 2. A parent has its whole child list, and often many deleted children. */
+  private static final int CACHED_PARENT_COUNT = 256;
+
   final NodeRecords records;
 
   private final NodeSource nodes;
-  private @Nullable Long2ObjectOpenHashMap<LongArrayList> unlistedByFamily;
+  private @Nullable UnlistedIndex unlistedByFamily;
+
+  /** Built for a walk of the whole memory area. */
+  private @Nullable UnlistedIndex unlistedByParent;
+
+  private final ParentFinder parentFinder;
   private long indexLookupCount;
 
   /** For each split family that a walk has met, the unlisted children of each member. */
@@ -46,17 +56,26 @@ public final class DocumentSnapshot extends StateView {
     this.records = records;
     nodes =
         new NodeSource(header.sites) {
-          private @Nullable Node lastParent;
+          private final @Nullable Node[] parents = new Node[CACHED_PARENT_COUNT];
 
-          // Decodes a parent, with its whole child list, once for a run of its children.
           @Override
           public @Nullable Node getParent(Node node) {
-            if (lastParent == null
-                || lastParent.id != node.placement.family()
-                || lastParent.hasKind(EntryKind.CHILD_BOUNDARY)) {
-              lastParent = super.getParent(node);
+            if (node.placement.family() == PackedIds.NONE) {
+              return null;
             }
-            return lastParent;
+            Node family = getCachedNode(node.placement.family());
+            return getCachedNode(
+                KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, node.placement.key(), sites));
+          }
+
+          private Node getCachedNode(long id) {
+            int slot = (int) Hashes.mix(id) & (CACHED_PARENT_COUNT - 1);
+            Node cached = parents[slot];
+            if (cached == null || cached.id != id) {
+              cached = getNode(id);
+              parents[slot] = cached;
+            }
+            return cached;
           }
 
           @Override
@@ -64,15 +83,7 @@ public final class DocumentSnapshot extends StateView {
             return records.loadNode(id);
           }
         };
-  }
-
-  /** With many roots, keeps the memory area on the heap for as long as this snapshot is used. */
-  @Override
-  public List<Id> listMemoryRoots() {
-    if (findIndexed(RecordIndex.UNLISTED).length > MAX_INDEX_LOOKUP_COUNT) {
-      records.loadArchivedRecords();
-    }
-    return super.listMemoryRoots();
+    parentFinder = new ParentFinder(nodes);
   }
 
   /** Returns the header of a checkpoint of this state. */
@@ -123,6 +134,9 @@ public final class DocumentSnapshot extends StateView {
   /** Reads the unlisted nodes of a split family once, and not once for each member. */
   @Override
   LongArrayList findUnlistedChildren(Node parent) {
+    if (unlistedByParent != null) {
+      return unlistedByParent.findNodes(parent.id);
+    }
     if (parent.childFamily == parent.id && !parent.hasKind(EntryKind.CHILD_BOUNDARY)) {
       return findUnlisted(parent.id);
     }
@@ -146,15 +160,25 @@ public final class DocumentSnapshot extends StateView {
       return super.findUnlisted(family);
     }
     if (unlistedByFamily == null) {
-      Long2ObjectOpenHashMap<LongArrayList> index = new Long2ObjectOpenHashMap<>();
-      forEachIndexed(
-          RecordIndex.UNLISTED,
-          NodeStore.ANY_VALUE,
-          (id, _, indexedFamily, _) ->
-              index.computeIfAbsent(indexedFamily, _ -> new LongArrayList(2)).add(id));
-      unlistedByFamily = index;
+      unlistedByFamily = UnlistedIndex.groupByFamily(records);
     }
-    return unlistedByFamily.getOrDefault(family, new LongArrayList());
+    return unlistedByFamily.findNodes(family);
+  }
+
+  @Override
+  LongArrayList findUnlistedRoots() {
+    if (unlistedByParent == null) {
+      unlistedByParent =
+          UnlistedIndex.groupByParent(nodes, findIndexed(RecordIndex.UNLISTED), parentFinder);
+    }
+    return unlistedByParent.selectNodes(parent -> nodes.getNode(parent).state.isVisible());
+  }
+
+  @Override
+  NodeView createView(Node node) {
+    return unlistedByParent == null || node.state.isVisible()
+        ? super.createView(node)
+        : NodeViews.createView(nodes, node, header.sites.unpack(parentFinder.findParentId(node)));
   }
 
   private void applyDeferredEdits() {

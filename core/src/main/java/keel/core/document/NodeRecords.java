@@ -54,9 +54,6 @@ final class NodeRecords implements NodeBacking {
   /** Only in a snapshot: the chains that it has applied, which its checkpoint includes. */
   private final @Nullable List<AppliedChain> appliedChains;
 
-  /** Only in a snapshot, whose store does not change. */
-  private @Nullable Long2ObjectOpenHashMap<byte[]> archivedRecords;
-
   NodeRecords(Header header, NodeStore store) {
     this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY), new DeferredEdits(), null);
   }
@@ -189,9 +186,6 @@ final class NodeRecords implements NodeBacking {
   /** Returns the record of {@code id}, without its deferred edits. */
   byte @Nullable [] findRecord(long id) {
     byte[] record = changes.get(id);
-    if (record == null && archivedRecords != null) {
-      record = archivedRecords.get(id);
-    }
     if (record == null) {
       record = store.readRecord(id);
     }
@@ -201,25 +195,6 @@ final class NodeRecords implements NodeBacking {
   private byte[] applyState(long id, byte[] record) {
     OverlayState state = states.get(id);
     return state == null ? record : NodeDecoder.replaceState(record, state);
-  }
-
-  /**
-   * Reads the archived records in one pass and keeps them, for a walk of the whole memory area.
-   * Read in tree order, nearly every node would cost the decompression of a block in each segment.
-   */
-  void loadArchivedRecords() {
-    if (archivedRecords == null) {
-      Long2ObjectOpenHashMap<byte[]> loaded = new Long2ObjectOpenHashMap<>();
-      store
-          .scanRecords()
-          .forEachRemaining(
-              record -> {
-                if (record.isArchivable()) {
-                  loaded.put(record.key(), record.bytes());
-                }
-              });
-      archivedRecords = loaded;
-    }
   }
 
   Node decodeNode(long id, byte[] record) {

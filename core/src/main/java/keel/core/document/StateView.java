@@ -3,6 +3,7 @@ package keel.core.document;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,22 @@ abstract class StateView implements DocumentView {
     return findUnlisted(parent.childFamily);
   }
 
+  /** Returns the unlisted nodes whose parent is visible, in any order. */
+  LongArrayList findUnlistedRoots() {
+    NodeSource nodes = getNodes();
+    LongArrayList roots = new LongArrayList(findIndexed(RecordIndex.UNLISTED));
+    roots.removeIf(
+        id -> {
+          Node node = nodes.getNode(id);
+          return node.isListed || !nodes.getOwner(node.placement).state.isVisible();
+        });
+    return roots;
+  }
+
+  NodeView createView(Node node) {
+    return NodeViews.createView(getNodes(), node);
+  }
+
   @Override
   public Id getRootId() {
     if (header.summary.rootId == PackedIds.NONE) {
@@ -82,7 +99,7 @@ abstract class StateView implements DocumentView {
     NodeSource nodes = getNodes();
     List<Frame> path = new ArrayList<>();
     Node root = lookUp(id);
-    enterNode(root, NodeViews.createView(nodes, root), path, visitor);
+    enterNode(root, createView(root), path, visitor);
     while (!path.isEmpty()) {
       Frame frame = path.getLast();
       if (frame.nextIndex()[0] < frame.children().size()) {
@@ -98,12 +115,9 @@ abstract class StateView implements DocumentView {
   @Override
   public List<Id> listMemoryRoots() {
     NodeSource nodes = getNodes();
-    LongArrayList roots = new LongArrayList();
-    for (long id : findIndexed(RecordIndex.UNLISTED | RecordIndex.RETAINED)) {
+    LongArrayList roots = findUnlistedRoots();
+    for (long id : findIndexed(RecordIndex.RETAINED)) {
       Node node = nodes.getNode(id);
-      if (!node.isListed && nodes.getOwner(node.placement).state.isVisible()) {
-        roots.add(id);
-      }
       for (int index = 0;
           node.state == NodeState.RETAINED && index < node.getChildCount();
           index++) {
@@ -112,8 +126,20 @@ abstract class StateView implements DocumentView {
         }
       }
     }
-    roots.sort(header.sites::compareIds);
-    return unpackIds(roots);
+    roots.trim();
+    roots.unstableSort(header.sites::compareIds);
+    // A memory area has millions of roots, so an id is unpacked when it is read.
+    return new AbstractList<>() {
+      @Override
+      public Id get(int index) {
+        return header.sites.unpack(roots.getLong(index));
+      }
+
+      @Override
+      public int size() {
+        return roots.size();
+      }
+    };
   }
 
   @Override
@@ -207,11 +233,17 @@ abstract class StateView implements DocumentView {
 
   /** Returns distinct ids in ascending order, which is the order of the stored records. */
   final long[] findIndexed(int mask) {
-    LongOpenHashSet ids = new LongOpenHashSet();
+    LongArrayList ids = new LongArrayList();
     forEachIndexed(mask, NodeStore.ANY_VALUE, (id, _, _, _) -> ids.add(id));
-    long[] sorted = ids.toLongArray();
-    Arrays.sort(sorted);
-    return sorted;
+    long[] sorted = ids.elements();
+    LongArrays.radixSort(sorted, 0, ids.size());
+    int distinctCount = 0;
+    for (int index = 0; index < ids.size(); index++) {
+      if (distinctCount == 0 || sorted[index] != sorted[distinctCount - 1]) {
+        sorted[distinctCount++] = sorted[index];
+      }
+    }
+    return Arrays.copyOf(sorted, distinctCount);
   }
 
   private List<Id> unpackIds(LongArrayList ids) {
