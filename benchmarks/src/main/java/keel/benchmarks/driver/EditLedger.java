@@ -3,8 +3,14 @@ package keel.benchmarks.driver;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import keel.core.Id;
 
 /**
  * Records what each peer has acknowledged since the last verification. Thread-safe.
@@ -57,11 +63,20 @@ final class EditLedger {
     return List.copyOf(createdIds);
   }
 
-  /** Keeps the frontier and about 20,000 other edits of each of {@code peers} for the checks. */
+  /**
+   * Keeps, for the checks, about 20,000 edits of each of {@code peers} and the last of each site. A
+   * peer holds a prefix of a site's edits, so the last one stands for all.
+   */
   synchronized void sampleEdits(List<Integer> peers) {
     for (int peer : peers) {
       List<String> all = editIds.get(peer);
-      List<String> sample = new ArrayList<>(listFrontier(List.of(peer)));
+      Map<Long, Id> lastBySite = new HashMap<>();
+      for (String editId : all) {
+        Id id = Objects.requireNonNull(Id.parse(editId));
+        lastBySite.merge(id.site(), id, BinaryOperator.maxBy(Comparator.naturalOrder()));
+      }
+      List<String> sample = new ArrayList<>();
+      lastBySite.values().forEach(id -> sample.add(id.toString()));
       for (int index = 0; index < all.size(); index += 1 + all.size() / 20_000) {
         sample.add(all.get(index));
       }
