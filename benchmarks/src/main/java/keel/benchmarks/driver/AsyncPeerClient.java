@@ -51,6 +51,7 @@ final class AsyncPeerClient {
   private static final String KEY_PREFIX = UUID.randomUUID().toString().substring(0, 13) + "-";
   private static final AtomicLong KEY_COUNTER = new AtomicLong();
   private static final int QUERY_CONNECTION_LIMIT = 8;
+  private static final int BURST_CONNECTION_LIMIT = 8;
   private static final int CHECK_CONNECTION_LIMIT = 2;
   private static final int RETRY_DELAY_MILLIS = 50;
 
@@ -77,6 +78,7 @@ final class AsyncPeerClient {
 
   private enum Kind {
     EDIT,
+    BURST,
     QUERY,
     CHECK
   }
@@ -105,6 +107,11 @@ final class AsyncPeerClient {
 
   CompletableFuture<Response> postEdit(String body) {
     return new Exchange(Kind.EDIT, "/edits", body.getBytes(UTF_8)).start();
+  }
+
+  /** Posts an edit as a second client would, so that it queues behind no other in the driver. */
+  CompletableFuture<Response> postBurstEdit(String body) {
+    return new Exchange(Kind.BURST, "/edits", body.getBytes(UTF_8)).start();
   }
 
   CompletableFuture<JsonNode> getJson(String path) {
@@ -160,9 +167,14 @@ final class AsyncPeerClient {
     return new Target(
         endpoint,
         Map.of(
-            Kind.EDIT, new FixedChannelPool(bootstrap, initializer, editConnectionLimit),
-            Kind.QUERY, new FixedChannelPool(bootstrap, initializer, QUERY_CONNECTION_LIMIT),
-            Kind.CHECK, new FixedChannelPool(bootstrap, initializer, CHECK_CONNECTION_LIMIT)));
+            Kind.EDIT,
+            new FixedChannelPool(bootstrap, initializer, editConnectionLimit),
+            Kind.BURST,
+            new FixedChannelPool(bootstrap, initializer, BURST_CONNECTION_LIMIT),
+            Kind.QUERY,
+            new FixedChannelPool(bootstrap, initializer, QUERY_CONNECTION_LIMIT),
+            Kind.CHECK,
+            new FixedChannelPool(bootstrap, initializer, CHECK_CONNECTION_LIMIT)));
   }
 
   /** One request and its retries. Confined to the event loop. */

@@ -29,6 +29,9 @@ import keel.testkit.workload.PlannedEdit;
  * are handled on the clients' event loops. Thread-safe.
  */
 final class LoadDriver {
+  /** The rate of a stream whose edits are all due at once. It has connections of its own. */
+  static final double BURST_RATE = Double.POSITIVE_INFINITY;
+
   /** Bounds memory. A stream that reaches it sends late, which shows in its latencies. */
   private static final int IN_FLIGHT_LIMIT = 50_000;
 
@@ -211,10 +214,10 @@ final class LoadDriver {
       Phase phase = phaseSupplier.get();
       int killCount = killCounts.get(edit.peer());
       long sentNanos = System.nanoTime();
+      AsyncPeerClient client = cluster.getClient(edit.peer());
+      String request = edit.formatRequest();
       var _ =
-          cluster
-              .getClient(edit.peer())
-              .postEdit(edit.formatRequest())
+          (editsPerSecond == BURST_RATE ? client.postBurstEdit(request) : client.postEdit(request))
               .thenAccept(
                   response -> {
                     long latencyNanos = System.nanoTime() - scheduledNanos;

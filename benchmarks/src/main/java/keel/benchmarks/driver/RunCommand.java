@@ -219,9 +219,7 @@ final class RunCommand implements Callable<Integer> {
 
   private void runScenarios(List<Endpoint> endpoints, Network network, @Nullable LocalPeers peers) {
     try (Cluster cluster = new Cluster(endpoints)) {
-      long startNanos = System.nanoTime();
       Testbed testbed = new Testbed(cluster, network, peers, options);
-      System.err.printf("  read the manual in %.0f ms%n", Tasks.measureMillisSince(startNanos));
       ScenarioRunner runner = new ScenarioRunner(testbed);
       if (scenarios.getFirst() != Scenario.TRACE) {
         runner.warmUp();

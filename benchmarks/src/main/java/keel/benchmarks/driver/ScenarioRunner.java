@@ -249,7 +249,12 @@ final class ScenarioRunner {
     long startNanos = System.nanoTime();
     testbed
         .load
-        .startStream(Mix.REPLACEMENTS, author, 1e9, options.scaleCount(30_000), () -> burstPhase)
+        .startStream(
+            Mix.REPLACEMENTS,
+            author,
+            LoadDriver.BURST_RATE,
+            options.scaleCount(30_000),
+            () -> burstPhase)
         .awaitCompletion();
     report.addSample("burstSavedMs", Tasks.measureMillisSince(startNanos));
     long completeNanos =
@@ -267,6 +272,7 @@ final class ScenarioRunner {
     testbed.getReport().beginPhase("connected");
     EditStream moves = testbed.startLiveLoad(Mix.MOVE_STORM, movesPerSecond);
     testbed.sleepWithinSlot(options.holdSeconds);
+    testbed.getReport().beginPhase("partitioned");
     List<Integer> peers = shufflePeers();
     int third = peerCount / 3;
     if (index % 3 == 0 || third == 0 || !testbed.hasLocalPeers()) {

@@ -294,6 +294,5 @@ final class Testbed {
     Verifier.Result result = verifier.verifyCluster();
     report.putValue("lastVerification", result);
     report.addDetail("verificationMs", Tasks.measureMillisSince(startNanos));
-    System.err.printf("  verified in %.0f ms: %s%n", Tasks.measureMillisSince(startNanos), result);
   }
 }

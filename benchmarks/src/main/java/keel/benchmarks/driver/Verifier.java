@@ -86,7 +86,9 @@ final class Verifier {
 
   /** Also passes each node of the export to {@code consumer}. */
   Result verifyCluster(Consumer<ExportedNode> consumer) throws Exception {
+    long startNanos = System.nanoTime();
     String version = awaitSameVersion();
+    double versionMillis = Tasks.measureMillisSince(startNanos);
     ExportValidator validator = new ExportValidator();
     List<Integer> peers = cluster.listPeers();
     int downloadStride = Math.ceilDiv(peers.size(), Math.clamp(exportCount, 1, peers.size()));
@@ -111,6 +113,7 @@ final class Verifier {
     requireEqual("export hashes", hashes);
     validator.checkComplete();
     checkCreatedNodes(validator);
+    double exportMillis = Tasks.measureMillisSince(startNanos);
     // Equal versions are equal sets of edits, so each edit is looked up on one other peer.
     List<Integer> editCounts =
         Tasks.mapConcurrently(
@@ -124,6 +127,9 @@ final class Verifier {
     if (!awaitSameVersion().equals(version)) {
       throw new IOException("version " + version + " changed while the exports were checked");
     }
+    System.err.printf(
+        "  checked the versions at %.0f ms, the exports at %.0f ms and the edits at %.0f ms%n",
+        versionMillis, exportMillis, Tasks.measureMillisSince(startNanos));
     ledger.clear();
     return new Result(
         validator.getVisibleCount(),
