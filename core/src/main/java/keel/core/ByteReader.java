@@ -6,6 +6,8 @@ import java.util.Objects;
 
 /** Reads what {@link ByteWriter} wrote. Bad input throws {@link MalformedDataException}. */
 public final class ByteReader {
+  private static final int MAX_VARINT_BYTES = 10;
+
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -48,15 +50,20 @@ public final class ByteReader {
   }
 
   public long readVarint() {
+    // Locals keep the first compiler tier from loading and storing a field for each byte.
+    byte[] source = bytes;
+    int at = position;
+    int limit = end - at > MAX_VARINT_BYTES ? at + MAX_VARINT_BYTES : end;
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
-      byte next = bytes[position++];
+    for (int shift = 0; at < limit; shift += 7) {
+      byte next = source[at++];
       value |= (next & 0x7fL) << shift;
       if (next >= 0) {
+        position = at;
         return value;
       }
     }
-    throw new MalformedDataException("unterminated varint before offset " + position);
+    throw new MalformedDataException("unterminated varint before offset " + at);
   }
 
   public long readSignedVarint() {
@@ -66,6 +73,12 @@ public final class ByteReader {
 
   /** Reads a varint from 0 to {@code maximum}. */
   public int readInt(int maximum) {
+    int at = position;
+    int first = at < end ? bytes[at] : -1;
+    if (first >= 0 && first <= maximum) {
+      position = at + 1;
+      return first;
+    }
     long value = readVarint();
     if (value < 0 || value > maximum) {
       throw new MalformedDataException(

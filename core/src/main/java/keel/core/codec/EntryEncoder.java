@@ -86,42 +86,51 @@ abstract class EntryEncoder {
 
   /** Writes the kind, the id and the other components in the order of their declaration. */
   final void writeEntry(Entry entry) {
-    output.writeByte(entry.kind().ordinal());
+    EntryKind kind = entry.kind();
+    output.writeByte(kind.ordinal());
     writeId(entry.id());
-    switch (entry) {
-      case Entry.Placement placement -> writePlacement(placement);
-      case Entry.Value value -> {
-        writeTimestamp(value.timestamp(), value.id());
-        if (value.kind() == EntryKind.ATTRIBUTE) {
-          writeSymbol(value.name());
-        }
-        output.writeString(value.value());
-      }
-      case Entry.DeleteMarker marker -> {
-        writeTimestamp(marker.timestamp(), marker.id());
-        output.writeVarint(marker.context().length);
-        for (long id : marker.context()) {
-          writeId(id);
-        }
-      }
-      case Entry.Skip skip -> writeId(skip.placementId());
-      case Entry.SplitMarker marker -> {
+    // A switch on the type would be a chain of method handles in the first compiler tier.
+    switch (kind) {
+      case TARGET, ORIGIN, INITIAL -> writePlacement((Entry.Placement) entry);
+      case LABEL, ATTRIBUTE -> writeValue((Entry.Value) entry);
+      case DELETE -> writeDeleteMarker((Entry.DeleteMarker) entry);
+      case SKIP -> writeId(((Entry.Skip) entry).placementId());
+      case SPLIT -> {
+        Entry.SplitMarker marker = (Entry.SplitMarker) entry;
         writeId(marker.placementId());
         writeId(marker.sibling());
       }
-      case Entry.Dismissal dismissal -> output.writeLong(dismissal.fingerprint());
-      case Entry.Boundary boundary -> {
+      case DISMISSAL -> output.writeLong(((Entry.Dismissal) entry).fingerprint());
+      case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
+        Entry.Boundary boundary = (Entry.Boundary) entry;
         writeKey(boundary.key());
         writeId(boundary.member());
       }
-      case Entry.Markup markup -> writeMarkup(markup);
-      case Entry.WordChange change -> {
+      case MARK -> writeMarkup((Entry.Markup) entry);
+      case WORD_CHANGE -> {
+        Entry.WordChange change = (Entry.WordChange) entry;
         writeKey(change.first());
         writeKey(change.last());
         output.writeString(change.word());
       }
-      case Entry.CodeUnit unit ->
-          throw new IllegalArgumentException("characters are written as runs: " + unit);
+      case CHARACTER ->
+          throw new IllegalArgumentException("characters are written as runs: " + entry);
+    }
+  }
+
+  private void writeValue(Entry.Value value) {
+    writeTimestamp(value.timestamp(), value.id());
+    if (value.kind() == EntryKind.ATTRIBUTE) {
+      writeSymbol(value.name());
+    }
+    output.writeString(value.value());
+  }
+
+  private void writeDeleteMarker(Entry.DeleteMarker marker) {
+    writeTimestamp(marker.timestamp(), marker.id());
+    output.writeVarint(marker.context().length);
+    for (long id : marker.context()) {
+      writeId(id);
     }
   }
 

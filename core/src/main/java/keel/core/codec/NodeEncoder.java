@@ -1,6 +1,5 @@
 package keel.core.codec;
 
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -71,7 +70,7 @@ public final class NodeEncoder extends EntryEncoder {
     otherId = PackedIds.NONE;
     Entry[] entries = node.getEntries();
     boolean isMember = node.childFamily != node.id || node.textFamily != node.id;
-    boolean isUnmoved = entries[0].kind() == EntryKind.INITIAL;
+    boolean isUnmoved = node.getKind(0) == EntryKind.INITIAL;
     boolean hasRuns = !node.text.isInitial() || node.wordChanges.size() > 0;
     output.writeByte(
         (node.isPinned ? PINNED_STATE : node.state.ordinal())
@@ -100,7 +99,7 @@ public final class NodeEncoder extends EntryEncoder {
       writeEntry(entries[index]);
     }
     if (!isUnmoved) {
-      output.writeVarint(Arrays.asList(entries).indexOf(node.placement));
+      output.writeVarint(node.findEntry(node.placement.id()));
     }
     if (node.getChildCount() > 0) {
       writeChildren(node);

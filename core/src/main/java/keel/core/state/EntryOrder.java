@@ -9,12 +9,14 @@ import java.util.Comparator;
 public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
   @Override
   public int compare(Entry first, Entry second) {
+    if (first instanceof Entry.Placement a
+        && second instanceof Entry.Placement b
+        && a.kind() == b.kind()) {
+      return compareTimes(b.timestamp(), b.id(), a.timestamp(), a.id());
+    }
     int order = first.kind().compareTo(second.kind());
     if (order != 0) {
       return order;
-    }
-    if (first instanceof Entry.Placement a && second instanceof Entry.Placement b) {
-      return compareTimes(b.timestamp(), b.id(), a.timestamp(), a.id());
     }
     if (first instanceof Entry.Value a && second instanceof Entry.Value b) {
       order = a.name().compareTo(b.name());

@@ -17,7 +17,10 @@ public abstract class NodeSource {
 
   /** Returns the node that an entry or a child list names. */
   public final Node getNode(long id) {
-    Node node = findNode(id);
+    return requireNode(id, findNode(id));
+  }
+
+  final Node requireNode(long id, @Nullable Node node) {
     if (node == null) {
       throw new MalformedDataException("reference to unknown node " + sites.unpack(id));
     }

@@ -26,7 +26,7 @@ public final class NodeTable extends NodeSource {
       new Long2ObjectOpenHashMap<>(4 * PROBATION_CAPACITY);
   private ArrayDeque<Node> probationQueue = new ArrayDeque<>();
 
-  /** The nodes that were needed again soon after their eviction. */
+  /** Ancestors, and the nodes that were needed again soon after their eviction. */
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
@@ -42,6 +42,10 @@ public final class NodeTable extends NodeSource {
 
   @Override
   public @Nullable Node findNode(long id) {
+    return findNode(id, false);
+  }
+
+  private @Nullable Node findNode(long id, boolean isAncestor) {
     Node node = cache.get(id);
     if (node != null) {
       node.lastUse = transactionNumber;
@@ -50,7 +54,8 @@ public final class NodeTable extends NodeSource {
     node = backing.loadNode(id);
     if (node != null) {
       cache.put(id, node);
-      enqueueNode(node, backing.wasSavedRecently(id) ? protectedQueue : probationQueue);
+      enqueueNode(
+          node, isAncestor || backing.wasSavedRecently(id) ? protectedQueue : probationQueue);
       if (pendingStates.contains(id)) {
         touch(node);
         pendingStates.moveTo(node);
@@ -78,7 +83,8 @@ public final class NodeTable extends NodeSource {
       if (node.placement.family() == PackedIds.NONE) {
         return null;
       }
-      family = getNode(node.placement.family());
+      long id = node.placement.family();
+      family = requireNode(id, findNode(id, true));
       node.placementFamily = family;
     }
     family.lastUse = transactionNumber;
