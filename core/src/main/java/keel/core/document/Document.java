@@ -54,7 +54,7 @@ public final class Document extends StateView {
   private static final int MIN_DEFERRED_BATCH_SIZE = 48;
 
   /** Above this size, each batch first applies deferred edits. */
-  private static final int MAX_DEFERRED_BYTES = 6 << 20;
+  private static final int MAX_DEFERRED_BYTES = 24 << 20;
 
   private final int deviceId;
   private final RandomGenerator random;

@@ -107,13 +107,13 @@ class DeferredEditPropertiesTest {
             "",
             Map.of(),
             List.of(),
-            Collections.nCopies(2000, NodeContent.of("para", "", "text")));
+            Collections.nCopies(4000, NodeContent.of("para", "", "text")));
     Pair pair = new Pair();
     pair.integrate(List.of(commitEdit(author, new Operation.Insert(null, Position.LAST, root))));
     pair.advanceCheckpoint();
     pair.advanceCheckpoint();
     List<Id> paragraphs = author.getChildren(author.getRootId());
-    for (int batchIndex = 0; batchIndex < 200; batchIndex++) { // 20 MB of edits.
+    for (int batchIndex = 0; batchIndex < 500; batchIndex++) { // 55 MB of edits.
       List<Edit> batch = new ArrayList<>();
       for (int index = 0; index < 100; index++) {
         // The skew fills some chains to their limit.
@@ -122,7 +122,7 @@ class DeferredEditPropertiesTest {
         batch.add(commitEdit(author, new Operation.Relabel(node, label)));
       }
       pair.integrate(batch);
-      if (batchIndex == 110 || batchIndex == 140) {
+      if (batchIndex == 430 || batchIndex == 460) {
         pair.advanceCheckpoint();
       }
     }
