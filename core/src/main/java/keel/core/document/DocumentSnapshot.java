@@ -36,6 +36,9 @@ public final class DocumentSnapshot extends StateView {
   /** A power of 2. A parent has its whole child list, and often many deleted children. */
   private static final int CACHED_PARENT_COUNT = 256;
 
+  /** Scanning this many changed records counts as one further lookup. */
+  private static final int CHANGES_PER_LOOKUP = 64;
+
   final NodeRecords records;
 
   private final NodeSource nodes;
@@ -156,7 +159,9 @@ public final class DocumentSnapshot extends StateView {
 
   @Override
   LongArrayList findUnlisted(long family) {
-    if (++indexLookupCount <= MAX_INDEX_LOOKUP_COUNT) {
+    if (indexLookupCount < MAX_INDEX_LOOKUP_COUNT) {
+      // A lookup also scans every changed record, of which a heal leaves tens of thousands.
+      indexLookupCount += 1 + records.getChangeCount() / CHANGES_PER_LOOKUP;
       return super.findUnlisted(family);
     }
     if (unlistedByFamily == null) {
