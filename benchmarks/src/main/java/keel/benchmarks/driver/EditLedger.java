@@ -8,9 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BinaryOperator;
-import keel.core.Id;
 
 /**
  * Records what each peer has acknowledged since the last verification. Thread-safe.
@@ -70,13 +68,15 @@ final class EditLedger {
   synchronized void sampleEdits(List<Integer> peers) {
     for (int peer : peers) {
       List<String> all = editIds.get(peer);
-      Map<Long, Id> lastBySite = new HashMap<>();
+      // The driver is compiled without the product, whose ids are SITE-COUNTER in base 36.
+      Comparator<String> counterOrder =
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+      Map<String, String> lastBySite = new HashMap<>();
       for (String editId : all) {
-        Id id = Objects.requireNonNull(Id.parse(editId));
-        lastBySite.merge(id.site(), id, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        String site = editId.substring(0, editId.lastIndexOf('-'));
+        lastBySite.merge(site, editId, BinaryOperator.maxBy(counterOrder));
       }
-      List<String> sample = new ArrayList<>();
-      lastBySite.values().forEach(id -> sample.add(id.toString()));
+      List<String> sample = new ArrayList<>(lastBySite.values());
       for (int index = 0; index < all.size(); index += 1 + all.size() / 20_000) {
         sample.add(all.get(index));
       }
