@@ -21,6 +21,9 @@ public final class OrderKeys {
   /** The offset between two consecutive characters of a run. */
   public static final int OFFSET_STEP = 2;
 
+  /** The common prefix of longer keys is found with vector instructions. */
+  private static final int MAX_SCANNED_LENGTH = 8 * SEGMENT_LENGTH;
+
   private static final int[][] INITIAL_KEYS = new int[256][];
 
   static {
@@ -49,7 +52,8 @@ public final class OrderKeys {
 
   public static int compare(int[] first, int[] second, SiteTable sites) {
     int length = Math.min(first.length, second.length);
-    for (int at = 0; at < length; at += SEGMENT_LENGTH) {
+    int start = length > MAX_SCANNED_LENGTH ? getCommonLength(first, second) : 0;
+    for (int at = start; at < length; at += SEGMENT_LENGTH) {
       if (first[at] != second[at]) {
         return Integer.compare(first[at], second[at]);
       }
@@ -104,11 +108,8 @@ public final class OrderKeys {
 
   /** Returns the number of ints in the whole segments that both keys start with. */
   public static int getCommonLength(int[] first, int[] second) {
-    int length = Math.min(first.length, second.length);
-    int at = 0;
-    while (at < length && first[at] == second[at]) {
-      at++;
-    }
+    int mismatch = Arrays.mismatch(first, second);
+    int at = mismatch < 0 ? first.length : mismatch;
     return at - at % SEGMENT_LENGTH;
   }
 
