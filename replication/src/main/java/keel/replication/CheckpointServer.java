@@ -62,7 +62,11 @@ final class CheckpointServer {
     Upload upload = new Upload(connection, number);
     uploads.put(connection, upload);
     context.awaitResult(
-        replica.openCheckpointSource(resumedId),
+        resumedId == 0
+                && connection.hasMemoryArea
+                && connection.outbox.isCheckpointAdvisedForSpeed()
+            ? replica.openRecentCheckpointSource()
+            : replica.openCheckpointSource(resumedId),
         source -> {
           if (isActive(upload)) {
             upload.source = source;

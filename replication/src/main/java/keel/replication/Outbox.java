@@ -61,6 +61,7 @@ final class Outbox {
   private boolean isSynchronized;
   private int adviceCount;
   private long receivedInstallCount;
+  private boolean isCheckpointAdvisedForSpeed;
   private Replica.@Nullable EditReader reader;
   private boolean isReading;
 
@@ -85,6 +86,11 @@ final class Outbox {
     deferred = new Counters();
     exchange = new VersionExchange(context.version, ++exchangeCount);
     connection.send(exchange.encodeQuery());
+  }
+
+  /** Returns whether the latest advice was that a checkpoint is faster than the edits. */
+  boolean isCheckpointAdvisedForSpeed() {
+    return isCheckpointAdvisedForSpeed;
   }
 
   void onCheckpointInstalled() {
@@ -294,6 +300,7 @@ final class Outbox {
 
   /** Suspends the stream, and compares versions again once the neighbour may have caught up. */
   private void adviseCheckpoint(boolean isFaster) {
+    isCheckpointAdvisedForSpeed = isFaster;
     isSynchronized = false;
     connection.send(
         MessageType.CHECKPOINT_ADVICE.encodeMessage(isFaster ? 1 : 0, receivedInstallCount));

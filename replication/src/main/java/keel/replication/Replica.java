@@ -107,6 +107,14 @@ public interface Replica {
    */
   CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId);
 
+  /**
+   * As {@link #openCheckpointSource}, but may omit a few megabytes of the latest edits, which are
+   * still readable as edits. That saves writing a checkpoint first.
+   */
+  default CompletableFuture<CheckpointSource> openRecentCheckpointSource() {
+    return openCheckpointSource(0);
+  }
+
   /** Starts to replace the state by a checkpoint plus the local edits that it lacks. */
   CheckpointSink openCheckpointSink();
 

@@ -16,6 +16,9 @@ final class CheckpointServer {
 
   private static final long IMAGE_LIFETIME_MILLIS = 600_000;
 
+  /** Well below the difference for which replication advises a checkpoint again. */
+  private static final long MAX_OMITTED_BYTES = 8 << 20;
+
   private record OpenedImage(TransferImage image, long openedMillis) {}
 
   /** The dictionary of the oldest live table, which changes only in a merge of all tables. */
@@ -53,6 +56,17 @@ final class CheckpointServer {
               .thenCompose(_ -> getDictionary())
               .thenApply(dictionary -> keepImage(createImage(dictionary)));
         });
+  }
+
+  /** Implements {@link Replica#openRecentCheckpointSource}. */
+  CompletableFuture<CheckpointSource> openRecentSource() {
+    TableStore store = checkpointer.getCheckpoint().store();
+    if (!store.hasMemoryArea() || checkpointer.getLogBytes() > MAX_OMITTED_BYTES) {
+      return openSource(0);
+    }
+    return getDictionary()
+        .thenApply(
+            dictionary -> keepImage(new TransferImage(environment, manifest, store, dictionary)));
   }
 
   void expireImages() {

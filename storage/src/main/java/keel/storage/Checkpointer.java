@@ -77,6 +77,10 @@ final class Checkpointer {
     return checkpoint;
   }
 
+  long getLogBytes() {
+    return logBytes;
+  }
+
   void addLogBytes(long byteCount) {
     logBytes += byteCount;
   }

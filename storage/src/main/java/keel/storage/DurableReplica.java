@@ -219,6 +219,11 @@ final class DurableReplica implements Replica {
   }
 
   @Override
+  public CompletableFuture<CheckpointSource> openRecentCheckpointSource() {
+    return server.openRecentSource();
+  }
+
+  @Override
   public CheckpointReceiver receiveCheckpoint() {
     CheckpointDownload next = checkpointer.createDownload();
     setDownload(next);

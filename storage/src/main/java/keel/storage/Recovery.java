@@ -28,7 +28,8 @@ record Recovery(
     List<LogContent> logs,
     List<String> garbage,
     long lastFileNumber) {
-  static final int REPLAY_BATCH_BYTES = 1 << 20;
+  /** A batch is one transaction, whose nodes each garbage collection copies until it ends. */
+  static final int REPLAY_BATCH_BYTES = 32 << 10;
 
   /** Reads the directory without changing it. */
   static Recovery read(Disk disk, Manifest manifest, RandomGenerator random) throws IOException {

@@ -103,6 +103,12 @@ public interface Replica {
   CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId);
 
   /**
+   * As {@link #openCheckpointSource}, but may omit a few megabytes of the latest edits, which are
+   * still readable as edits. That saves writing a checkpoint first.
+   */
+  CompletableFuture<CheckpointSource> openRecentCheckpointSource();
+
+  /**
    * Starts to replace the stored state by another peer's checkpoint plus the edits that it lacks.
    * Local edits continue meanwhile. If the checkpoint lacks edits of a {@link HistoryGap}, the two
    * states are merged; without {@link #hasMemoryArea}, that fails with {@code HISTORY_UNAVAILABLE}.

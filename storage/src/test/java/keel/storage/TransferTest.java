@@ -42,6 +42,31 @@ class TransferTest {
   }
 
   @Test
+  void recentCheckpointOmitsTheLoggedEditsWhichFollowAsEdits() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = Fixtures.join(runtime, origin, laptopDisk);
+    saveInserts(runtime, laptop, 3);
+    saveInserts(runtime, origin, 5);
+    runtime.await(origin.writeCheckpoint());
+    saveInserts(runtime, origin, 2);
+
+    CheckpointSource source = runtime.await(origin.openRecentCheckpointSource());
+    runtime.await(origin.writeCheckpoint()); // The image outlives its checkpoint.
+    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
+      for (int index = 0; index < source.getChunkCount(); index++) {
+        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
+      }
+    }
+
+    assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).hasSize(2);
+    sendEdits(runtime, origin, laptop);
+    sendEdits(runtime, laptop, origin);
+    runtime.await(laptop.close());
+    assertVerifies(laptopDisk);
+    assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
+  }
+
+  @Test
   void editsBeforeMemoryAreaArrivesAndRestoresAfter() {
     Id chapter = getChapter(origin, 3);
     Id paragraph = origin.getDocument().getChildren(chapter).get(700);

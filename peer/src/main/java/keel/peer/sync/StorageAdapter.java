@@ -129,6 +129,11 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public CompletableFuture<CheckpointSource> openRecentCheckpointSource() {
+    return getReplica().openRecentCheckpointSource().thenApply(Source::new);
+  }
+
+  @Override
   public CheckpointSink openCheckpointSink() {
     CheckpointReceiver receiver = unusedReceiver;
     unusedReceiver = null;
