@@ -31,7 +31,7 @@ real core, through faults that overlap.
 | Fuzzing: two siblings with one order key were accepted, in an order that depended on arrival, and broke the change listener | fixed: the id decides |
 | The scrub skipped the header of a log, and an archive file that a failed job had left | fixed |
 | Before its memory area arrives, a joiner refused some edits of visible nodes | fixed in the core |
-| A joiner is stuck if its source's disk is destroyed between the two parts of the join | open; reported in the log and status |
+| A joiner is stuck if its source's disk is destroyed between the two parts of the join | fixed by [witnesses](join-witnesses.md), unless their disks are destroyed too |
 | A damaged sync marker, after a power loss took the next one, cuts a saved edit | fixed: the marker is rewritten; any other cut tail is kept and reported |
 
 ## Corrections to the test itself
@@ -74,14 +74,11 @@ round-robin order.
 | 1 | 6.35 s | 5.15 s |
 | 7 | 10.20 s | 4.80 s |
 
-### Why a blocked join is still open
+## Narrowing the excuses
 
-The joiner has the visible effect of the missing edits, but neither the edits nor their effect on the
-memory area. It cannot tell a destroyed source from one that is switched off. No option was built.
+[Witnesses](join-witnesses.md) and the [log mirror](log-mirror.md) closed the single-fault form of both
+limits, and each excuse now needs a second fault. The same author changed product and checks.
 
-| Option | Objection |
-| --- | --- |
-| Fill the memory area from another peer's older state | If the source returns, two peers have one version and different states. |
-| Drop the missing edits, and make the differences again as new edits | Shown edits vanish, and are doubled if the source returns. It needs an operator's decision. |
-| Send unconfirmed edits with the live part | It covers the loss of one disk, but not a second peer that returns with an old one. |
-| Take no edit before the memory area arrives | It closes the case, but the first edit then waits for a transfer that grows with every deletion. |
+The checker read the tree hash after every task, which applied deferred edits at once, so none ever met a
+checkpoint or a later batch. One peer in four is now read through snapshots. That found nothing, and nor
+did the new checks of stored history and of the final status.

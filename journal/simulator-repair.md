@@ -43,3 +43,10 @@ Filling the hole with an empty edit would split the peers if the real one turned
   pages and read them again. The checks now expire each second.
 - Salvage could fail the replica before any listener was attached, which left a peer that neither
   worked nor exited. The simulator found it.
+- After a second join, salvaged edits were reapplied by the next maintenance call, so the peer served
+  the manual without its own saved edits for up to a second. The simulator checked them only at the end,
+  and the storage test made that call itself. The first test on real processes found it; with a check at
+  the join, 5 of 1,500 seeds fail on the old code.
+- A second join copied the whole edit archive into one salvage file, on the heap. It is now written in
+  files of 2 MB, each behind a barrier for the earlier ones, and edits that are already held are dropped
+  as a file is read. This was found by reading, and has not been run on a long history.

@@ -368,6 +368,13 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
             "P1", machine + " has joined again without its saved edit " + record.index());
       }
     }
+    BitSet unsent = (BitSet) edits.clone();
+    simulation.listDiskRecords().stream()
+        .filter(disk -> !disk.equals(machine.diskRecord))
+        .forEach(disk -> unsent.andNot(disk.shownCompletely));
+    if (unsent.intersects(machine.diskRecord.promised)) {
+      simulation.countBranch(Branch.EDIT_SALVAGED);
+    }
     if (joined.hasMemoryArea()) {
       return;
     }
