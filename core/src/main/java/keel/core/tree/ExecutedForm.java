@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Id;
 import keel.core.Mark;
+import keel.core.NodeState;
 import keel.core.TreeChange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -75,6 +76,11 @@ public final class ExecutedForm {
 
   private void addArrivals(List<Node> touchedNodes) {
     List<Arrival> arrivals = findArrivals(touchedNodes);
+    if (arrivals.size() == 1 && isOnlyChangeOfChildList(arrivals.getFirst())) {
+      Arrival arrival = arrivals.getFirst();
+      addArrival(arrival, ChildLists.findChild(after, arrival.parent(), arrival.node()));
+      return;
+    }
     arrivals.sort(
         Comparator.comparingInt(Arrival::depth)
             .thenComparingLong(arrival -> arrival.parent().id)
@@ -104,11 +110,28 @@ public final class ExecutedForm {
       int index =
           finalIndex == 0 ? 0 : siblings.lastIndexOf(finalChildren.getLong(finalIndex - 1)) + 1;
       siblings.add(index, node.id);
-      changes.add(
-          old == null
-              ? createInsert(node, index)
-              : new TreeChange.Move(sites.unpack(node.id), sites.unpack(parentId), index));
+      addArrival(arrival, index);
     }
+  }
+
+  /** If so, a client's list ends up as the stored one, and a long table needs no copy of it. */
+  private boolean isOnlyChangeOfChildList(Arrival arrival) {
+    Node parent = arrival.parent();
+    Node oldParent = before.findVisibleNode(parent.id);
+    if (oldParent == null || oldParent.state != NodeState.LIVE || parent.state != NodeState.LIVE) {
+      return false;
+    }
+    Node old = before.findVisibleNode(arrival.node().id);
+    boolean wasChild = old != null && before.getOwner(old.placement).id == parent.id;
+    return parent.getChildCount() == oldParent.getChildCount() + (wasChild ? 0 : 1);
+  }
+
+  private void addArrival(Arrival arrival, int index) {
+    Node node = arrival.node();
+    changes.add(
+        before.findVisibleNode(node.id) == null
+            ? createInsert(node, index)
+            : new TreeChange.Move(sites.unpack(node.id), sites.unpack(arrival.parent().id), index));
   }
 
   private List<Arrival> findArrivals(List<Node> touchedNodes) {

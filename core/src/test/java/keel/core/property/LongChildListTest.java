@@ -29,6 +29,8 @@ class LongChildListTest {
 
   @Test
   void insertsMovesDeletesAndAbortsMatchAList() {
+    MirrorTree mirror = new MirrorTree();
+    receiver.setChangeListener(mirror);
     Id table = createTable(Node.MAX_FLAT_CHILD_COUNT - 5);
     List<Id> expected = new ArrayList<>(author.getChildren(table));
     for (int step = 0; step < 3000; step++) {
@@ -66,6 +68,7 @@ class LongChildListTest {
     }
     assertThat(expected.size()).isGreaterThan(2 * Node.MAX_FLAT_CHILD_COUNT - 100);
     assertThat(receiver.getChildren(table)).isEqualTo(expected);
+    assertThat(mirror.exportSubtree(table)).isEqualTo(Dumps.exportSubtree(author, table));
   }
 
   @Test
