@@ -4,11 +4,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.OverlayState;
+import keel.core.state.StateOverlay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +40,42 @@ final class LivenessResolver {
 
   private boolean hasRevisitedNode;
 
+  /** The nodes that {@link #prepareDelete} has deleted, which a walk need not enter. */
+  private @Nullable StateOverlay preparedNodes;
+
   LivenessResolver(NodeTable nodes, TreeSummary summary, ChildLists childLists) {
     this.nodes = nodes;
     this.summary = summary;
     this.childLists = childLists;
+  }
+
+  /**
+   * See {@link TreeResolver#prepareDelete}. Each other child of a node that it deletes goes to
+   * {@code pendingNodeSink}, as no walk reaches it.
+   */
+  void prepareDelete(Node root, Consumer<Node> visitor, Consumer<Node> pendingNodeSink) {
+    StateOverlay prepared = new StateOverlay();
+    preparedNodes = prepared;
+    LongArrayList ids = LongArrayList.of(root.id);
+    LongArrayList preparedChildren = new LongArrayList();
+    while (!ids.isEmpty() || !preparedChildren.isEmpty()) {
+      boolean isParentPrepared = !preparedChildren.isEmpty();
+      long id = (isParentPrepared ? preparedChildren : ids).popLong();
+      Node node = nodes.peekNode(id);
+      if (node != null && node.state == NodeState.LIVE && followsParent(node, Deletions.NONE)) {
+        nodes.pendingStates.put(node, OverlayState.DELETED);
+        summary.visibleNodeCount--;
+        prepared.put(id, OverlayState.DELETED);
+        pushChildren(node, preparedChildren);
+      } else {
+        node = nodes.getNode(id);
+        if (isParentPrepared) {
+          pendingNodeSink.accept(node);
+        }
+        pushChildren(node, ids);
+      }
+      visitor.accept(node);
+    }
   }
 
   /** All of {@code changedNodes} are listed; each of {@code formerParents} lost a child. */
@@ -130,6 +164,7 @@ final class LivenessResolver {
 
   /** Forgets what a call of {@link #resolve} has left. */
   void discardPending() {
+    preparedNodes = null;
     TreeResolver.clearList(toggledParents);
     TreeResolver.clearList(nonLiveNodes);
   }
@@ -195,6 +230,9 @@ final class LivenessResolver {
     NodeState state = reaching.length == 0 ? NodeState.LIVE : NodeState.DELETED;
     while (!ids.isEmpty()) {
       long id = ids.popLong();
+      if (preparedNodes != null && preparedNodes.get(id) != null) {
+        continue;
+      }
       Node node = nodes.peekNode(id);
       if (node == null || !followsParent(node, reaching)) {
         stack.add(new Visit(nodes.getNode(id), reaching));

@@ -2,6 +2,7 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.function.Consumer;
 import keel.core.MalformedDataException;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -86,6 +87,15 @@ public final class TreeResolver {
     formerParents.add(owner);
     movedNodes.add(owner); // A cycle through it may no longer exist.
     movedNodes.add(member); // Each parent pointer that the boundary changes leads to the member.
+  }
+
+  /**
+   * Reports each node that is listed in the subtree of {@code root}, and deletes the uncached ones
+   * on the way, so that a local delete reads each record once. No candidate may be rejected. Before
+   * the next {@link #resolve}, {@code root} must get a delete marker that covers all those nodes.
+   */
+  public void prepareDelete(Node root, Consumer<Node> visitor) {
+    liveness.prepareDelete(root, visitor, this::addPending);
   }
 
   public void resolve() {
