@@ -16,6 +16,8 @@ import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.TreeChange;
+import keel.core.document.ChangeListener;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
 import keel.storage.DataDirectory;
@@ -35,6 +37,10 @@ public final class TreeBenchmark {
   private static final int EDIT_COUNT = 10_000;
   private static final int PART_COUNT = 8;
   private static final int PART_EDIT_COUNT = 48;
+
+  /** The limit of a peer's event stream. */
+  private static final int MAX_CHANGE_COUNT = 20_000;
+
   private static final NodeContent PARAGRAPH =
       NodeContent.of("para", "", "Tighten the flange bolts crosswise to 50 Nm.");
 
@@ -48,8 +54,18 @@ public final class TreeBenchmark {
     author = data.openReadOnly().document();
     receiver = data.openReadOnly().document();
     if (Boolean.getBoolean("listener")) {
-      author.setChangeListener((_, _) -> {});
-      receiver.setChangeListener((_, _) -> {});
+      ChangeListener listener =
+          new ChangeListener() {
+            @Override
+            public void onEdit(Edit edit, List<TreeChange> changes) {}
+
+            @Override
+            public int getMaxChangeCount() {
+              return MAX_CHANGE_COUNT;
+            }
+          };
+      author.setChangeListener(listener);
+      receiver.setChangeListener(listener);
     }
   }
 
