@@ -48,7 +48,7 @@ delay local saves decided it.
 The merge then took about 450 ms, with a flat profile: 27% in finding nodes, 19% in encoding them again,
 24% in resolving the tree, and a further 35% on top in young collections. Of the typing trace's edits, 75%
 change only the text, word changes or label of one node. They cannot affect the tree, and they fall on
-few nodes: about 42,000 of them on 6,660 nodes.
+few nodes: after its 45,000 such edits, 6,660 nodes have a chain.
 
 The author's encoder now flags such an edit. A receiver in a batch decodes it to validate it, copies its
 bytes into a chunk, and links it to the node's previous one, at one hash table access. Loading a node
@@ -102,7 +102,7 @@ not measured apart from the others; the moves columns show that they gained noth
 
 A count in the typing merge found 37,000 record reads and 28,500 record writes, nearly all for the 15,000
 inserts, moves and deletes: a move reads its node, both parents and their ancestors, and a delete its subtree.
-They take about 85% of the time, or 3.3 µs each. A read follows four dependent misses (cache, changed
+By the profile they take about 85% of the time, or 3.3 µs each. A read follows four dependent misses (cache, changed
 records, slot, body), and a write three or more (the node's arrays, the table of changes, and the
 collector's copy). At the 139 to 301 ns measured above, those misses alone are 32 to 70 ms, and
 validating 60,000 edits takes about 40 ms more. So 100 ms is about the limit of this layout on these
