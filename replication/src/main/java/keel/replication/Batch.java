@@ -31,6 +31,7 @@ final class Batch {
   /** For each site, the last counter in this batch. */
   final Counters to;
 
+  private byte @Nullable [] announcement;
   private byte @Nullable [] payload;
   private @Nullable CompletableFuture<byte[]> body;
   private @Nullable CompletableFuture<List<Edit>> decoded;
@@ -72,8 +73,10 @@ final class Batch {
   /** Returns a batch whose body is yet to be fetched. */
   static Batch readAnnouncement(ByteReader reader) {
     int byteCount = reader.readInt(EditCodec.MAX_PAYLOAD_BYTES);
-    Batch batch = new Batch(byteCount, reader.readInt(byteCount), new Counters(), new Counters());
-    for (int count = reader.readCount(); count > 0; count--) {
+    int editCount = reader.readInt(byteCount);
+    int siteCount = reader.readCount();
+    Batch batch = new Batch(byteCount, editCount, new Counters(siteCount), new Counters(siteCount));
+    for (int index = 0; index < siteCount; index++) {
       long site = reader.readLong();
       batch.from.setCounter(site, reader.readInt(Edit.MAX_COUNTER));
       batch.to.setCounter(site, reader.readInt(Edit.MAX_COUNTER));
@@ -81,7 +84,15 @@ final class Batch {
     return batch;
   }
 
-  byte[] encodeAnnouncement() {
+  /** Returns the message that announces this batch, which is the same for every link. */
+  byte[] getAnnouncement() {
+    if (announcement == null) {
+      announcement = encodeAnnouncement();
+    }
+    return announcement;
+  }
+
+  private byte[] encodeAnnouncement() {
     ByteWriter writer = MessageType.ANNOUNCE.startMessage(16 * to.size() + 32);
     writer.writeVarint(byteCount);
     writer.writeVarint(editCount);
@@ -140,7 +151,8 @@ final class Batch {
   /** Checks the announcement against the edits, since it is relayed unchanged. Thread-safe. */
   private List<Edit> decodeEdits(byte[] compressed) {
     List<Edit> edits = EditCodec.decodeEdits(EditCodec.decompress(compressed, byteCount));
-    Counters reached = Counters.copyOf(from);
+    Counters reached = new Counters(from.size());
+    from.forEachEntry(reached::setCounter);
     for (Edit edit : edits) {
       int previous = reached.setCounter(edit.site(), edit.lastCounter());
       if (edit.firstCounter() != previous + 1 || edit.lastCounter() > to.getCounter(edit.site())) {

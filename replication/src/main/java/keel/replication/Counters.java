@@ -9,7 +9,15 @@ import keel.core.Version;
 
 /** A counter for each of a few sites. Unlike most versions, it need not be causally closed. */
 final class Counters implements Version {
-  private final Long2IntOpenHashMap counters = new Long2IntOpenHashMap(4);
+  private final Long2IntOpenHashMap counters;
+
+  Counters() {
+    this(4);
+  }
+
+  Counters(int expectedSiteCount) {
+    counters = new Long2IntOpenHashMap(expectedSiteCount);
+  }
 
   static Counters copyOf(Version version) {
     Counters copy = new Counters();

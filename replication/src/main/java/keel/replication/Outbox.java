@@ -189,7 +189,7 @@ final class Outbox {
         sendStreamMessage(writer.toByteArray(), writer.size());
       } else {
         announced.put(itemCount, batch);
-        sendStreamMessage(batch.encodeAnnouncement(), batch.byteCount);
+        sendStreamMessage(batch.getAnnouncement(), batch.byteCount);
       }
       return measureItem(batch);
     }

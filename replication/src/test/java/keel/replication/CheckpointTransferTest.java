@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +129,25 @@ class CheckpointTransferTest {
           .isEqualTo(peer.equals(laptop) ? expectedCount : 0);
     }
     assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void laptopsThatReturnTogetherShareTheEncodedChunks() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 3);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    List<SimulatedPeer> laptops = cluster.peers.subList(1, 3);
+    laptops.forEach(laptop -> laptop.replicator.setOnline(false));
+    founder.makeEdits(1000, 2000);
+    founder.replica.estimatedEditBytes = 1 << 20;
+    cluster.network.runFor(5000);
+    founder.replica.readChunkCount = 0;
+
+    laptops.forEach(laptop -> laptop.replicator.setOnline(true));
+    cluster.awaitConvergence();
+
+    assertThat(laptops).allMatch(laptop -> laptop.replica.installedCheckpointCount == 2);
+    assertThat(founder.replica.readChunkCount)
+        .isEqualTo(founder.replica.openCheckpointSource(0).join().getChunkCount());
   }
 
   @Test
