@@ -49,5 +49,5 @@ the safe side.
 With 1,000 edits a second in one paragraph, save p99 was 427, 873, 1,432 and 8,364 ms in four successive
 intervals of 15 s. Each splice ranked every word change of the paragraph by summing its runs. With the
 run offsets computed once for each text, it was 65, 543, 603 and 1,620 ms (one run each, on a machine that
-was less busy the second time). A splice still takes time linear in the runs and word changes of its
-paragraph; a cure needs a tree of runs, and a search for collisions near the splice only.
+was less busy the second time). [paragraph-cost.md](paragraph-cost.md) describes the trees that then
+made a splice logarithmic.
