@@ -118,6 +118,22 @@ final class FieldCopier {
     return value;
   }
 
+  /** Copies a varint whose unit is mostly {@code unit}, as its distance from {@code prediction}. */
+  long copyScaledVarint(Column column, Column remainders, long prediction, int unit) {
+    long value;
+    if (isEncoding) {
+      value = record.readVarint();
+      bits.writeNumber(
+          column, NodeEncoder.encodeZigzag(Math.floorDiv(value, unit) - prediction / unit));
+      bits.writeNumber(remainders, Math.floorMod(value, unit));
+    } else {
+      long quotient = prediction / unit + EntryDecoder.decodeZigzag(bits.readNumber(column));
+      value = quotient * unit + bits.readNumber(remainders);
+      record.writeVarint(value);
+    }
+    return value;
+  }
+
   long copyId(Column column, long prediction) {
     long id;
     if (isEncoding) {

@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import keel.core.Hashes;
 import keel.core.MalformedDataException;
 import keel.core.state.EntryKind;
 
@@ -12,8 +13,13 @@ final class NodeTranscoder {
   /** The ids after a parent's own in which its children are remembered; a power of 2. */
   private static final int CHILD_WINDOW = 1 << 12;
 
-  /** Ids of one site that are nearer than this probably belong to one edit. */
-  private static final int EDIT_ID_COUNT = 16;
+  /** The ids of one site that differ only in these low bits were spent at about the same time. */
+  private static final int TIMESTAMP_RANGE_BITS = 16;
+
+  private static final int TIMESTAMP_SLOT_COUNT = 1 << 10;
+
+  /** A timestamp is milliseconds times 1,000 plus a small count, and is stored times 2. */
+  private static final int STORED_MILLISECOND = 2000;
 
   /** The columns of one kind of order key. */
   private record KeyColumns(
@@ -37,6 +43,7 @@ final class NodeTranscoder {
   private final Column entryKinds;
   private final Column entryIds;
   private final Column timestamps;
+  private final Column timestampRemainders;
   private final Column placementFamilies;
   private final Column otherIds;
   private final Column otherNumbers;
@@ -59,8 +66,11 @@ final class NodeTranscoder {
 
   private final long[] listedParents = new long[CHILD_WINDOW];
   private final long[] listedKeyCodes = new long[CHILD_WINDOW];
-  private long previousTimestamp;
-  private long previousTimestampId;
+
+  /** By a hash of a range of ids: that range, and the latest timestamp in it. */
+  private final long[] timestampRanges = new long[TIMESTAMP_SLOT_COUNT];
+
+  private final long[] recentTimestamps = new long[TIMESTAMP_SLOT_COUNT];
 
   NodeTranscoder(ColumnSet set) {
     fields = new FieldCopier(set);
@@ -71,6 +81,7 @@ final class NodeTranscoder {
     entryKinds = set.nextColumn();
     entryIds = set.nextColumn();
     timestamps = set.nextColumn();
+    timestampRemainders = set.nextColumn();
     placementFamilies = set.nextColumn();
     otherIds = set.nextColumn();
     otherNumbers = set.nextColumn();
@@ -207,9 +218,12 @@ final class NodeTranscoder {
   }
 
   private void copyTimestamp(long id) {
-    boolean isSameEdit = Math.abs(id - previousTimestampId) < EDIT_ID_COUNT;
-    previousTimestamp = fields.copyPredictedVarint(timestamps, isSameEdit ? previousTimestamp : 0);
-    previousTimestampId = id;
+    long range = id >>> TIMESTAMP_RANGE_BITS;
+    int slot = (int) Hashes.mix(range) & (TIMESTAMP_SLOT_COUNT - 1);
+    long prediction = timestampRanges[slot] == range ? recentTimestamps[slot] : 0;
+    recentTimestamps[slot] =
+        fields.copyScaledVarint(timestamps, timestampRemainders, prediction, STORED_MILLISECOND);
+    timestampRanges[slot] = range;
   }
 
   /** See {@link EntryEncoder#writeKey}. */
