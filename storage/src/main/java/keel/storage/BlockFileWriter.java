@@ -2,6 +2,7 @@ package keel.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import keel.core.ByteWriter;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
@@ -38,10 +39,16 @@ final class BlockFileWriter implements AutoCloseable {
   }
 
   void addBlock(byte[] block) throws IOException {
+    addBlock(block, 0, block.length);
+  }
+
+  void addBlock(byte[] bytes, int offset, int length) throws IOException {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
     blockCount++;
-    blockIndex.writeVarint(block.length);
-    blockIndex.writeVarint(Integer.toUnsignedLong(FileFormat.computeChecksum(block, block.length)));
-    appendBytes(block);
+    blockIndex.writeVarint(length);
+    blockIndex.writeVarint(checksum.getValue());
+    appendBytes(bytes, offset, length);
   }
 
   /** Writes the footer and syncs the content. The name is not yet durable. */
@@ -71,12 +78,16 @@ final class BlockFileWriter implements AutoCloseable {
   }
 
   private void appendBytes(byte[] bytes) throws IOException {
-    for (int done = 0; done < bytes.length; ) {
+    appendBytes(bytes, 0, bytes.length);
+  }
+
+  private void appendBytes(byte[] bytes, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
       if (!buffer.hasRemaining()) {
         flushBuffer();
       }
-      int byteCount = Math.min(buffer.remaining(), bytes.length - done);
-      buffer.put(bytes, done, byteCount);
+      int byteCount = Math.min(buffer.remaining(), length - done);
+      buffer.put(bytes, offset + done, byteCount);
       done += byteCount;
     }
   }

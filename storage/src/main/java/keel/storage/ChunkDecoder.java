@@ -3,6 +3,7 @@ package keel.storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import keel.core.MalformedDataException;
@@ -74,9 +75,11 @@ final class ChunkDecoder implements AutoCloseable {
     switch (kind) {
       case DESCRIPTOR -> acceptDescriptor(chunk.descriptor());
       case LIVE_RECORDS -> {
-        for (TableBlock block : chunk.blocks()) {
+        LiveChunks.Buffers buffers = Objects.requireNonNull(chunk.blocks());
+        for (TableBlock block : buffers.blocks) {
           liveWriter.addBlock(block);
         }
+        buffers.release();
       }
       case DELETED_RECORDS -> {
         for (NodeRecord record : CompressedRecords.decode(chunk.body())) {

@@ -3,8 +3,10 @@ package keel.storage;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
 import keel.core.MalformedDataException;
 
 /** Zstandard frames. The native library loads at the first call, which a restart never makes. */
@@ -25,12 +27,22 @@ final class Compression {
     return Zstd.compress(content, LEVEL);
   }
 
-  /** For content with few repetitions, where a search for them gains nothing. */
-  static byte[] compressFast(byte[] content) {
-    return Zstd.compress(content, 1);
+  /**
+   * Returns the frame of the first {@code length} bytes of {@code content}, which has so few
+   * repetitions that a longer search for them gains nothing.
+   */
+  static byte[] compressFast(byte[] content, int length) {
+    byte[] frame = new byte[(int) Zstd.compressBound(length)];
+    return Arrays.copyOf(
+        frame, (int) Zstd.compressByteArray(frame, 0, frame.length, content, 0, length, 1));
   }
 
   static byte[] decompress(byte[] frame) {
+    return decompress(frame, byte[]::new);
+  }
+
+  /** Decompresses to the start of the array that {@code allocator} gives for the content's size. */
+  static byte[] decompress(byte[] frame, IntFunction<byte[]> allocator) {
     long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
     if (size < 0 || size > Math.min(MAX_CONTENT_BYTES, frame.length * MAX_RATIO)) {
       throw new MalformedDataException(
@@ -41,7 +53,11 @@ final class Compression {
       context = new ZstdDecompressCtx();
     }
     try {
-      return context.decompress(frame, (int) size);
+      byte[] content = allocator.apply((int) size);
+      if (context.decompressByteArray(content, 0, (int) size, frame, 0, frame.length) != size) {
+        throw new MalformedDataException("compressed frame is shorter than its size " + size);
+      }
+      return content;
     } catch (ZstdException e) {
       throw new MalformedDataException("invalid compressed frame: " + e.getMessage());
     } finally {

@@ -10,7 +10,13 @@ import keel.core.NodeRecord;
  *
  * @param indexedRecords those of its records that have index flags
  */
-record TableBlock(byte[] bytes, long firstKey, long lastKey, List<NodeRecord> indexedRecords) {
+record TableBlock(
+    byte[] bytes,
+    int offset,
+    int length,
+    long firstKey,
+    long lastKey,
+    List<NodeRecord> indexedRecords) {
   /** Divides records into blocks. Used by one thread at a time. */
   static final class Builder {
     /** The approximate bytes that a record takes beyond its own. */
@@ -44,9 +50,13 @@ record TableBlock(byte[] bytes, long firstKey, long lastKey, List<NodeRecord> in
 
     /** Returns the block, which must not be empty, and starts the next. */
     TableBlock takeBlock() {
+      byte[] bytes =
+          isCompressed ? CompressedRecords.encode(records) : LiveTable.encodeBlock(records);
       TableBlock block =
           new TableBlock(
-              isCompressed ? CompressedRecords.encode(records) : LiveTable.encodeBlock(records),
+              bytes,
+              0,
+              bytes.length,
               records.getFirst().key(),
               lastKey,
               List.copyOf(indexedRecords));
@@ -55,6 +65,12 @@ record TableBlock(byte[] bytes, long firstKey, long lastKey, List<NodeRecord> in
       byteCount = 0;
       return block;
     }
+  }
+
+  /** Returns this block with its bytes at {@code targetOffset} in {@code target}. */
+  TableBlock copyTo(byte[] target, int targetOffset) {
+    System.arraycopy(bytes, offset, target, targetOffset, length);
+    return new TableBlock(target, targetOffset, length, firstKey, lastKey, indexedRecords);
   }
 
   static void checkOrder(long previousKey, long key) {

@@ -45,7 +45,7 @@ final class TableWriter implements AutoCloseable {
       FileFormat format = isCompressed ? FileFormat.MEMORY_SEGMENT : FileFormat.LIVE_TABLE;
       file = new BlockFileWriter(disk, name, format);
     }
-    file.addBlock(block.bytes());
+    file.addBlock(block.bytes(), block.offset(), block.length());
     block.indexedRecords().forEach(index::addRecord);
     keyRanges.writeVarint(block.firstKey() - lastKey);
     keyRanges.writeVarint(block.lastKey() - block.firstKey());

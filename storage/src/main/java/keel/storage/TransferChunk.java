@@ -1,7 +1,6 @@
 package keel.storage;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.UUID;
 import keel.core.ByteReader;
 import keel.core.MalformedDataException;
@@ -21,7 +20,7 @@ record TransferChunk(
     int index,
     Kind kind,
     byte[] body,
-    List<TableBlock> blocks,
+    LiveChunks.@Nullable Buffers blocks,
     Descriptor descriptor) {
   private static final Kind[] KINDS = Kind.values();
 
@@ -54,15 +53,15 @@ record TransferChunk(
       throw new MalformedDataException("unexpected index=" + index + ", kind=" + kind);
     }
     if (first == null) {
-      return new TransferChunk(imageId, index, kind, new byte[0], List.of(), readDescriptor(body));
+      return new TransferChunk(imageId, index, kind, new byte[0], null, readDescriptor(body));
     }
     if (imageId != first.imageId) {
       throw new MalformedDataException("it belongs to another transfer");
     }
     if (kind != Kind.LIVE_RECORDS) {
-      return new TransferChunk(imageId, index, kind, body, List.of(), first.descriptor);
+      return new TransferChunk(imageId, index, kind, body, null, first.descriptor);
     }
-    List<TableBlock> blocks = LiveChunks.decodeBlocks(body, first.descriptor.dictionary);
+    LiveChunks.Buffers blocks = LiveChunks.decodeBlocks(body, first.descriptor.dictionary);
     return new TransferChunk(imageId, index, kind, new byte[0], blocks, first.descriptor);
   }
 

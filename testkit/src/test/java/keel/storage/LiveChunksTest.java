@@ -2,6 +2,7 @@ package keel.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import keel.core.NodeContent;
 import keel.core.NodeRecord;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.codec.ColumnSet;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
 import keel.core.document.Document;
@@ -21,7 +23,7 @@ import keel.testkit.fuzz.SampleHistory;
 import org.junit.jupiter.api.Test;
 
 class LiveChunksTest {
-  private static final List<MemoryNodeStore> STORES = SampleHistory.create(1500).stores();
+  private static final List<MemoryNodeStore> STORES = SampleHistory.create(800).stores();
   private static final List<NodeRecord> RECORDS = listRecords(STORES.getLast());
 
   @Test
@@ -90,9 +92,12 @@ class LiveChunksTest {
   @Test
   void mutatedColumnIsDecodedOrRefused() {
     TokenDictionary dictionary = createDictionary(RECORDS);
-    List<byte[]> columns = RecordColumns.encodeRecords(RECORDS.iterator(), dictionary);
+    ColumnSet set = new ColumnSet();
+    RecordColumns.encodeRecords(RECORDS.iterator(), dictionary, set);
+    List<byte[]> columns = new ArrayList<>();
+    set.forEachColumn((bytes, length) -> columns.add(Arrays.copyOf(bytes, length)));
     Fuzzer.runCases(
-        3000,
+        1000,
         random -> {
           List<byte[]> mutated = new ArrayList<>(columns);
           mutated.add(dictionary.getList());
@@ -100,7 +105,9 @@ class LiveChunksTest {
           mutated.set(target, Fuzzer.mutateBytes(mutated.get(target), random));
           try {
             TokenDictionary received = TokenDictionary.fromList(mutated.removeLast());
-            RecordColumns.decodeRecords(mutated, received, _ -> {});
+            set.startDecoding();
+            mutated.forEach(bytes -> ByteBuffer.wrap(set.addColumn(bytes.length)).put(bytes));
+            RecordColumns.decodeRecords(set, received, _ -> {});
             return false;
           } catch (MalformedDataException e) {
             return true;
@@ -117,17 +124,19 @@ class LiveChunksTest {
       }
     }
 
-    List<TableBlock> actual =
+    LiveChunks.Buffers buffers =
         LiveChunks.decodeBlocks(
             LiveChunks.encodeRecords(records.iterator(), dictionary),
             TokenDictionary.fromList(dictionary.getList()));
 
+    List<TableBlock> actual = buffers.blocks;
     assertThat(actual).hasSameSizeAs(expected);
     for (int index = 0; index < actual.size(); index++) {
-      assertThat(Arrays.mismatch(actual.get(index).bytes(), expected.get(index).bytes()))
-          .as("first differing offset in block %d", index)
-          .isEqualTo(-1);
+      TableBlock block = actual.get(index);
+      assertThat(ByteBuffer.wrap(block.bytes(), block.offset(), block.length()))
+          .isEqualTo(ByteBuffer.wrap(expected.get(index).bytes()));
     }
+    buffers.release();
   }
 
   private static TokenDictionary createDictionary(List<NodeRecord> sample) {

@@ -3,13 +3,16 @@ package keel.core.codec;
 import java.util.Arrays;
 
 /**
- * A sequence of bytes that one thread either writes or reads. Reading past the end throws {@link
- * IndexOutOfBoundsException}, which the caller translates once for all of its columns; the methods
- * are thus small enough for the first compiler tier to inline.
+ * A sequence of bytes that one thread either writes or reads. Reading past the end of the array
+ * throws {@link IndexOutOfBoundsException}, which the caller translates once for all of its
+ * columns; the methods are thus small enough for the first compiler tier to inline.
  */
 final class Column {
   byte[] bytes;
   int position;
+
+  /** The end of the content that is read. */
+  int limit;
 
   Column(byte[] bytes) {
     this.bytes = bytes;

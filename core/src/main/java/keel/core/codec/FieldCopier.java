@@ -26,9 +26,9 @@ final class FieldCopier {
 
   private long otherId;
 
-  FieldCopier(ColumnSet columns) {
+  FieldCopier(ColumnSet columns, BitStream bits) {
     isEncoding = columns.isEncoding;
-    bits = columns.bits;
+    this.bits = bits;
     strings = columns.strings;
     ids = new IdModel(bits, columns.nextColumn());
     uncachedValues = columns.nextColumn();

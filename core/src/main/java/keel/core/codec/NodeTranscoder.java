@@ -72,8 +72,8 @@ final class NodeTranscoder {
 
   private final long[] recentTimestamps = new long[TIMESTAMP_SLOT_COUNT];
 
-  NodeTranscoder(ColumnSet set) {
-    fields = new FieldCopier(set);
+  NodeTranscoder(ColumnSet set, BitStream bits) {
+    fields = new FieldCopier(set, bits);
     nodeFlags = set.nextColumn();
     types = set.nextColumn();
     families = set.nextColumn();

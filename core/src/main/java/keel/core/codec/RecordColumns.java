@@ -1,8 +1,6 @@
 package keel.core.codec;
 
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Consumer;
 import keel.core.MalformedDataException;
 import keel.core.NodeRecord;
@@ -21,32 +19,38 @@ public final class RecordColumns {
 
   /** Returns the strings of {@code records}, for {@link TokenDictionary#fromSample}. */
   public static byte[] collectStrings(Iterator<NodeRecord> records) {
-    return splitRecords(records).strings.toByteArray();
+    ColumnSet columns = new ColumnSet();
+    columns.startRun(true);
+    splitRecords(records, columns);
+    return columns.strings.toByteArray();
   }
 
-  /** The keys of {@code records} must ascend. Whether a record is archivable is not encoded. */
-  public static List<byte[]> encodeRecords(
-      Iterator<NodeRecord> records, TokenDictionary dictionary) {
-    ColumnSet columns = splitRecords(records);
-    List<byte[]> result = new ArrayList<>(dictionary.encodeText(columns.strings));
-    result.addAll(columns.finishColumns());
-    return result;
+  /**
+   * Replaces the content of {@code columns}. The keys of {@code records} must ascend. Whether a
+   * record is archivable is not encoded.
+   */
+  public static void encodeRecords(
+      Iterator<NodeRecord> records, TokenDictionary dictionary, ColumnSet columns) {
+    columns.startRun(true);
+    TokenDictionary.Columns text = new TokenDictionary.Columns(columns);
+    splitRecords(records, columns);
+    dictionary.encodeText(columns.strings, text);
   }
 
-  /** Reports the records in order. Bad input throws {@link MalformedDataException}. */
+  /**
+   * Reports the records in order. Bad input throws {@link MalformedDataException}, possibly after
+   * wrong records were reported.
+   */
   public static void decodeRecords(
-      List<byte[]> encoded, TokenDictionary dictionary, Consumer<NodeRecord> consumer) {
+      ColumnSet columns, TokenDictionary dictionary, Consumer<NodeRecord> consumer) {
     long key = 0;
     try {
-      ColumnSet columns =
-          new ColumnSet(
-              encoded.subList(TokenDictionary.COLUMN_COUNT, encoded.size()),
-              dictionary.decodeText(encoded));
-      BitStream bits = columns.bits;
+      dictionary.decodeText(new TokenDictionary.Columns(columns), columns.strings);
+      BitStream bits = new BitStream(columns.nextColumn());
       Column keys = columns.nextColumn();
       Column index = columns.nextColumn();
-      NodeTranscoder transcoder = new NodeTranscoder(columns);
-      while (keys.position < keys.bytes.length) {
+      NodeTranscoder transcoder = new NodeTranscoder(columns, bits);
+      while (keys.position < keys.limit) {
         long tag = bits.readNumber(keys);
         key += tag >>> 1;
         boolean isIndexed = (tag & 1) != 0;
@@ -56,17 +60,17 @@ public final class RecordColumns {
         byte[] bytes = transcoder.copyRecord(key, keys.bytes);
         consumer.accept(new NodeRecord(key, bytes, false, flags, value, time));
       }
-    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      columns.checkConsumed();
+    } catch (IndexOutOfBoundsException e) {
       throw new MalformedDataException("the columns are inconsistent at record " + key);
     }
   }
 
-  private static ColumnSet splitRecords(Iterator<NodeRecord> records) {
-    ColumnSet columns = new ColumnSet();
-    BitStream bits = columns.bits;
+  private static void splitRecords(Iterator<NodeRecord> records, ColumnSet columns) {
+    BitStream bits = new BitStream(columns.nextColumn());
     Column keys = columns.nextColumn();
     Column index = columns.nextColumn();
-    NodeTranscoder transcoder = new NodeTranscoder(columns);
+    NodeTranscoder transcoder = new NodeTranscoder(columns, bits);
     for (long previousKey = 0; records.hasNext(); ) {
       NodeRecord record = records.next();
       boolean isIndexed = record.indexFlags() != 0;
@@ -83,6 +87,6 @@ public final class RecordColumns {
         throw new MalformedDataException("record " + record.key() + " is truncated");
       }
     }
-    return columns;
+    bits.flushBits();
   }
 }

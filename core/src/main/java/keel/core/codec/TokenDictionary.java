@@ -3,7 +3,6 @@ package keel.core.codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
 import keel.core.ByteReader;
 import keel.core.MalformedDataException;
 
@@ -18,8 +17,6 @@ import keel.core.MalformedDataException;
  * not the expected one follows a symbol for the difference.
  */
 public final class TokenDictionary {
-  static final int COLUMN_COUNT = 4;
-
   private static final int LITERAL_WORD = 0;
   private static final int MAX_STYLE = TokenScanner.HAS_SPACE | TokenScanner.IS_CAPITALIZED;
   private static final int LITERAL_SEPARATOR = MAX_STYLE + 1;
@@ -35,6 +32,13 @@ public final class TokenDictionary {
   private static final byte WORD_END = ' ';
 
   private static final byte SEPARATOR_END = 'a';
+
+  /** The four columns of a text. */
+  record Columns(Column symbols, Column lowBytes, Column words, Column separators) {
+    Columns(ColumnSet set) {
+      this(set.nextColumn(), set.nextColumn(), set.nextColumn(), set.nextColumn());
+    }
+  }
 
   private final byte[] list;
 
@@ -111,13 +115,13 @@ public final class TokenDictionary {
     return list;
   }
 
-  /** Returns the {@link #COLUMN_COUNT} columns of what was written to {@code strings}. */
-  List<byte[]> encodeText(Column strings) {
+  /** Codes what was written to {@code strings}. */
+  void encodeText(Column strings, Columns columns) {
     byte[] text = strings.bytes;
-    Column symbols = new Column(new byte[strings.position / 4]);
-    Column lowBytes = new Column(new byte[strings.position / 8]);
-    Column words = new Column(new byte[strings.position / 8]);
-    Column separators = new Column(new byte[strings.position / 8]);
+    Column symbols = columns.symbols;
+    Column lowBytes = columns.lowBytes;
+    Column words = columns.words;
+    Column separators = columns.separators;
     int expectedStyle = TokenScanner.IS_CAPITALIZED;
     for (TokenScanner token = new TokenScanner(text, strings.position); token.scanToken(); ) {
       if (token.isWord && token.style != expectedStyle) {
@@ -137,27 +141,21 @@ public final class TokenDictionary {
       }
       expectedStyle = predictStyle(text[token.end - 1]);
     }
-    return List.of(
-        symbols.toByteArray(),
-        lowBytes.toByteArray(),
-        words.toByteArray(),
-        separators.toByteArray());
   }
 
   /**
-   * Returns the text that the first of {@code columns} hold, followed by unused bytes. Inconsistent
-   * columns throw {@link IndexOutOfBoundsException}.
+   * Fills {@code text} for reading. Inconsistent columns may throw {@link
+   * IndexOutOfBoundsException}.
    */
-  byte[] decodeText(List<byte[]> columns) {
-    byte[] symbols = columns.get(0);
-    Column lowBytes = new Column(columns.get(1));
-    Column words = new Column(columns.get(2));
-    Column separators = new Column(columns.get(3));
+  void decodeText(Columns columns, Column text) {
+    Column symbols = columns.symbols;
+    Column lowBytes = columns.lowBytes;
+    Column words = columns.words;
+    Column separators = columns.separators;
     Column listed = new Column(list);
-    Column text = new Column(new byte[6 * symbols.length + words.bytes.length]);
     int style = TokenScanner.IS_CAPITALIZED;
-    for (byte next : symbols) {
-      int symbol = next & 0xff;
+    while (symbols.position < symbols.limit) {
+      int symbol = symbols.readByte();
       Column source;
       int length;
       if (symbol >= FIRST_RANK) {
@@ -188,7 +186,8 @@ public final class TokenDictionary {
       }
       style = predictStyle(text.bytes[text.position - 1]);
     }
-    return text.bytes;
+    text.limit = text.position;
+    text.position = 0;
   }
 
   private static int predictStyle(byte previous) {
