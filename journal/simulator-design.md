@@ -82,3 +82,9 @@ limits, and each excuse now needs a second fault. The same author changed produc
 The checker read the tree hash after every task, which applied deferred edits at once, so none ever met a
 checkpoint or a later batch. One peer in four is now read through snapshots. That found nothing, and nor
 did the new checks of stored history and of the final status.
+
+Seed 33779 then doubled an edit. A disk was copied while a save awaited its sync; a power loss removed
+the save from the original, where the client's retry rightly made a new edit; and the copy was restored
+with the first. Neither directory broke its promise, and only keys that travel with their edits could
+prevent it. The check now allows a second edit for a key if the first was never promised, was lost at a
+start, and was in such a copy.

@@ -14,6 +14,9 @@ final class DiskRecord {
   /** Its edits that were not yet promised when it was copied; the copy may spread them. */
   final BitSet copiedEarly = new BitSet();
 
+  /** Its edits that a start did not recover, and that it had not promised. */
+  final BitSet lostUnpromised = new BitSet();
+
   /** The edits that it has shown together with the memory area. */
   final BitSet shownCompletely = new BitSet();
 
@@ -40,6 +43,11 @@ final class DiskRecord {
   void addPromise(EditRecord record) {
     promised.or(record.dependencies());
     promised.set(record.index());
+  }
+
+  /** Returns whether it lost an unpromised edit, with its key, that a copy of the disk has kept. */
+  boolean hasSurvivedOnlyInCopy(EditRecord record) {
+    return lostUnpromised.get(record.index()) && copiedEarly.get(record.index());
   }
 
   /** Returns whether a log record may have been damaged without an intact second copy. */

@@ -65,7 +65,7 @@ record FinalChecker(Simulation simulation) {
     for (EditRecord record : simulation.ledger.listRecords(getShownEdits())) {
       reference.integrate(List.of(record.edit()));
       EditRecord first = recordsByKey.put(record.key(), record);
-      if (first != null) {
+      if (first != null && !first.disk().hasSurvivedOnlyInCopy(first)) {
         throw new Violation(
             "P1", record.key() + " made both edit " + first.index() + " and " + record.index());
       }

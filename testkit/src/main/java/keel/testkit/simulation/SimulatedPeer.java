@@ -435,6 +435,9 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     for (int index = 0; index < simulation.ledger.getEditCount(); index++) {
       if (!recovered.get(index) && simulation.ledger.getRecord(index).disk().equals(disk)) {
         simulation.countBranch(Branch.UNSYNCED_EDIT_LOST);
+        if (!disk.promised.get(index)) {
+          disk.lostUnpromised.set(index);
+        }
       }
     }
     if (!opened.hasMemoryArea()) {
