@@ -8,13 +8,14 @@ and must be able to drive any commit. The kernel at hand has nftables but no net
 
 ## Decisions
 
-Only the chosen options were built; the alternatives were rejected by reasoning, not by measurement.
+Except for the markers, the alternatives were rejected by reasoning, not by measurement.
 
 **Stopping the clock.** Comparing versions fails under live load, because they are never equal.
 Asking each peer for each peer's last edit takes 22,500 requests during the heal. Pausing the load
-to save one last edit on each side would be exact, but lets peers drain their queues first. The
-driver instead has one peer on each side save a marker after that side's latest edits: about 600
-requests for two sides, and an upper bound. Stopping the load after the clock and waiting for equal
+to save one last edit on each side would be exact, but lets peers drain their queues first. At first one peer on
+each side saved a marker after that side's latest edits, and every peer polled each marker in turn. That
+was an upper bound: it added a delivery and a save, and one round trip for each of up to 46 sides. Now
+`POST /edits/missing` takes all the latest edits in one long poll. Stopping the load after the clock and waiting for equal
 versions took a further 0.12 to 0.26 s in six of the seven 150-peer heals below, and 1.3 s in the
 overloaded one. The clock starts before `nft` runs, which took 11 and 37 ms in two trials.
 
@@ -36,6 +37,32 @@ approximate tree and accepts rejections: 30 and 19 in the two 80,000-edit backlo
 
 The driver first used ZGC for every subcommand. Committing its initial heap took 3 to 8 s on a busy
 machine, and `firewall` missed its schedule. Only `run` uses it now.
+
+## Fitting the checks into a short run
+
+On separate machines, most of the time went into the harness, and three runs ended before their checks.
+The figures after the changes are from 10 to 27 peers on separate machines.
+
+| cost | cause | change | after |
+| --- | --- | --- | --- |
+| Many minutes for 1.9 million acknowledged edits | One request an edit, on 8 connections to each peer, for 8 peers at a time | 10,000 ids a request, all peers at once | 0.8 s for 1.3 million |
+| 46 to 58 s for 150 exports | 12 GB through one machine | Peers hash their own export, and the driver checks that against the exports that it downloads | One export's time: 2.5 to 11 s |
+| 15 to 25 s for one export after a heal | A fault of the product: 2,000 lookups each scanned all changed records | The scans count toward the limit on lookups | 2.5 s |
+| 25 to 45 s of set-up | Several exports, one of them parsed twice | One export | 2.4 to 4 s on a new manual |
+| 17 s for each partition | 7,000 edits a second | 16,000 a second, with more connections to the laptop and four event loops | 8 s |
+
+A digest is the peer's own word, so the fault checker, which trusts no such value, still downloads every
+export. Tests show that the benchmark's checks fail on an export that differs and is not downloaded, on one
+lost edit among 25,000, and on a real peer whose disk was replaced with an unsent edit on it.
+
+Three errors of the driver were found on the way. A burst shared its connections with the live load, so
+the 3.9 s that other saves seemed to wait were spent in the driver's queue; the p99 is 22 ms. The first
+300 ms of a move storm's partition counted as connected, which probably explains visibility times of
+1 s in that phase. And every peer was asked for its status at the moment of the heal.
+
+A wrong guess: a 4 GB initial heap was meant to keep the driver from stalling. On a fresh virtual machine
+committing it took 20 s, and the driver missed its first slot. The firewall's removal was late by
+13 ms at the median and 35 ms at worst, over 273 runs of it; that counts against the heal.
 
 ## First runs with 150 peers
 

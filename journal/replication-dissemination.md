@@ -68,6 +68,32 @@ by another path. A shared tree with 8 ms rounds is the real alternative: half th
 But it has twice the rounds, which are now the wake-ups, and one silent peer delays a whole subtree.
 Only flooding keeps 50 ms while peers die.
 
+## The same designs over real sockets
+
+The model's trees were ideal and its authors uniform. `SocketBenchmark 150 1000 4 3` runs each design
+as a protocol: 150 threads with loopback TCP links and 15 ms rounds, in real time on four cores. Authors follow
+Zipf's law, 1,000 edits a second arrive as a Poisson process, and one in seven is a paragraph. Trees
+build and repair themselves: a second link that brings an origin's edit is pruned, and a link whose
+announcement is not followed by the edit within the graft timeout becomes the parent. It is a
+prototype without TLS, log or merge. Every delivery is checked for causal order, and every survivor for
+completeness. Ranges cover three seeds, run alternately (`benchmarks/results/dissemination.csv`).
+
+| route | causal order from | graft timeout, ms | p99, ms | p99 while 10 peers go silent | writes/s | KB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **flooding** | **links** | | 35 | 36 | 333-335 | 228-232 |
+| flooding | dependencies | | 35-37 | 35-37 | 328-335 | 318-321 |
+| per-origin trees | links | 30 | 87-91 | 101-109 | 334-338 | 105-107 |
+| per-origin trees | links | 100 | 208-212 | 265-272 | 234-237 | 104-107 |
+| per-origin trees | dependencies | 30 | 72-74 | 83-85 | 344-347 | 150-152 |
+| per-origin trees | dependencies | 100 | 126-131 | 194-206 | 244-253 | 154-157 |
+
+The choice stands. Trees halve the bytes, but none meets 50 ms even without a fault, and CPU time is
+1.0 to 1.3% of a core in every row. The likely cause is that an edit waits at each hop for predecessors that travel
+on other trees; the short timeout then grafts 6 to 10 times a second without any failure.
+Dependencies buy flooding nothing for 39% more bytes. The model had overstated that cost (115%), in part
+because its ids are 11 bytes and the prototype's 6. The first run saturated the cores before the JIT
+compiler had caught up (p99 10 s), so the benchmark now warms up.
+
 ## Pushing or pulling bulk edits
 
 `OverlayBenchmark catch-up` (replication's test sources) runs the real replicator in virtual time: one
@@ -82,6 +108,17 @@ bandwidth. Five seeds each.
 Pushing saves a round trip a hop, which is nothing on a LAN. Where round trips are long, bandwidth
 is short too: the extra 2.7 MB take 1.1 s at 20 Mbit/s.
 
+Real peers confirm it. These are 27 peers on 12 machines, one core each and two for the laptop, with
+`keel-bench run laptop` and the switch set alternately. Traffic is that of all peers during the heal. The
+last two pulls on Wi-Fi ran after the pushes, because slow pushes had made them miss their slots.
+
+| network | | heal to identical, s | sent, MB |
+| --- | --- | --- | --- |
+| LAN, 3,000 live edits a second | **announce and fetch** | 1.66, 1.74, 1.64 | 76-84 |
+| | push | 1.67, 1.73, 1.75 | 326-334 |
+| laptop on 50 ms, 2% loss, 20 Mbit/s, 1,448-byte segments | **announce and fetch** | 6.0, 6.8, 6.0 | 87-93 |
+| | push | 16.3, 18.5, 14.4 | 426-453 |
+
 ## Fetching from all neighbours
 
 With 50 ms round trips and 2% loss, the Mathis formula gives a TCP connection about 250 KB a second,
@@ -94,7 +131,7 @@ links carried most of them. Now a link has at most two runs of 192 KB outstandin
 | first announcer | 5740-8625 | 3.63-3.80 |
 | **bounded runs** | 4295-4530 | 3.95-4.03 |
 
-The 3 s target for poor Wi-Fi thus needs more links or smaller edits. Real TCP under loss was not measured.
+The 3 s target for poor Wi-Fi thus needs more links or smaller edits.
 
 ## Considered, not built
 

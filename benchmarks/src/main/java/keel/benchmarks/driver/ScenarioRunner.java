@@ -78,7 +78,7 @@ final class ScenarioRunner {
       while (completedCount < expectedCount && hasUsableSlot(scenario)) {
         try {
           runRepetition(scenario);
-          completedCount++;
+          completedCount += healFigure.equals(HEAL_FIGURE) ? 1 : 0;
         } catch (MissedSlotException e) {
           testbed.getReport().countEvent("missedSlots", BenchMain.describeFailure(e));
           testbed.abortRepetition();
