@@ -73,9 +73,24 @@ A restore also built one change for each node (500 to 800 ms), which the event s
 reset. A listener now states its limit, and the document skips the executed form above it. A restore just
 below the limit of 20,000 nodes still costs 10 to 16 µs a node while a client listens.
 
-**The target is missed by a factor of ten.** A node costs about 0.9 µs: 28% reading its record from
-the table, 37% decoding it, and the rest hash tables and the tree hash. Reading alone would take 13 ms,
-so no design that reads each record reaches 5 ms. These options were rejected on paper:
+On four local peers, all changes together gave these figures, alternately with seeds 1 to 3. Parts have
+about 20,000 nodes, and a run has 100 edits. The third run before the changes ended on a 55 s timeout.
+
+    bin/keel-bench run usual --peers 4 --mix large_subtrees --rate 5 --seconds 20 --warmup-seconds 4
+
+| | before | after |
+| --- | --- | --- |
+| Save p99, ms | 215, 293 | 96, 58, 42 |
+| CPU of a peer, % | 37, 30 | 19, 16, 16 |
+
+Two earlier runs of 25 s after the changes gave a p99 of 145 ms, and 305 ms with `--shape large_parts`.
+A profile of the peers showed the same costs as in one process. The rest of that tail is not explained;
+queueing and the shared disk are suspects. Checkpoints, which still rewrite every record of the part,
+took as much CPU time as the edits.
+
+**The target is missed by a factor of ten or more.** A node costs about 0.9 µs: 28% reading its record
+from the table, 37% decoding it, and the rest hash tables and the tree hash. Reading alone would take 13
+ms, so no design that reads each record reaches 5 ms. These options were rejected on paper:
 
 | option | why not |
 | --- | --- |
