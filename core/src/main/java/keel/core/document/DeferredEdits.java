@@ -53,7 +53,7 @@ final class DeferredEdits {
       copy.heads = heads.clone();
       copy.chunks.addAll(chunks);
     }
-    copy.startPosition = startPosition;
+    copy.startPosition = isEmpty() ? endPosition : startPosition;
     copy.endPosition = endPosition;
     return copy;
   }

@@ -131,6 +131,27 @@ class DeferredEditPropertiesTest {
     assertThat(pair.deferring.getTreeHash()).isEqualTo(author.getTreeHash());
   }
 
+  @Test
+  void checkpointSucceedsAfterLaterEditsHaveRemovedEveryChain() {
+    Document author = Document.open(MemoryNodeStore.EMPTY, 1, new Random(1));
+    Pair pair = new Pair();
+    NodeContent root = NodeContent.of("book", "", "");
+    pair.integrate(List.of(commitEdit(author, new Operation.Insert(null, Position.LAST, root))));
+    pair.advanceCheckpoint();
+    pair.advanceCheckpoint();
+    // The chain fills more than one chunk. The edit that exceeds its limit loads the node.
+    List<Edit> batch = new ArrayList<>();
+    for (int index = 0; index < 48; index++) {
+      String label = index + "x".repeat(1500);
+      batch.add(commitEdit(author, new Operation.Relabel(author.getRootId(), label)));
+    }
+    pair.integrate(batch);
+    pair.advanceCheckpoint();
+    assertThat(pair.deferring.getDeferredNodeCount()).isZero();
+    pair.advanceCheckpoint();
+    pair.assertSameState();
+  }
+
   /** Integrates {@code batch} followed by a duplicate, which rolls all of it back. */
   private static void failBatch(Document document, List<Edit> batch) {
     List<Edit> invalid = new ArrayList<>(batch);
