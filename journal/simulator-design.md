@@ -88,3 +88,7 @@ the save from the original, where the client's retry rightly made a new edit; an
 with the first. Neither directory broke its promise, and only keys that travel with their edits could
 prevent it. The check now allows a second edit for a key if the first was never promised, was lost at a
 start, and was in such a copy.
+
+Seed 64963 showed that convergence could pass at 0 ms, before a resumed peer had run its queued edits.
+The first check now comes after 50 ms. Seed 82893 found that a failed replica stopped expiring its block
+checks, and so could read a damaged block before it was closed.

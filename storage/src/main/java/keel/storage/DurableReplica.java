@@ -264,9 +264,10 @@ final class DurableReplica implements Replica {
 
   @Override
   public void runMaintenance() {
+    // A failed replica is still read until its process has closed it.
+    checkpointer.getCheckpoint().listTables().forEach(RecordTable::expireChecks);
     if (failure == null && closed == null) {
       salvage.applyEdits();
-      checkpointer.getCheckpoint().listTables().forEach(RecordTable::expireChecks);
       if (--secondsUntilScrub == 0) {
         secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
         var _ = scrubFiles();

@@ -28,7 +28,9 @@ record FinalChecker(Simulation simulation) {
    * Returns the virtual milliseconds until all peers showed the same edits, with no saved one lost.
    */
   int awaitConvergence() {
-    for (int elapsedMillis = 0; ; elapsedMillis += POLL_MILLIS) {
+    // A peer that has just been resumed still has to run its queued edits and faults.
+    simulation.runFor(POLL_MILLIS);
+    for (int elapsedMillis = POLL_MILLIS; ; elapsedMillis += POLL_MILLIS) {
       Violation obstacle = findObstacle();
       if (obstacle == null) {
         return elapsedMillis;
