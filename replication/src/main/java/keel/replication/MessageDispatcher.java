@@ -24,6 +24,7 @@ final class MessageDispatcher {
   private final EphemeralBroadcast ephemeral;
   private final OverlayHandler overlayHandler;
   private final ExchangeGate exchangeGate;
+  private final UploadGate uploadGate;
 
   MessageDispatcher(
       Context context,
@@ -33,6 +34,7 @@ final class MessageDispatcher {
       CheckpointClient checkpointClient,
       HistoryTransfer history,
       EphemeralBroadcast ephemeral,
+      UploadGate uploadGate,
       OverlayHandler overlayHandler) {
     this.context = context;
     this.merger = merger;
@@ -41,6 +43,7 @@ final class MessageDispatcher {
     this.checkpointClient = checkpointClient;
     this.history = history;
     this.ephemeral = ephemeral;
+    this.uploadGate = uploadGate;
     this.overlayHandler = overlayHandler;
     this.exchangeGate = new ExchangeGate(context, merger, this::startExchange);
   }
@@ -52,7 +55,7 @@ final class MessageDispatcher {
 
   /** Asks for a neighbour's version, and answers its question if that has been waiting. */
   void startExchange(Connection connection) {
-    connection.outbox.startExchange();
+    uploadGate.startStream(connection);
     byte[] query = connection.deferredQuery;
     connection.deferredQuery = null;
     if (query != null) {

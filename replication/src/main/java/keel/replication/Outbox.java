@@ -88,6 +88,10 @@ final class Outbox {
     connection.send(exchange.encodeQuery());
   }
 
+  boolean hasStarted() {
+    return exchangeCount > 0;
+  }
+
   /** Returns whether the latest advice was that a checkpoint is faster than the edits. */
   boolean isCheckpointAdvisedForSpeed() {
     return isCheckpointAdvisedForSpeed;
@@ -95,7 +99,7 @@ final class Outbox {
 
   void onCheckpointInstalled() {
     receivedInstallCount++;
-    if (exchangeCount > 0) {
+    if (hasStarted()) {
       startExchange();
     }
   }

@@ -67,6 +67,7 @@ public final class Replicator implements LinkListener {
             checkpointClient,
             history,
             ephemeral,
+            new UploadGate(context, unsentEdits),
             this::handleOverlayMessage);
     if (replica.hasManual()) {
       replica.getSendableVersion().forEachSite(context.version::raiseCounter);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -90,6 +91,45 @@ class DeliveryTest {
       double missingBytes = peer == laptop ? 3e6 : 2e6;
       assertThat((getReceivedBytes(peer) - before[index]) / missingBytes).isBetween(1.0, 1.5);
     }
+  }
+
+  @Test
+  void offlineEditsAreUploadedAboutOnce() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 30);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    laptop.makeEdits(3000, 1000);
+    cluster.network.runFor(3000);
+    cluster.network.delayMicros = 25_000;
+    long before = laptop.replicator.getStatus().sentByteCount();
+    laptop.replicator.setOnline(true);
+    cluster.awaitConvergence();
+    cluster.network.runFor(1000);
+    assertThat((laptop.replicator.getStatus().sentByteCount() - before) / 3e6).isBetween(1.0, 1.3);
+  }
+
+  @Test
+  void offlineEditsReachTheOthersWhenTheirFirstRecipientCannotStoreThem() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 30);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    laptop.makeEdits(3000, 1000);
+    cluster.network.runFor(3000);
+    List<SimulatedPeer> others = cluster.peers.subList(0, 29);
+    long[] before = others.stream().mapToLong(DeliveryTest::getReceivedBytes).toArray();
+    others.forEach(peer -> peer.replica.isDiskFull = true);
+    laptop.replicator.setOnline(true);
+    cluster.network.runFor(1000);
+    List<SimulatedPeer> bystanders =
+        IntStream.range(0, before.length)
+            .filter(index -> getReceivedBytes(others.get(index)) - before[index] < 100_000)
+            .mapToObj(others::get)
+            .toList();
+    assertThat(bystanders).hasSize(others.size() - 1);
+    bystanders.forEach(peer -> peer.replica.isDiskFull = false);
+
+    cluster.network.runUntil(
+        () -> bystanders.stream().allMatch(peer -> peer.replica.edits.size() > 3000), 4000);
   }
 
   @Test
