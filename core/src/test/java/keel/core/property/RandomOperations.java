@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -38,15 +39,21 @@ public record RandomOperations(Random random) {
    */
   public Operation createOperation(DocumentView document, List<Id> ownEdits) {
     List<NodeView> nodes = Dumps.listAllNodes(document);
+    return createOperation(document, ownEdits, () -> pickElement(nodes));
+  }
+
+  /** As above, on nodes from {@code nodePicker}. */
+  Operation createOperation(
+      DocumentView document, List<Id> ownEdits, Supplier<NodeView> nodePicker) {
     while (true) {
-      NodeView node = pickElement(nodes);
+      NodeView node = nodePicker.get();
       if (node.state() == NodeState.DELETED && random.nextBoolean()) {
         continue;
       }
       int kind = random.nextInt(30);
       Operation operation =
           kind < 20
-              ? createTreeOperation(kind, document, node, pickElement(nodes).id())
+              ? createTreeOperation(kind, document, node, nodePicker.get().id())
               : createContentOperation(kind, document, node, ownEdits);
       if (operation != null) {
         return operation;
@@ -88,7 +95,8 @@ public record RandomOperations(Random random) {
     return new Operation.SplitText(node.id(), random.nextInt(node.text().length() + 1), null);
   }
 
-  private Operation createContentOperation(
+  /** Returns null if {@code kind}, from 20 to 29, has no valid operation on {@code node}. */
+  Operation createContentOperation(
       int kind, DocumentView document, NodeView node, List<Id> ownEdits) {
     int from = random.nextInt(node.text().length() + 1);
     int to = from + random.nextInt(Math.min(4, node.text().length() - from + 1));
@@ -130,7 +138,7 @@ public record RandomOperations(Random random) {
     return Integer.toString(random.nextInt(36), 36);
   }
 
-  private <E> E pickElement(List<E> elements) {
+  <E> E pickElement(List<E> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 }

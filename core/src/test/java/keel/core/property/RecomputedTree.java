@@ -26,6 +26,8 @@ final class RecomputedTree {
   private final ListState state;
   private final SiteTable sites;
   private final Map<Long, List<Entry.Placement>> candidates = new TreeMap<>();
+  private final Map<Long, List<Long>> children = new TreeMap<>();
+  private final Map<Long, StringBuilder> texts = new TreeMap<>();
   private final Set<Long> liveNodes = new HashSet<>();
   private final Set<Long> visibleNodes = new HashSet<>();
 
@@ -56,7 +58,9 @@ final class RecomputedTree {
           .removeFirst();
       rejectionCount++;
     }
+    state.characters.forEach(this::addTexts);
     for (long node : nodes) {
+      children.computeIfAbsent(getParent(node), _ -> new ArrayList<>()).add(node);
       if (!isReachedByDeletion(node)) {
         liveNodes.add(node);
         visibleNodes.addAll(getPath(node));
@@ -77,9 +81,8 @@ final class RecomputedTree {
             sites.unpack(node),
             parent == PackedIds.NONE ? null : sites.unpack(parent),
             nodeState,
-            getText(node)));
-    candidates.keySet().stream()
-        .filter(child -> getParent(child) == node)
+            texts.getOrDefault(node, new StringBuilder()).toString()));
+    children.getOrDefault(node, List.of()).stream()
         .sorted(
             (a, b) ->
                 OrderKeys.compare(
@@ -88,21 +91,16 @@ final class RecomputedTree {
     return lines;
   }
 
-  private String getText(long node) {
-    StringBuilder text = new StringBuilder();
-    state.characters.forEach(
-        (family, list) -> {
-          int[] previousKey = {};
-          for (Entry entry : list) {
-            Entry.CodeUnit unit = (Entry.CodeUnit) entry;
-            if (!Arrays.equals(unit.key(), previousKey)
-                && findOwner(family, EntryKind.TEXT_BOUNDARY, unit.key()) == node) {
-              text.append(unit.value());
-            }
-            previousKey = unit.key();
-          }
-        });
-    return text.toString();
+  private void addTexts(long family, List<Entry> characters) {
+    int[] previousKey = {};
+    for (Entry entry : characters) {
+      Entry.CodeUnit unit = (Entry.CodeUnit) entry;
+      if (!Arrays.equals(unit.key(), previousKey)) {
+        long owner = findOwner(family, EntryKind.TEXT_BOUNDARY, unit.key());
+        texts.computeIfAbsent(owner, _ -> new StringBuilder()).append(unit.value());
+      }
+      previousKey = unit.key();
+    }
   }
 
   private long getParent(long node) {
