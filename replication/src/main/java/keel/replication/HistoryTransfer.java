@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * edits. One part is in flight at a time, and the gap itself records the progress.
  */
 final class HistoryTransfer {
-  private static final int PART_BYTES = 1 << 20;
+  /** The edits of a larger part would outlive the young generation on both peers. */
+  private static final int PART_BYTES = 256 << 10;
+
   private static final int MAX_UPLOAD_COUNT = 2;
   private static final long RETRY_MILLIS = 3000;
   private static final long REPLY_TIMEOUT_MILLIS = 120_000;

@@ -82,6 +82,10 @@ final class ArchiveFile implements EditSegment.Blocks {
     return blocks;
   }
 
+  int getMaxPairCount() {
+    return firstFingerprints.length * ArchiveWriter.INDEX_BLOCK_PAIR_COUNT;
+  }
+
   /** Returns an edit block as it is stored. */
   byte[] readFrame(Disk disk, int index) throws IOException {
     return file.readBlock(disk, index);

@@ -43,10 +43,12 @@ final class ArchiveMerger {
   /** Writes the merged file. The caller deletes the inputs. */
   static ArchiveSegment mergeRun(Disk disk, List<ArchiveSegment> run) throws IOException {
     ArchiveSegment merged = new ArchiveSegment(run.getFirst().first(), run.getLast().last());
+    List<ArchiveFile> inputs = new ArrayList<>();
+    for (ArchiveSegment input : run) {
+      inputs.add(input.openBlocks(disk));
+    }
     try (ArchiveWriter writer = new ArchiveWriter(disk, merged.getFileName())) {
-      for (ArchiveSegment input : run) {
-        writer.addFile(input.openBlocks(disk));
-      }
+      writer.addFiles(inputs);
       writer.commit();
     }
     return merged;

@@ -22,7 +22,7 @@ import keel.storage.disk.Disk;
  */
 final class ArchiveWriter implements AutoCloseable {
   private static final int EDIT_BLOCK_BYTES = 128 << 10;
-  private static final int INDEX_BLOCK_PAIR_COUNT = 2048;
+  static final int INDEX_BLOCK_PAIR_COUNT = 2048;
 
   private final Disk disk;
   private final String name;
@@ -58,8 +58,17 @@ final class ArchiveWriter implements AutoCloseable {
     }
   }
 
-  /** Appends the edit blocks of {@code source} as they are. */
-  void addFile(ArchiveFile source) throws IOException {
+  /** Appends the edit blocks of {@code sources} as they are. */
+  void addFiles(List<ArchiveFile> sources) throws IOException {
+    // The array takes megabytes, so each step of its growth would be garbage in the old generation.
+    pairs.ensureCapacity(
+        pairs.size() + sources.stream().mapToInt(ArchiveFile::getMaxPairCount).sum());
+    for (ArchiveFile source : sources) {
+      addFile(source);
+    }
+  }
+
+  private void addFile(ArchiveFile source) throws IOException {
     int firstBlock = blockCount;
     List<byte[]> sourceSummaries = source.readSummaries(disk);
     for (int index = 0; index < sourceSummaries.size(); index++) {

@@ -46,7 +46,6 @@ class BoundedStateTest {
     return edits;
   }
 
-  /** The property {@code keel.editCount} sets the length of the history. */
   @Test
   void contentDeletedUnderRetainedSectionLeavesTheLivePart() {
     TestRuntime runtime = new TestRuntime(1);
@@ -70,6 +69,7 @@ class BoundedStateTest {
         .hasSize(1 + 2 + 2 * 50);
   }
 
+  /** The property {@code keel.editCount} sets the length of the history. */
   @Test
   void relabelsAndMovesLeaveTheJoinFlat() {
     relabelAndMove(4000);

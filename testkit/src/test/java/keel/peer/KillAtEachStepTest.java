@@ -179,7 +179,6 @@ class KillAtEachStepTest {
         }
       }
     }
-    System.out.println("STEPS " + killedSteps.size() + " of " + steps.size());
     return killedSteps;
   }
 
