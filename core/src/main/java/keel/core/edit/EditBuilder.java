@@ -41,7 +41,7 @@ public final class EditBuilder {
     moves = new MoveOperations(edit, workspace.tree(), workspace.summary());
     inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves);
     values = new ValueOperations(edit);
-    marks = new MarkOperations(edit, workspace.revisions());
+    marks = new MarkOperations(edit, workspace.revisions(), undoHistory);
     texts = new TextOperations(edit, workspace.revisions(), marks, undoHistory);
   }
 

@@ -1,12 +1,15 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Text;
 import keel.core.tree.TextSlice;
@@ -19,8 +22,10 @@ final class MarkOperations {
 
   private final EditContext edit;
   private final RevisionCache revisions;
+  private final UndoHistory undoHistory;
 
-  MarkOperations(EditContext edit, RevisionCache revisions) {
+  MarkOperations(EditContext edit, RevisionCache revisions, UndoHistory undoHistory) {
+    this.undoHistory = undoHistory;
     this.edit = edit;
     this.revisions = revisions;
   }
@@ -61,6 +66,33 @@ final class MarkOperations {
         }
       }
     }
+  }
+
+  /**
+   * Prepares the join of {@code member}: returns its marks, with a negative start for one that
+   * begins before it. Such a mark is removed, because it would cover all of the copy.
+   */
+  List<Mark> cutMarksAtStart(Node member) {
+    TextSlice slice = TextSlice.of(edit.nodes, member);
+    Node family = slice.family();
+    int[] boundary = Objects.requireNonNull(slice.range().lower());
+    List<Mark> crossing = new ArrayList<>();
+    List<Entry.Markup> marks = family.getList(EntryKind.MARK);
+    for (Entry.Markup markup : marks) {
+      int end = family.text.getRankAfter(markup.last(), edit.sites);
+      if (OrderKeys.compare(markup.first(), boundary, edit.sites) < 0
+          && OrderKeys.compare(boundary, markup.last(), edit.sites) < 0
+          && end <= slice.end()
+          && !removeIfDuplicate(family, markup, marks)) {
+        int start = family.text.getRank(markup.first(), edit.sites);
+        removeMarkup(family, markup);
+        crossing.add(
+            new Mark(
+                start - slice.start(), end - slice.start(), markup.type(), markup.attributes()));
+      }
+    }
+    crossing.addAll(TextSlice.of(edit.nodes, member).getMarks(edit.sites));
+    return crossing;
   }
 
   /** Removes the marks that have no character left, so that they do not capture later typing. */
@@ -120,24 +152,41 @@ final class MarkOperations {
   private void removeMarkup(Node family, Entry.Markup markup) {
     long id = family.id;
     edit.removeEntry(id, markup.id());
-    edit.inverses.add(
-        undo ->
-            undo.marks.insertMarkup(
-                new Span(undo.getNode(id), markup.first(), markup.last()),
-                markup.type(),
-                markup.attributes()));
+    edit.inverses.add(undo -> undo.marks.restoreMarkup(undo.getNode(id), markup));
+  }
+
+  private void restoreMarkup(Node family, Entry.Markup markup) {
+    Span span = followJoins(family, markup);
+    if (span != null) {
+      insertMarkup(span, markup.type(), markup.attributes());
+    }
   }
 
   /** Matches by value, as a redo inserts the markup under a new id. */
   private void removeEqualMarkup(Node family, Entry.Markup expected) {
+    Span span = followJoins(family, expected);
     for (Entry.Markup markup : family.<Entry.Markup>getList(EntryKind.MARK).reversed()) {
-      if (markup.type().equals(expected.type())
+      if (span != null
+          && markup.type().equals(expected.type())
           && markup.attributes().equals(expected.attributes())
-          && Arrays.equals(markup.first(), expected.first())
-          && Arrays.equals(markup.last(), expected.last())) {
+          && Arrays.equals(markup.first(), span.first())
+          && Arrays.equals(markup.last(), span.last())) {
         removeMarkup(family, markup);
         return;
       }
     }
+  }
+
+  /** Returns the keys of {@code markup} or, if its text has been copied, of the copy, if any. */
+  private @Nullable Span followJoins(Node family, Entry.Markup markup) {
+    JoinedText joined = new JoinedText(edit, undoHistory, family);
+    if (!joined.isJoined(markup.last())) {
+      return new Span(family, markup.first(), markup.last());
+    }
+    int start = joined.locateKey(markup.first(), false).index();
+    int end = joined.locateKey(markup.last(), true).index();
+    return start < end
+        ? new Span(family, family.text.getKey(start), family.text.getKey(end - 1))
+        : null;
   }
 }

@@ -1,6 +1,5 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -9,17 +8,13 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
 import keel.core.NodeState;
-import keel.core.NodeView;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
-import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
-import keel.core.tree.NodeViews;
 import keel.core.tree.TextDifference;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +66,7 @@ final class TextOperations {
       edit.insertText(family.id, insertedRun.key(), insert, Run.ORIGINAL);
     }
     Text removed = revision.familyText().slice(start, start + deleteCount);
-    removeCharacters(family, removed, List.of());
+    removeCharacters(family, removed, null);
     List<Entry.WordChange> unseen =
         revisionName == null ? List.of() : findUnseenChanges(family, revision);
     if (revisionName == null || unseen.isEmpty()) {
@@ -108,7 +103,10 @@ final class TextOperations {
       int[] seen = revision.familyText().getKey(index);
       right = right == null || OrderKeys.compare(seen, right, edit.sites) < 0 ? seen : right;
     }
-    Text text = cursor.slice().family().text;
+    return createRun(cursor.slice().family().text, left, right, length);
+  }
+
+  private Run createRun(Text text, int @Nullable [] left, int @Nullable [] right, int length) {
     int[] key =
         edit.keys.createKey(
             left,
@@ -145,22 +143,18 @@ final class TextOperations {
     if (node.state != NodeState.LIVE || sibling.state != NodeState.LIVE) {
       return;
     }
-    NodeView tail = NodeViews.createView(edit.nodes, sibling);
+    Text tail = TextSlice.of(edit.nodes, sibling).getText();
     int length = TextSlice.of(edit.nodes, node).getText().length();
-    spliceText(node, length, 0, tail.text(), null);
-    if (!tail.text().isEmpty()) {
-      Text joined = TextSlice.of(edit.nodes, node).getText();
-      edit.joins.add(
-          new TextJoin(
-              sibling.id,
-              TextSlice.of(edit.nodes, sibling).getText(),
-              joined.slice(length, joined.length())));
-    }
-    for (Mark mark : tail.marks()) {
-      marks.addMark(
-          node,
-          new Mark(length + mark.from(), length + mark.to(), mark.type(), mark.attributes()),
-          null);
+    List<Mark> tailMarks = marks.cutMarksAtStart(sibling);
+    spliceText(node, length, 0, tail.getCharacters(), null);
+    Text joined = TextSlice.of(edit.nodes, node).getText();
+    edit.joins.add(new TextJoin(sibling.id, tail, joined.slice(length, joined.length())));
+    for (Mark mark : tailMarks) {
+      int from = Math.max(0, length + mark.from());
+      if (from < length + mark.to()) {
+        marks.addMark(
+            node, new Mark(from, length + mark.to(), mark.type(), mark.attributes()), null);
+      }
     }
     moves.deleteNode(sibling);
   }
@@ -174,8 +168,9 @@ final class TextOperations {
     addInverses(family, before, splices);
   }
 
-  /** Also drops the marks that {@code splices} emptied, which adds their inverses. */
+  /** Also drops the marks that {@code splices} emptied; an undo restores them after their text. */
   private void addInverses(Node family, Text before, List<TextDifference> splices) {
+    marks.removeEmptyMarks(family);
     for (TextDifference splice : splices) {
       Text removed = before.slice(splice.oldIndex(), splice.oldIndex() + splice.deleteCount());
       Text inserted =
@@ -183,7 +178,6 @@ final class TextOperations {
       long id = family.id;
       edit.inverses.add(undo -> undo.texts.revertSplice(undo.getNode(id), removed, inserted));
     }
-    marks.removeEmptyMarks(family);
   }
 
   /**
@@ -192,24 +186,29 @@ final class TextOperations {
    */
   private void revertSplice(Node family, Text removed, Text inserted) {
     // The tail of an undone split stays as it is for a redo; its copy changes instead.
-    List<TextJoin> joins = listJoins(family);
-    List<Runnable> copyInsertions = new ArrayList<>();
-    Text before = family.text;
-    for (TextDifference splice : TextDifference.compute(before, removed, edit.sites)) {
+    JoinedText joined = new JoinedText(edit, undoHistory, family);
+    List<Runnable> insertions = new ArrayList<>();
+    for (TextDifference splice : TextDifference.compute(family.text, removed, edit.sites)) {
       int index = splice.newIndex();
       for (Run run : removed.slice(index, index + splice.insertCount()).getRuns()) {
         String characters = removed.substring(index, index + run.length());
-        TextJoin join = findJoin(family, run.key(), joins);
-        if (join == null) {
-          edit.insertText(family.id, run.key(), characters, edit.createId());
-        } else {
-          copyInsertions.add(() -> insertIntoCopy(family, join, run.key(), characters));
+        // A run that starts before a boundary may end behind it.
+        int length = countUnjoined(run, joined);
+        if (length > 0) {
+          String head = characters.substring(0, length);
+          insertions.add(() -> edit.insertText(family.id, run.key(), head, edit.createId()));
+        }
+        if (length < run.length()) {
+          Run rest = new Run(run.getKey(length), run.length() - length, Run.ORIGINAL_ONLY);
+          insertCopy(family, rest, characters.substring(length));
         }
         index += run.length();
       }
     }
+    Text before = family.text;
+    insertions.forEach(Runnable::run);
     List<Text> targets = new ArrayList<>(List.of(inserted));
-    for (TextJoin join : joins) {
+    for (TextJoin join : joined.joins) {
       for (Text target : List.copyOf(targets)) {
         targets.addAll(
             TextDifference.findCommonParts(join.source(), target, join.copy(), edit.sites));
@@ -217,23 +216,16 @@ final class TextOperations {
     }
     for (Text target : targets) {
       for (Text part : TextDifference.findCommonParts(before, target, before, edit.sites)) {
-        removeCharacters(family, part, joins);
+        removeCharacters(family, part, joined);
       }
     }
     finishChange(family, before);
-    copyInsertions.reversed().forEach(Runnable::run);
   }
 
-  /** Removes the characters of {@code text}, except those in the source of one of {@code joins}. */
-  private void removeCharacters(Node family, Text text, List<TextJoin> joins) {
+  /** Removes the characters of {@code text}, except those in a {@code joined} member. */
+  private void removeCharacters(Node family, Text text, @Nullable JoinedText joined) {
     for (Run run : text.getRuns()) {
-      // A run that starts before a boundary may end behind it.
-      int length = run.length();
-      while (length > 0
-          && !joins.isEmpty()
-          && findJoin(family, run.getKey(length - 1), joins) != null) {
-        length--;
-      }
+      int length = joined == null ? run.length() : countUnjoined(run, joined);
       if (length > 0) {
         for (long copy : run.copies()) {
           edit.removeText(family.id, run.getSiteIndex(), run.getOffset(), length, copy);
@@ -242,35 +234,38 @@ final class TextOperations {
     }
   }
 
-  /** Returns the undone splits of {@code family} that have not been redone, oldest first. */
-  private List<TextJoin> listJoins(Node family) {
-    List<TextJoin> joins = new ArrayList<>(undoHistory.getJoins());
-    joins.addAll(edit.joins);
-    LongArrayList members = TextSlice.listMembers(family);
-    joins.removeIf(
-        join ->
-            !members.contains(join.member()) || edit.nodes.findVisibleNode(join.member()) != null);
-    return joins;
-  }
-
-  private @Nullable TextJoin findJoin(Node family, int[] key, List<TextJoin> joins) {
-    for (TextJoin join : joins.reversed()) {
-      if (findMember(family, key) == join.member()) {
-        return join;
-      }
+  /** Returns the length of {@code run} without its end that lies in joined members. */
+  private static int countUnjoined(Run run, JoinedText joined) {
+    int length = run.length();
+    while (length > 0 && joined.isJoined(run.getKey(length - 1))) {
+      length--;
     }
-    return null;
+    return length;
   }
 
-  private void insertIntoCopy(Node family, TextJoin join, int[] key, String characters) {
-    Node holder = edit.nodes.getNode(findMember(family, join.copy().getKey(0)));
-    TextSlice slice = TextSlice.of(edit.nodes, holder);
-    int index =
-        Math.clamp(join.findIndexInCopy(key, family.text, edit.sites), slice.start(), slice.end());
-    spliceText(holder, index - slice.start(), 0, characters, null);
-  }
-
-  private long findMember(Node family, int[] key) {
-    return KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites);
+  /** Restores a run of a split-off member that has been joined: its copy is inserted instead. */
+  private void insertCopy(Node family, Run run, String characters) {
+    JoinedText joined = new JoinedText(edit, undoHistory, family);
+    JoinedText.Location location = joined.locateKey(run.key(), true);
+    int index = location.index();
+    TextCursor cursor =
+        new TextCursor(
+            location.member(), TextSlice.of(family, location.member(), edit.sites), index);
+    int[] left = cursor.getLeftKey();
+    int[] right = cursor.getRightKey();
+    int[] lowerKey = location.lowerKey();
+    if (OrderKeys.compare(left == null ? new int[0] : left, lowerKey, edit.sites) < 0
+        && (right == null || OrderKeys.compare(lowerKey, right, edit.sites) < 0)) {
+      left = lowerKey;
+    }
+    Text before = family.text;
+    edit.insertText(
+        family.id, createRun(before, left, right, run.length()).key(), characters, Run.ORIGINAL);
+    finishChange(family, before);
+    edit.joins.add(
+        new TextJoin(
+            joined.findMember(run.key()),
+            Text.fromRuns(characters, new Run[] {run}),
+            family.text.slice(index, index + run.length())));
   }
 }

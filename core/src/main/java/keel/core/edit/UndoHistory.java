@@ -15,7 +15,7 @@ public final class UndoHistory {
   }
 
   private static final int MAX_EDIT_COUNT = 2000;
-  private static final int MAX_JOIN_COUNT = 200;
+  private static final int MAX_JOIN_COUNT = 2000;
   private static final int MAX_INVERSE_COUNT = 100_000;
 
   private final LinkedHashMap<Id, List<Inverse>> edits = new LinkedHashMap<>();

@@ -1,0 +1,156 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.Text;
+import keel.core.tree.TextSlice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The undone splits of one text family that have not been redone. It maps a position in their
+ * deleted members to the position in the copy, also if that was split off and copied again.
+ */
+final class JoinedText {
+  /**
+   * An index into the family's text, and the member that it lies in.
+   *
+   * @param lowerKey the key that a copy at this index must follow, even if it has been removed
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Location(long member, int index, int[] lowerKey) {}
+
+  /** Oldest first. */
+  final List<TextJoin> joins;
+
+  private final EditContext edit;
+  private final Node family;
+
+  JoinedText(EditContext edit, UndoHistory undoHistory, Node family) {
+    this.edit = edit;
+    this.family = family;
+    joins = new ArrayList<>(undoHistory.getJoins());
+    joins.addAll(edit.joins);
+    List<Long> members = joins.isEmpty() ? List.of() : TextSlice.listMembers(family);
+    joins.removeIf(
+        join ->
+            !members.contains(join.member()) || edit.nodes.findVisibleNode(join.member()) != null);
+  }
+
+  long findMember(int[] key) {
+    return KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites);
+  }
+
+  /** Returns whether {@code key} lies in a member whose split has been undone. */
+  boolean isJoined(int[] key) {
+    if (joins.isEmpty()) {
+      return false;
+    }
+    long member = findMember(key);
+    return joins.stream().anyMatch(join -> join.member() == member);
+  }
+
+  /** Returns where the position before or after {@code key} is shown. */
+  Location locateKey(int[] key, boolean isAfter) {
+    int[] lowerKey = {};
+    // Each step leads to a smaller key, because a copy precedes its source.
+    while (isJoined(key)) {
+      int[] boundary = Objects.requireNonNull(getRange(key).lower());
+      lowerKey = findKeyBeforeSplit(boundary);
+      // A position stays with the character that it belongs to, or else with the other neighbour.
+      int[] copy = findNearestCopy(key, isAfter, isAfter);
+      if (copy == null) {
+        copy = findNearestCopy(key, isAfter, !isAfter);
+        isAfter = !isAfter;
+      }
+      if (copy == null) {
+        copy = findFollowingCopy(key, lowerKey);
+        isAfter = copy == null;
+      }
+      key = copy != null ? copy : OrderKeys.getBoundBefore(boundary);
+    }
+    return new Location(findMember(key), getRank(family.text, key, isAfter), lowerKey);
+  }
+
+  /** A boundary extends the key before the split, which may be another joined member's boundary. */
+  private int[] findKeyBeforeSplit(int[] boundary) {
+    int[] key = Arrays.copyOf(boundary, boundary.length - OrderKeys.SEGMENT_LENGTH);
+    int[] next = OrderKeys.getBoundAfter(key);
+    return isJoined(next) && Arrays.equals(getRange(next).lower(), key)
+        ? findKeyBeforeSplit(key)
+        : key;
+  }
+
+  private KeyRange getRange(int[] key) {
+    return KeyRange.ofMember(family, EntryKind.TEXT_BOUNDARY, findMember(key));
+  }
+
+  /** Returns the first copy of the joined members that directly follow that of {@code key}. */
+  private int @Nullable [] findFollowingCopy(int[] key, int[] lowerKey) {
+    int[] copy = null;
+    for (int[] upper = getRange(key).upper(); copy == null && upper != null; ) {
+      int[] start = OrderKeys.getBoundAfter(upper);
+      if (!isJoined(start)) {
+        break;
+      }
+      copy = findNearestCopy(start, true, false);
+      upper = getRange(start).upper();
+    }
+    // A copy before lowerKey is older than this member's split, which came after it.
+    return copy != null && OrderKeys.compare(lowerKey, copy, edit.sites) < 0 ? copy : null;
+  }
+
+  /**
+   * Returns the copy of the nearest character on one side of the position at {@code key}. Removed
+   * copies are passed over, because later keys are not ordered relative to them.
+   */
+  private int @Nullable [] findNearestCopy(int[] key, boolean isAfter, boolean isLeft) {
+    long member = findMember(key);
+    int step = isLeft ? -1 : 1;
+    int[] nearest = null;
+    int[] nearestCopy = null;
+    for (TextJoin join : joins) {
+      int index = getRank(join.source(), key, isAfter) - (isLeft ? 1 : 0);
+      while (index >= 0 && index < join.copy().length() && !isShown(join.copy().getKey(index))) {
+        index += step;
+      }
+      if (index >= 0 && index < join.copy().length()) {
+        int[] source = join.source().getKey(index);
+        // A later split may have given the source to another member than the join's.
+        if (findMember(source) == member
+            && (nearest == null || step * OrderKeys.compare(source, nearest, edit.sites) < 0)) {
+          nearest = source;
+          nearestCopy = join.copy().getKey(index);
+        }
+      }
+    }
+    return nearestCopy;
+  }
+
+  /** Returns whether the character {@code key}, or its copy, is in a member that is not joined. */
+  private boolean isShown(int[] key) {
+    if (!isJoined(key)) {
+      return containsKey(family.text, key);
+    }
+    for (TextJoin join : joins) {
+      if (containsKey(join.source(), key)
+          && isShown(join.copy().getKey(join.source().getRank(key, edit.sites)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean containsKey(Text text, int[] key) {
+    return getRank(text, key, false) < getRank(text, key, true);
+  }
+
+  private int getRank(Text text, int[] key, boolean isAfter) {
+    return isAfter ? text.getRankAfter(key, edit.sites) : text.getRank(key, edit.sites);
+  }
+}

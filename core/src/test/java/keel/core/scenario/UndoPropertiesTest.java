@@ -1,0 +1,114 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import org.junit.jupiter.api.Test;
+
+/** One author's undo and redo return exactly to the earlier texts, also across splits. */
+class UndoPropertiesTest {
+  private record Step(Id edit, List<String> previousState) {}
+
+  @Test
+  void undoAndRedoRestoreTextsAndObjects() {
+    for (int seed = 0; seed < 2000; seed++) {
+      runHistory(seed);
+    }
+  }
+
+  @Test
+  void undoneSplitKeepsTheExtentOfTheMarkThatItDivided() {
+    Peer peer = createPeer();
+    Id node = peer.document.getChildren(peer.document.getRootId()).getFirst();
+    Id mark = peer.apply(new Operation.AddMark(node, new Mark(1, 3, "x", Map.of()), null));
+    Id join = peer.undoEdit(peer.apply(new Operation.SplitText(node, 2, null)));
+    assertThat(describeParagraphs(peer)).containsExactly("abcd[1-3]");
+    Id redo = peer.undoEdit(join);
+    assertThat(describeParagraphs(peer)).containsExactly("ab[1-2]", "cd[0-1]");
+    peer.undoEdit(redo);
+    peer.undoEdit(mark);
+    assertThat(describeParagraphs(peer)).containsExactly("abcd[]");
+  }
+
+  private static Peer createPeer() {
+    Peer peer = new Peer(Map.of(), 0);
+    NodeContent paragraph = new NodeContent("para", "", "abcd", Map.of(), List.of(), List.of());
+    peer.apply(
+        new Operation.Insert(
+            null,
+            Position.LAST,
+            new NodeContent("section", "", "", Map.of(), List.of(), List.of(paragraph))));
+    return peer;
+  }
+
+  private static void runHistory(int seed) {
+    Random random = new Random(seed);
+    Peer peer = createPeer();
+    Deque<Step> undoStack = new ArrayDeque<>();
+    Deque<Step> redoStack = new ArrayDeque<>();
+    List<Object> log = new ArrayList<>();
+    int stepCount = 3 + seed % 25;
+    for (int index = 0; index < stepCount || !undoStack.isEmpty(); index++) {
+      int choice = index < stepCount ? random.nextInt(10) : 0;
+      Deque<Step> source = choice < 3 ? undoStack : redoStack;
+      List<String> state = describeParagraphs(peer);
+      if (choice < 4 && !source.isEmpty()) {
+        Step step = source.pop();
+        (choice < 3 ? redoStack : undoStack).push(new Step(peer.undoEdit(step.edit()), state));
+        log.add(choice < 3 ? "undo" : "redo");
+        assertThat(describeParagraphs(peer))
+            .as("seed %d: %s", seed, log)
+            .isEqualTo(step.previousState());
+      } else {
+        undoStack.push(new Step(peer.apply(createOperations(peer, random, index)), state));
+        redoStack.clear();
+        log.add(describeParagraphs(peer));
+      }
+    }
+  }
+
+  private static Operation[] createOperations(Peer peer, Random random, int stepIndex) {
+    List<Id> paragraphs = peer.document.getChildren(peer.document.getRootId());
+    Id node = paragraphs.get(random.nextInt(paragraphs.size()));
+    int length = peer.document.getNode(node).text().length();
+    int from = random.nextInt(length + 1);
+    int to = from + random.nextInt(Math.min(2, length - from) + 1);
+    String text = Character.toString('A' + stepIndex);
+    Operation replacement = new Operation.Splice(node, from, to - from, text, null);
+    return switch (random.nextInt(5)) {
+      case 0 -> new Operation[] {new Operation.SplitText(node, from, null)};
+      case 1 ->
+          new Operation[] {
+            replacement, new Operation.AddMark(node, new Mark(from, from + 1, "x", Map.of()), null)
+          };
+      case 2 -> new Operation[] {new Operation.Splice(node, from, to - from, "", null)};
+      case 3 ->
+          new Operation[] {
+            new Operation.Splice(node, from, to - from, "", null),
+            new Operation.SplitText(node, from, null)
+          };
+      default -> new Operation[] {replacement};
+    };
+  }
+
+  private static List<String> describeParagraphs(Peer peer) {
+    List<String> descriptions = new ArrayList<>();
+    for (Id id : peer.document.getChildren(peer.document.getRootId())) {
+      NodeView node = peer.document.getNode(id);
+      descriptions.add(
+          node.text() + node.marks().stream().map(mark -> mark.from() + "-" + mark.to()).toList());
+    }
+    return descriptions;
+  }
+}
