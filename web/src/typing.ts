@@ -1,8 +1,8 @@
 /**
  * Schedules background rendering around typing. A browser paints a key at once only if it has
  * painted nothing else in the current display interval; otherwise the key waits up to 17 ms. So
- * while the user types, other updates start directly after a key's frame, when the next key is
- * furthest away. journal/editor-keystroke.md has the measurements.
+ * while the user types, the page is updated directly after a key's frame, when the next key is
+ * furthest away, and the shell waits for a pause. journal/editor-keystroke.md has the measurements.
  */
 
 /** Typing has paused once no key has followed for this long. */
@@ -10,13 +10,17 @@ const PAUSE_MILLIS = 250;
 /** Updates may still start this long after a key's frame. */
 const GAP_MILLIS = 5;
 
+/** Leaves the processor to the compositor, which finishes the key's frame on other threads. */
+const COMMIT_MILLIS = 2;
+/** Continuous typing holds an update back for at most this long. */
+const MAX_DEFERRAL_MILLIS = 2000;
+
 let pauseTimer: ReturnType<typeof setTimeout> | undefined;
 let gapEndMillis = 0;
 const gapWaiters: (() => void)[] = [];
-const pauseWaiters: (() => void)[] = [];
 
-function resolveWaiters(waiters: (() => void)[]): void {
-  for (const resolve of waiters.splice(0)) resolve();
+function resolveWaiters(): void {
+  for (const resolve of gapWaiters.splice(0)) resolve();
 }
 
 function handleKey(): void {
@@ -24,14 +28,13 @@ function handleKey(): void {
   clearTimeout(pauseTimer);
   pauseTimer = setTimeout(() => {
     pauseTimer = undefined;
-    resolveWaiters(gapWaiters);
-    resolveWaiters(pauseWaiters);
+    resolveWaiters();
   }, PAUSE_MILLIS);
   requestAnimationFrame(() =>
     setTimeout(() => {
       gapEndMillis = performance.now() + GAP_MILLIS;
-      resolveWaiters(gapWaiters);
-    }),
+      resolveWaiters();
+    }, COMMIT_MILLIS),
   );
 }
 
@@ -46,6 +49,10 @@ export async function waitForTypingGap(): Promise<void> {
   await new Promise<void>((resolve) => gapWaiters.push(resolve));
 }
 
+/** Resolves when typing pauses, or else in a gap after `MAX_DEFERRAL_MILLIS`. */
 export async function waitForTypingPause(): Promise<void> {
-  if (pauseTimer !== undefined) await new Promise<void>((resolve) => pauseWaiters.push(resolve));
+  const endMillis = performance.now() + MAX_DEFERRAL_MILLIS;
+  while (pauseTimer !== undefined && performance.now() < endMillis) {
+    await new Promise<void>((resolve) => gapWaiters.push(resolve));
+  }
 }

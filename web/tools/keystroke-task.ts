@@ -34,12 +34,17 @@ async function measureTyping(name: string, page: Page, field: Locator): Promise<
           };
           port2.postMessage(null);
         };
-        // The editor has handled the change by then: it observes mutations, which come first.
-        const recordInput = () => {
+        // The editor's own observer was created earlier, and so is called first.
+        const observer = new MutationObserver(() => {
+          observer.disconnect();
           handledMillis = performance.now();
           requestAnimationFrame(recordFrame);
-        };
-        addEventListener("input", recordInput, { once: true });
+        });
+        observer.observe(document.activeElement!, {
+          characterData: true,
+          childList: true,
+          subtree: true,
+        });
       },
       { capture: true },
     );

@@ -18,7 +18,7 @@ import { PageSession } from "./sync/session";
 import { createKeyHandler, type ActionContext } from "./view/actions";
 import { Editor } from "./view/editor";
 import { References } from "./view/references";
-import { Toolbar, type Banner } from "./view/toolbar";
+import { describeToolbar, Toolbar, type Banner } from "./view/toolbar";
 import {
   computeWindowSize,
   describeWindows,
@@ -40,6 +40,7 @@ export class SectionPage implements Page {
   private areControlsOutdated = false;
   private caretNode: NodeId | undefined;
   private shownWindows = "";
+  private shownToolbar = "";
   private lastCell: { row: NodeId; columnIndex: number } | undefined;
 
   constructor(
@@ -327,7 +328,12 @@ export class SectionPage implements Page {
   private showControls(): void {
     const { caret, selection } = this.editor;
     this.areControlsOutdated = false;
-    render(<Toolbar context={this.context} banner={this.createBanner()} />, this.header);
+    const banner = this.createBanner();
+    const toolbar = describeToolbar(this.context, banner);
+    if (toolbar !== this.shownToolbar) {
+      render(<Toolbar context={this.context} banner={banner} />, this.header);
+    }
+    this.shownToolbar = toolbar;
     if (!caret || !selection) return this.host.reportCursor(null);
     if (isLocalId(caret.node)) return;
     const other = this.editor.getRange()!.find((end) => end.offset !== caret.offset) ?? caret;
@@ -349,6 +355,7 @@ export class SectionPage implements Page {
     const deleter = this.deleters.get(node.id);
     const deletion = deleter ? `${deleter} deleted this ${name}.` : `This ${name} was deleted.`;
     return {
+      node: node.id,
       tone: deleted ? "deleted" : "retained",
       message: deleted
         ? `${deletion} Its text and what you type here are kept, but are not in the manual until you restore it.`

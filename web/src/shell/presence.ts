@@ -2,6 +2,7 @@ import { computed, signal, type ReadonlySignal } from "@preact/signals";
 import { createRandomKey, type ApiClient } from "../api/client";
 import type { NodeId, NodeLocation, Presence } from "../api/types";
 import type { Collaborator, Cursor } from "../page-contract";
+import { waitForTypingGap } from "../typing";
 import { preferences } from "./preferences";
 import { RefreshLoop } from "./scheduling";
 import { formatAuthor } from "./wording";
@@ -61,6 +62,7 @@ export class PresenceTracker {
   private readonly publisher = new RefreshLoop(
     () => this.publish(this.path.value),
     POLL_INTERVAL_MILLIS,
+    waitForTypingGap,
   );
   private sequence = 0;
   private revision = "";
@@ -83,7 +85,11 @@ export class PresenceTracker {
     announcement.subscribe(() => this.announce());
     setInterval(() => this.announce(), HEARTBEAT_INTERVAL_MILLIS);
     addEventListener("pagehide", () => void this.publish([]).catch(() => {}));
-    const poller = new RefreshLoop(() => this.readPeople(), POLL_INTERVAL_MILLIS / 2);
+    const poller = new RefreshLoop(
+      () => this.readPeople(),
+      POLL_INTERVAL_MILLIS / 2,
+      waitForTypingGap,
+    );
     setInterval(() => document.hidden || poller.requestRefresh(), POLL_INTERVAL_MILLIS);
   }
 

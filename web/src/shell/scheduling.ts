@@ -1,5 +1,5 @@
 import { ApiError } from "../api/client";
-import { waitForTypingGap } from "../typing";
+import { waitForTypingPause } from "../typing";
 
 const RETRY_DELAY_MILLIS = 400;
 
@@ -40,6 +40,7 @@ export class RefreshLoop {
   constructor(
     private readonly task: () => Promise<void>,
     private readonly minIntervalMillis: number,
+    private readonly waitForTyping = waitForTypingPause,
   ) {}
 
   requestRefresh(): void {
@@ -57,7 +58,7 @@ export class RefreshLoop {
   private async runWhileOutdated(): Promise<void> {
     this.isRunning = true;
     while (this.isOutdated) {
-      await waitForTypingGap();
+      await this.waitForTyping();
       this.isOutdated = this.isUrgent = false;
       const startMillis = performance.now();
       try {

@@ -50,7 +50,10 @@ function SharingIndicator({ status }: { status: PeerStatus }) {
   if (status.unsentEditCount === 0) {
     return (
       <Indicator id="unsent-count" icon="upload" tone="neutral">
-        All saved edits are also on another computer
+        {/* A manual that was just imported has no unsent edits, but no copy either. */}
+        {status.connectedPeerCount > 0
+          ? "All saved edits are also on another computer"
+          : "No edits are waiting to be sent"}
       </Indicator>
     );
   }

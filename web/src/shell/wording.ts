@@ -1,5 +1,6 @@
 import { ApiError } from "../api/client";
 import type { EditOrigin } from "../api/types";
+import { formatWords } from "../page/model/vocabulary";
 
 const TYPE_NAMES = new Map([
   ["para", "paragraph"],
@@ -8,6 +9,9 @@ const TYPE_NAMES = new Map([
   ["listitem", "list item"],
   ["itemizedlist", "list"],
   ["orderedlist", "list"],
+  ["colspec", "column"],
+  ["tgroup", "table"],
+  ["identAndStatusSection", "document information"],
 ]);
 
 const ERROR_MESSAGES = new Map([
@@ -20,7 +24,7 @@ const ERROR_MESSAGES = new Map([
 ]);
 
 export function describeType(type: string): string {
-  return TYPE_NAMES.get(type) ?? type;
+  return TYPE_NAMES.get(type) ?? formatWords(type);
 }
 
 export function describeError(error: unknown): string {

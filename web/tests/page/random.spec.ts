@@ -122,8 +122,12 @@ for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
       await waitUntilSaved(page);
       expect(await describePage(page), user.actions.slice(-12).join(" ")).toEqual(predicted);
     }
-    abilities.canRunTableCommands = true;
-    for (let step = 0; step < 50; step++) await user.runAction();
+    abilities.canRunTableCommands = abilities.canUndo = true;
+    for (let step = 0; step < 70; step++) {
+      await user.runAction();
+      // The page cannot predict an undo, and no person acts before its result is shown.
+      if (/^Control\+[yz]$/.test(user.actions.at(-1)!)) await waitUntilSaved(page);
+    }
     const revertAll = async (name: string) => {
       const button = page.getByRole("button", { name, exact: true });
       await waitUntilSaved(page);

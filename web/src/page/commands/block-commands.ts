@@ -3,11 +3,19 @@ import type { NewNode } from "../../api/types";
 import { createTextPosition, type Position } from "../model/anchors";
 import { getParent, getSiblingId, listChildren, listPath } from "../model/page-model";
 import type { PageNode } from "../model/page-model";
-import { getRole, isAdmonition } from "../model/vocabulary";
+import { getRole } from "../model/vocabulary";
 import type { LocalNode } from "../sync/intents";
 import type { Command, Draft } from "./draft";
 
 export const PARAGRAPH: NewNode = { type: "para" };
+
+const SECTION_PARENT_TYPES = new Set(["body", "conbody", "refbody", "description"]);
+/** Besides sections, the elements of DITA and S1000D that hold any block. */
+const CONTAINER_TYPES = new Set(
+  "body conbody refbody prereq context result postreq description commonInfo proceduralStep".split(
+    " ",
+  ),
+);
 
 const createRow = (): NewNode => ({
   type: "row",
@@ -57,7 +65,7 @@ export function insertBlocks(draft: Draft, blocks: NewNode[]): LocalNode[] {
 
 /** Adds a paragraph at the end of the section's own content, before its subsections. */
 export const appendParagraph: Command = (draft) => {
-  const section = draft.getNode(draft.model.section);
+  const section = findBody(draft, draft.getNode(draft.model.section));
   const last = listChildren(draft.model, section).findLast((child) => !child.isSection);
   draft.setCaret(findStart(draft.insertNode(section.id, last?.id ?? null, PARAGRAPH)));
 };
@@ -65,7 +73,8 @@ export const appendParagraph: Command = (draft) => {
 /** Starts a subsection after the caret's block; the blocks that follow move into it. */
 export function insertHeading(draft: Draft, content: NewNode[] = []): LocalNode[] {
   const path = listPath(draft.model, draft.node.id);
-  const section = path.find((node) => node.isSection) ?? path.at(-1)!;
+  const section =
+    path.find(({ isSection, type }) => isSection || SECTION_PARENT_TYPES.has(type)) ?? path.at(-1)!;
   const blocks = listChildren(draft.model, section).filter((child) => !child.isSection);
   const previous = path[path.indexOf(section) - 1];
   const following = previous ? blocks.slice(blocks.indexOf(previous) + 1) : [];
@@ -102,18 +111,18 @@ export function moveBlock(draft: Draft, direction: -1 | 1): void {
 
 /** Makes a step a substep of the one before it. */
 export const indentStep: Command = (draft) => {
-  const { node } = draft;
-  if (node.type !== "step" || node.state !== "live") return false;
-  const previous = draft.model.nodes.get(getSiblingId(draft.model, node, -1) ?? "");
-  if (previous?.type !== "step") return false;
-  draft.applyOperation({ op: "move", node: node.id, parent: previous.id });
+  const step = findBlock(draft);
+  if (!isStep(step) || step.state !== "live") return false;
+  const previous = draft.model.nodes.get(getSiblingId(draft.model, step, -1) ?? "");
+  if (!isStep(previous)) return false;
+  draft.applyOperation({ op: "move", node: step.id, parent: previous.id });
 };
 
 export const outdentStep: Command = (draft) => {
-  const { node } = draft;
-  const parent = getParent(draft.model, node);
-  if (node.type !== "step" || node.state !== "live" || parent?.type !== "step") return false;
-  draft.applyOperation({ op: "move", node: node.id, parent: parent.parent!, after: parent.id });
+  const step = findBlock(draft);
+  const parent = step && getParent(draft.model, step);
+  if (!isStep(step) || step.state !== "live" || !isStep(parent)) return false;
+  draft.applyOperation({ op: "move", node: step.id, parent: parent.parent!, after: parent.id });
 };
 
 /** Deletes `block`, and puts the caret at the end of the field before it. */
@@ -125,14 +134,35 @@ export function deleteBlock(draft: Draft, block: PageNode): void {
 }
 
 /** Returns the innermost paragraph, step, note or row at the caret. */
-export function findBlock(draft: Draft): PageNode | undefined {
-  const block = listPath(draft.model, draft.node.id).find((node) => getRole(node) !== "entry");
+function findBlock(draft: Draft): PageNode | undefined {
+  const path = listPath(draft.model, draft.node.id).filter((node) => getRole(node) !== "entry");
+  const [block, parent] = path;
+  // An imported step or cell holds its text in a first paragraph, which stands for it.
+  const isLeading =
+    block &&
+    parent &&
+    getRole(block) === "paragraph" &&
+    getSiblingId(draft.model, block, -1) === null;
+  if (isLeading && (parent.cells || (getRole(parent) === "item" && !parent.text))) return parent;
   return block?.isSection ? undefined : block;
 }
 
+/** Returns the node that holds the blocks of `node`: in DITA and S1000D, a descendant. */
+function findBody(draft: Draft, node: PageNode): PageNode {
+  const isTopic = ({ type, isCollapsed }: PageNode) =>
+    "href" in node.attributes && !isCollapsed && /^(topic|concept|task|reference)$/.test(type);
+  const inner = listChildren(draft.model, node).find(
+    (child) => SECTION_PARENT_TYPES.has(child.type) || child.type === "content" || isTopic(child),
+  );
+  return inner ? findBody(draft, inner) : node;
+}
+
+function isStep(node: PageNode | undefined): node is PageNode {
+  return node?.type === "step" || node?.type === "proceduralStep";
+}
+
 function isContainer(node: PageNode): boolean {
-  const role = getRole(node);
-  return role === "section" || (/body$/.test(node.type) && role !== "rows" && !isAdmonition(role));
+  return getRole(node) === "section" || CONTAINER_TYPES.has(node.type);
 }
 
 function findStart(node: LocalNode): Position {

@@ -76,6 +76,11 @@ export const splitBlock: Command = (draft) => {
     insertBlock(draft, PARAGRAPH);
     return draft.applyOperation({ op: "delete", node: (empty ?? node).id });
   }
+  // A DITA step has exactly one command.
+  if (node.type === "cmd" && isAtEnd && node.text !== "") {
+    const step = draft.insertNode(parent.parent!, parent.id, { type: parent.type });
+    return draft.setCaret(createTextPosition(step.id, 0));
+  }
   // An imported step holds its text in paragraphs; a second Enter starts the next step.
   if (isEmptyLast && getRole(parent) === "item" && parent.children.length > 1) {
     const item = draft.insertNode(parent.parent!, parent.id, { type: parent.type });
@@ -86,7 +91,12 @@ export const splitBlock: Command = (draft) => {
     draft.refusal = "Restore this text before you split it.";
     return;
   }
-  draft.setCaret(createTextPosition(draft.splitText(from), 0));
+  // Nodes that were split from one node share its key space, which grows with each split.
+  const isNewNode = isAtEnd && Object.keys(node.attributes).length === 0;
+  const next = isNewNode
+    ? draft.insertNode(parent.id, node.id, { type: node.type }).id
+    : draft.splitText(from);
+  draft.setCaret(createTextPosition(next, 0));
 };
 
 function leaveLabel(draft: Draft): void {

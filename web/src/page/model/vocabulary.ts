@@ -27,14 +27,14 @@ const TYPES_BY_ROLE: Partial<Record<Role, string>> = {
   caution: "caution",
   warning: "warning danger hazardstatement",
   steps: "procedure orderedlist substeps steps ol mainProcedure sequentialList",
-  list: "itemizedlist simplelist ul randomList",
-  item: "step listitem member li substep proceduralStep listItem",
+  list: "itemizedlist simplelist ul randomList choices",
+  item: "step listitem member li choice substep proceduralStep listItem",
   table: "table informaltable simpletable tgroup",
   rows: "thead tbody tfoot",
   row: "row strow sthead tr",
   entry: "entry stentry td th",
   comment: "#comment remark draft-comment",
-  hidden: "#pi colspec spanspec",
+  hidden: "#pi colspec spanspec reltable",
 };
 
 const ROLES = new Map(
@@ -104,5 +104,10 @@ export function describeType(type: string): string {
   if (role === "paragraph" || role === "listing" || role === "row") return role;
   if (role === "entry") return "cell";
   if (role === "list" || type === "orderedlist") return "list";
-  return type === "listitem" ? "list item" : type;
+  return type === "listitem" ? "list item" : formatWords(type);
+}
+
+/** Splits an element's name, such as "proceduralStep", into words. */
+export function formatWords(name: string): string {
+  return name.replace("#", "").replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
 }

@@ -2,7 +2,7 @@
  * Joins the ProseMirror view to the session. Input becomes intents; the document is then rendered
  * from the session's model. The selection is kept as anchors, so it follows its text anywhere.
  */
-import type { Node } from "prosemirror-model";
+import { Fragment, type Node } from "prosemirror-model";
 import { EditorState, NodeSelection, Selection, TextSelection } from "prosemirror-state";
 import type { Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
@@ -156,7 +156,8 @@ export class Editor {
     if (this.composition && !base) return;
     const transaction = base ?? this.view.state.tr;
     // Nothing may replace the text under an open composition.
-    const doc = this.composition ? transaction.doc : this.renderDocument();
+    const isCurrent = this.composition !== null || (base !== undefined && this.showsTyping(base));
+    const doc = isCurrent ? transaction.doc : this.renderDocument();
     if (!doc.eq(transaction.doc)) {
       transaction.replaceWith(0, transaction.doc.content.size, doc.content);
     }
@@ -171,20 +172,29 @@ export class Editor {
       if (!selection.eq(transaction.selection)) transaction.setSelection(selection);
       this.decorations = createDecorations(this.session.model, this.index, this.collaborators);
     }
-    if (scrollsToCaret && !this.isCaretHidden) transaction.scrollIntoView();
+    // The browser scrolls to what it has typed itself.
+    if (scrollsToCaret && !base && !this.isCaretHidden) transaction.scrollIntoView();
     this.view.updateState(this.view.state.apply(transaction));
     this.view.dom.classList.toggle("page-caret-hidden", this.isCaretHidden);
     this.listener.onUpdate();
   }
 
   private renderDocument(): Node {
+    return this.createRenderer().renderDocument();
+  }
+
+  private createRenderer(): PageRenderer {
     const caret = this.caret ?? undefined;
-    return new PageRenderer(
-      this.session.model,
-      this.references,
-      caret,
-      this.cache,
-    ).renderDocument();
+    return new PageRenderer(this.session.model, this.references, caret, this.cache);
+  }
+
+  /** Whether the browser's own change to the caret's text is already what the model holds. */
+  private showsTyping({ selection }: Transaction): boolean {
+    const { parent } = selection.$head;
+    const node = this.session.model.nodes.get(this.caret?.node ?? "");
+    if (!node || parent.attrs.node !== node.id || parent.attrs.field !== "text") return false;
+    const inline = this.createRenderer().renderInline(node.text, node.marks);
+    return parent.content.eq(Fragment.fromArray(inline));
   }
 
   private createViewSelection(doc: Node): Selection {

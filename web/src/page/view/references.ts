@@ -1,6 +1,6 @@
 import { ApiError, type ApiClient } from "../../api/client";
 import type { EditEvent, NodeId, NodeSummary } from "../../api/types";
-import { waitForTypingGap } from "../../typing";
+import { waitForTypingPause } from "../../typing";
 import { isLocalId } from "../sync/intents";
 import type { ReferenceSource } from "./render";
 
@@ -42,7 +42,8 @@ export class References implements ReferenceSource {
   scheduleRefresh(delayMillis = REFRESH_DELAY_MILLIS): void {
     if (delayMillis === 0) clearTimeout(this.timer);
     else if (this.timer !== undefined) return;
-    this.timer = setTimeout(() => void this.refresh(), delayMillis);
+    const isDeferrable = delayMillis > 0;
+    this.timer = setTimeout(() => void this.refresh(isDeferrable), delayMillis);
   }
 
   private lookUp<Value>(cache: Map<string, Value | undefined>, key: string): Value | undefined {
@@ -53,8 +54,8 @@ export class References implements ReferenceSource {
     return cache.get(key);
   }
 
-  private async refresh(): Promise<void> {
-    await waitForTypingGap();
+  private async refresh(isDeferrable: boolean): Promise<void> {
+    if (isDeferrable) await waitForTypingPause();
     this.timer = undefined;
     try {
       const [hasNewAnchor, hasNewSummary] = [await this.readAnchors(), await this.readSummaries()];

@@ -6,6 +6,7 @@ import { listChildren, OBJECT_CHARACTER } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
 import { describeType, getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary";
 import type { Role } from "../model/vocabulary";
+import { describeElement, describeObject } from "./opaque-markup";
 import type { RenderCache } from "./render-cache";
 import { schema, type DomAttributes } from "./schema";
 
@@ -19,9 +20,10 @@ export interface ReferenceSource {
 }
 
 const REFERENCE_TYPES = new Set(["xref", "link", "internalRef"]);
-const LABEL_PLACEHOLDERS: Partial<Record<Role, string>> = { section: "Untitled section" };
 
 export class PageRenderer {
+  private readonly stepNumbers = new Map<NodeId, string>();
+
   /** `caret` is the field that stays on the page even if it has become empty. */
   constructor(
     private readonly model: PageModel,
@@ -45,18 +47,35 @@ export class PageRenderer {
     const isLeaf = holdsText(role) && node.children.length === 0 && !node.missing;
     if (!isLeaf || text.includes(OBJECT_CHARACTER)) return create();
     const markup = marks.length > 0 && JSON.stringify(marks);
-    const inputs = [type, role, label, text, state, markup, this.hasCaret(node, "label")];
+    const inputs: unknown[] = [
+      type,
+      role,
+      label,
+      text,
+      state,
+      markup,
+      this.hasCaret(node, "label"),
+    ];
+    inputs.push(this.stepNumbers.get(id));
     return this.cache.getValue(id, inputs, create);
   }
 
   private createNodes(node: PageNode, role: Role, level: number): Node[] {
     if (role === "hidden") return [];
     if (node.isCollapsed) {
-      const text = `${this.getNumber(node)}\u2002${node.label || "Untitled section"}`.trim();
+      const text =
+        `${this.getNumber(node)}\u2002${node.label || this.getImplicitTitle(node)}`.trim();
       const dom = { role: "link", "data-action": "open", "data-target": node.id };
       return [createStub("page-link", text, { ...dom, "data-state": node.state })];
     }
-    const childLevel = role === "section" ? level + 1 : level;
+    // An entry of a DITA map has no heading of its own; its topic has.
+    const isMapEntry =
+      role === "section" &&
+      !node.label &&
+      (node.attributes.href ?? node.attributes.keyref) !== undefined &&
+      listChildren(this.model, node).some((child) => child.isSection && child.label);
+    const childLevel = role === "section" && !isMapEntry ? level + 1 : level;
+    this.numberSteps(node, role);
     const children = node.columns
       ? this.renderTable(node, childLevel)
       : this.renderChildren(
@@ -65,11 +84,15 @@ export class PageRenderer {
           (stub) => stub,
         );
     const content: Node[] = [];
-    const hasTitle = role === "section" || node.type === "table" || node.type === "procedure";
+    const hasTitle =
+      (role === "section" && !isMapEntry) ||
+      node.type === "table" ||
+      (node.type === "procedure" &&
+        !listChildren(this.model, node).some(({ type }) => type === "mainProcedure"));
     if (node.label || hasTitle || this.hasCaret(node, "label")) {
       content.push(this.renderLabel(node, role, level));
     }
-    const dom = getNodeAttributes(node, role);
+    const dom = { ...getNodeAttributes(node, role), "data-step": this.stepNumbers.get(node.id) };
     if (node.text || (holdsText(role) && children.length === 0) || this.hasCaret(node, "text")) {
       const tag = role === "listing" ? "pre" : "p";
       const inline = this.renderInline(node.text, node.marks);
@@ -80,8 +103,22 @@ export class PageRenderer {
       content.push(field);
     }
     content.push(...children);
+    if (content.length === 0 && node.children.length > 0) return []; // All of them are hidden.
     if (content.length === 0) return [createStub("page-element", describeElement(node), dom)];
     return [schema.nodes.container.create({ dom }, content)];
+  }
+
+  /** Numbers the steps in `parent`: 1, 2, 3, and a, b, c for the substeps of a numbered step. */
+  private numberSteps(parent: PageNode, role: Role): void {
+    if (role !== "steps" && role !== "item") return;
+    const usesLetters = role === "item" && !/[a-z]/.test(this.stepNumbers.get(parent.id) ?? "");
+    let count = parent.window?.from ?? 0;
+    for (const child of listChildren(this.model, parent)) {
+      if (getRole(child) !== "item") continue;
+      const letter = usesLetters && count < 26 && String.fromCharCode(97 + count);
+      count++;
+      this.stepNumbers.set(child.id, letter || String(count));
+    }
   }
 
   private renderLabel(node: PageNode, role: Role, level: number): Node {
@@ -89,7 +126,7 @@ export class PageRenderer {
       class: "page-label",
       "data-label": node.id,
       "data-number": (role === "section" && this.getNumber(node)) || undefined,
-      "data-placeholder": LABEL_PLACEHOLDERS[role] ?? "Title (optional)",
+      "data-placeholder": role === "section" ? this.getImplicitTitle(node) : "Title (optional)",
     };
     const tag = role === "section" ? `h${Math.min(level, 6)}` : "p";
     const content = node.label ? schema.text(node.label) : null;
@@ -165,7 +202,7 @@ export class PageRenderer {
     });
   }
 
-  private renderInline(text: string, marks: readonly Mark[]): Node[] {
+  renderInline(text: string, marks: readonly Mark[]): Node[] {
     if (marks.length === 0 && !text.includes(OBJECT_CHARACTER)) {
       return text ? [schema.text(text)] : [];
     }
@@ -195,9 +232,12 @@ export class PageRenderer {
     const { type = "object", attributes = {} } = mark ?? {};
     const name = attributes.linkend ?? attributes.internalRefId;
     if (!REFERENCE_TYPES.has(type) || (attributes["keel-target"] ?? name) === undefined) {
-      const title = attributes["keel-object"]?.replace(/<[^>]*>/g, " ").trim() || type;
-      const dom = { class: "page-object", title };
-      return schema.nodes.object.create({ tag: "span", text: type.replace("#", ""), dom });
+      const { text, title } = describeObject(type, attributes);
+      return schema.nodes.object.create({
+        tag: "span",
+        text,
+        dom: { class: "page-object", title },
+      });
     }
     const id = attributes["keel-target"] ?? this.references.findAnchor(name!);
     const target = typeof id === "string" ? this.references.getSummary(id) : id;
@@ -217,13 +257,18 @@ export class PageRenderer {
     return this.references.getSummary(node.id)?.number ?? "";
   }
 
+  /** The peer knows an entry of a DITA map by its topic or its navigation title. */
+  private getImplicitTitle(node: PageNode): string {
+    const hasSource = ["href", "keyref", "navtitle"].some((name) => name in node.attributes);
+    return (hasSource && this.references.getSummary(node.id)?.title) || "Untitled section";
+  }
+
   private hasCaret(node: PageNode, field: Field["field"]): boolean {
     return this.caret !== undefined && isSameField(this.caret, { node: node.id, field });
   }
 }
 
 function getNodeAttributes(node: PageNode, role: Role): DomAttributes {
-  const isNumbered = role === "steps" && node.window;
   return {
     // A note whose title is only its severity needs no second caption.
     class:
@@ -234,7 +279,6 @@ function getNodeAttributes(node: PageNode, role: Role): DomAttributes {
     "data-type": node.type,
     "data-state": node.state,
     role: isAdmonition(role) ? "note" : undefined,
-    style: isNumbered ? `counter-reset: step ${node.window!.from}` : undefined,
   };
 }
 
@@ -253,11 +297,6 @@ function renderMissing(node: PageNode, isHere: (after: NodeId | null) => boolean
       const dom = { "data-action": "restore", "data-target": id };
       return createStub("page-missing", text, dom, "Restore");
     });
-}
-
-function describeElement({ type, attributes }: PageNode): string {
-  const detail = attributes.fileref ?? attributes.href ?? attributes.conref;
-  return detail ? `${type}: ${detail}` : type;
 }
 
 function createStub(className: string, text: string, dom: DomAttributes = {}, button = ""): Node {

@@ -1,11 +1,24 @@
 /** The toolbars and the banner for deleted or incomplete content. */
+import type { NodeId } from "../../api/types";
 import { findCell } from "../commands/table-commands";
 import { ACTION_GROUPS, TABLE_ACTION_GROUPS, type Action, type ActionContext } from "./actions";
 
 export interface Banner {
   tone: "deleted" | "retained";
+  node: NodeId;
   message: string;
   restore: () => void;
+}
+
+/** Returns a value that changes whenever the toolbar's appearance does. */
+export function describeToolbar(context: ActionContext, banner: Banner | null): string {
+  const { caret } = context.editor;
+  const isInTable = caret !== null && findCell(context.session.model, caret.node) !== undefined;
+  const groups = [...ACTION_GROUPS, ...(isInTable ? Object.values(TABLE_ACTION_GROUPS) : [])];
+  const states = groups
+    .flat()
+    .map((action) => [action.isEnabled?.(context) ?? caret !== null, action.isPressed?.(context)]);
+  return JSON.stringify([states, banner]);
 }
 
 /** One tab stop; the arrows move between buttons, and Escape returns to the text. */

@@ -1,4 +1,4 @@
-import { signal } from "@preact/signals";
+import { computed, signal } from "@preact/signals";
 import type { NodeId, NodeLocation, OutlineRow, OutlineWindow } from "../../api/types";
 import { isStructural } from "../navigation";
 import { RefreshLoop, retryUntilAnswered, TaskQueue } from "../scheduling";
@@ -39,11 +39,11 @@ export class OutlineModel {
   private openedId: NodeId | null = null;
 
   constructor(readonly workspace: Workspace) {
+    const shownIds = computed(() => new Set(this.window.value.rows.map(({ id }) => id)));
     workspace.events.subscribe({
       onReset: () => this.loop.requestRefresh(),
       onEdit: ({ changes }) => {
-        const isShown = (node: NodeId) => findIndex(this.window.value, node) !== null;
-        if (changes.some((change) => isStructural(change) || isShown(change.node))) {
+        if (changes.some((change) => isStructural(change) || shownIds.value.has(change.node))) {
           this.loop.requestRefresh();
         }
       },

@@ -32,7 +32,8 @@ export function Row({ editor, row, index, names, dropPosition }: RowProps) {
   const { navigation } = model.workspace;
   const isExpandable = row.childCount > 0 && row.depth > 0;
   const isRenamed = model.renamedId.value === row.id;
-  const title = row.title || `${row.isSection ? "Untitled" : "Empty"} ${describeType(row.type)}`;
+  const prefix = row.isSection ? "Untitled " : row.type === "para" && !isExpandable ? "Empty " : "";
+  const title = row.title || prefix + describeType(row.type);
 
   function toggleRow(event: MouseEvent) {
     event.stopPropagation();

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Locator {
   private static final int MAX_TITLE_LENGTH = 120;
+  private static final char OBJECT_CHARACTER = '\uFFFC';
 
   /** About 0.5 ms of reads. */
   private static final int EVENT_LOOP_READ_LIMIT = 1500;
@@ -148,15 +149,20 @@ final class Locator {
       return "";
     }
     StringBuilder number = new StringBuilder();
-    for (NodeView step : listPath(node)) {
-      Id parent = step.parent();
-      if (parent != null) {
-        if (!Sections.isSection(step)) {
-          return "";
-        }
-        Map<Id, Integer> ordinals = ordinalsByParent.computeIfAbsent(parent, this::computeOrdinals);
-        number.append(number.isEmpty() ? "" : ".").append(ordinals.get(step.id()));
+    List<NodeView> path = listPath(node);
+    NodeView owner = path.getFirst();
+    for (int index = 1; index < path.size(); index++) {
+      NodeView step = path.get(index);
+      if (Sections.isWrapper(step, path.get(index - 1))) {
+        continue;
       }
+      if (!Sections.isSection(step)) {
+        return "";
+      }
+      Map<Id, Integer> ordinals =
+          ordinalsByParent.computeIfAbsent(owner.id(), this::computeOrdinals);
+      number.append(number.isEmpty() ? "" : ".").append(ordinals.get(step.id()));
+      owner = step;
     }
     return number.toString();
   }
@@ -202,22 +208,43 @@ final class Locator {
       source = getNode(getChildren(source.id()).getFirst());
     }
     String title = source.label().isEmpty() ? source.text() : source.label();
+    if (title.isEmpty() && Sections.isSection(source) && source.state() != NodeState.DELETED) {
+      title = findTopicTitle(source);
+    }
+    title = title.replace(OBJECT_CHARACTER, '…');
     return title.length() <= MAX_TITLE_LENGTH
         ? title
         : title.substring(0, alignIndex(title, MAX_TITLE_LENGTH)) + "…";
   }
 
+  /** An entry of a DITA map is known by its topic, which only its metadata may precede. */
+  private String findTopicTitle(NodeView entry) {
+    return getChildren(entry.id()).stream()
+        .limit(2)
+        .map(this::getNode)
+        .filter(child -> Sections.isReferencedTopic(child, entry))
+        .map(NodeView::label)
+        .findFirst()
+        .orElse(entry.attributes().getOrDefault("navtitle", ""));
+  }
+
   /** A walk reads the parent once, where a lookup of each child would read it each time. */
   private Map<Id, Integer> computeOrdinals(Id parent) {
     Map<Id, Integer> ordinals = new HashMap<>();
-    countReads(getChildren(parent).size());
+    List<NodeView> path = new ArrayList<>();
     document.walkSubtree(
         parent,
         (node, depth) -> {
-          if (depth == 1 && Sections.isSection(node)) {
+          countReads(1);
+          path.subList(depth, path.size()).clear();
+          path.add(node);
+          if (depth == 0 || Sections.isWrapper(node, path.get(depth - 1))) {
+            return true;
+          }
+          if (Sections.isSection(node)) {
             ordinals.put(node.id(), ordinals.size() + 1);
           }
-          return depth == 0;
+          return false;
         });
     return ordinals;
   }

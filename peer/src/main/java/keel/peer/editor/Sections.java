@@ -8,11 +8,31 @@ public final class Sections {
   private static final Set<String> TYPES =
       Set.of(
           ("set book part chapter appendix preface article glossary refentry section sect1 sect2"
-                  + " sect3 sect4 sect5 simplesect topic concept task reference topicref dmodule"
-                  + " pmEntry levelledPara")
+                  + " sect3 sect4 sect5 simplesect topic concept task reference topicref topichead"
+                  + " dmodule pmEntry levelledPara")
               .split(" "));
 
+  private static final Set<String> TOPIC_TYPES = Set.of("topic", "concept", "task", "reference");
+
+  /** DITA and S1000D put these between a section and its subsections. */
+  private static final Set<String> WRAPPER_TYPES =
+      Set.of("topicgroup", "body", "conbody", "refbody", "taskbody", "content", "description");
+
   private Sections() {}
+
+  /**
+   * Returns whether {@code node} is the DITA topic that its {@code parent}, in a map, refers to.
+   */
+  static boolean isReferencedTopic(NodeView node, NodeView parent) {
+    return TOPIC_TYPES.contains(node.type())
+        && isSection(parent)
+        && (parent.attributes().containsKey("href") || parent.attributes().containsKey("keyref"));
+  }
+
+  /** Returns whether the sections in {@code node} are numbered as those of its {@code parent}. */
+  static boolean isWrapper(NodeView node, NodeView parent) {
+    return WRAPPER_TYPES.contains(node.type()) || isReferencedTopic(node, parent);
+  }
 
   public static boolean isSection(NodeView node) {
     return node.parent() == null || TYPES.contains(node.type());
