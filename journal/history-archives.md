@@ -45,7 +45,29 @@ result, and scans only if they do not fill the page: 2.2 s in a new JVM, then 0.
 ## Exporting the memory area
 
 An export with `scope=all` wrote half of 1,257,000 deleted nodes in 200 s. It visits them in tree order,
-so nearly every lookup decompressed a block in each segment. A snapshot with over 2,000 deleted roots now
-reads the segments once and keeps the records until it is dropped. With 119,650 deleted nodes, `keel
+so nearly every lookup decompressed a block in each segment. A snapshot with over 2,000 deleted roots then
+read the segments once and kept the records until it is dropped. With 119,650 deleted nodes, `keel
 export --scope all` went from 13.2 s and 133 MB to 3.3 s and 211 MB, with the same bytes (one run each;
-the second build also has the JVM options of `batch-speed.md`). It was not timed again at the larger size.
+the second build also has the JVM options of `batch-speed.md`). At 1,462,000 deleted nodes,
+five peers that exported at once held 430 to 715 MB each.
+
+The export now streams. A profile showed that the walk itself is nearly sequential, since roots come in
+order of id and a subtree has consecutive ids. The random reads came from two other places. Each deleted
+member of a split family loaded all unlisted nodes of that family, and each root decoded its parent, with the
+whole child list, twice. One pass in stored order now groups the unlisted nodes by parent, at 16 bytes each,
+and decodes each family once.
+
+| `keel export --scope all`, 1,847,000 nodes, first compiler tier, busy cores | CPU time | Peak resident |
+| --- | --- | --- |
+| No records on the heap, 2,048 cached parents | 62 s | 1,267 MB, without a heap limit |
+| **Grouped by parent in one pass** | 33 s | 314 MB with `-Xmx150m`, mapped files included |
+
+The bytes equal those of the earlier export. Decompression is still a quarter of the time: a section that
+was deleted late has children from all over the history.
+
+## Lookups in the memory area
+
+Edits to deleted nodes were 28% of a heavy shift's merge. A miss decompressed the keys of a block in every
+segment, and released the block's pages with a system call. The keys are now stored uncompressed, pages are
+released after 128 reads or one second, and blocks are 8 KB. The segments grew by 6%. These three landed
+together, and their effect on that merge was not measured.

@@ -35,3 +35,37 @@ These landed together and were not measured apart; docs/history.md has the resul
 Thirty empty peers with one invitation, started at once at a load average of 74 to 83 on 32 cores: the
 first four could edit after 7.8 s and the last after 17.5 s. The inviter sent 9 of the 30 copies, and
 seven of the joiners the rest.
+
+After the transcoding of `history-record-size.md`, `keel-bench joiners` ran three times on 23 cores at a
+load average of 35 to 40. The median joiner could edit after 4.5 to 5.5 s and the last after 6.2 to 6.9 s.
+The inviter sent 23 to 29% of the bytes, and 10 to 14 peers were sources.
+
+## Paying for the transcoding
+
+Coding by field costs more CPU than it saves on a LAN, so it runs on up to four workers on each side. The
+receiver decodes five chunks at once to finished table blocks, and one task at a time appends them. That
+reverses the rejection above: with the new codec, the receiver does limit a join.
+
+The first version spent a third of the transfer in young collections. The chunks in progress held about
+10 MB, more than the survivor spaces, so every array was copied and promoted: 100 MB in one join. The arrays
+of a chunk are now reused, and held weakly, so that the next full collection frees them.
+
+| From the first to the last block written, median of four | New import | 5,700,000 edits |
+| --- | --- | --- |
+| New arrays | 224 ms | 458 ms |
+| **Reused arrays** | 176 ms | 348 ms |
+
+Two designs were considered and not built:
+
+- **Editing before the keys of the text have arrived.** It is the only way to a factor of 1.25 in bytes. But
+  a splice needs its paragraph's keys, so a joiner whose source died in those 60 ms would have to refuse
+  edits, or keep them as intentions against a state that no other checkpoint has.
+- **Keeping the encoded oldest table at the source.** The newer tables would follow with their superseded
+  records, which is up to a third more bytes.
+
+## Killing real processes
+
+`KillAtEachStepTest` first numbered the storage steps of a process, and killed one process for each number.
+A checkpoint and the fetch of old edits run concurrently, so the numbers shifted between processes, and one
+run never reached the rename of an archive file. Steps are now named by operation, kind of file and
+occurrence. Neither version found a fault in the product.

@@ -23,7 +23,7 @@ import picocli.CommandLine.ScopeType;
 /** The entry point of {@code bin/keel-bench}. The exit status is 0 only if every check passed. */
 @Command(
     name = "keel-bench",
-    subcommands = {RunCommand.class, AgingCommand.class})
+    subcommands = {RunCommand.class, AgingCommand.class, JoinersCommand.class})
 public final class BenchMain {
   static final String SCHEDULE_DESCRIPTION =
       "START,DURATION,PERIOD,COUNT in seconds: partition i of COUNT begins at Unix time"

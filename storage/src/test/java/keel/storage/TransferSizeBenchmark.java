@@ -1,0 +1,80 @@
+package keel.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import keel.core.NodeRecord;
+import keel.core.codec.ColumnSet;
+import keel.core.codec.RecordColumns;
+import keel.core.codec.TokenDictionary;
+import keel.storage.disk.LocalDisk;
+
+/**
+ * Prints what the live part of a stopped peer's checkpoint takes in a transfer, and the order-0
+ * entropy of its columns. The only argument is the data directory. See
+ * journal/history-record-size.md.
+ */
+final class TransferSizeBenchmark {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int TEXT_COLUMN_COUNT = 4;
+  private static final List<String> GROUPS = List.of("text", "raw bits", "structure symbols");
+
+  private final long[] sentBytes = new long[GROUPS.size()];
+  private final double[] entropyBytes = new double[GROUPS.size()];
+  private int columnIndex;
+
+  private TransferSizeBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    TableStore store = Checkpoint.read(new LocalDisk(Path.of(arguments[0]))).store();
+    TokenDictionary dictionary = LiveChunks.createDictionary(store.liveTables().getLast());
+    TransferSizeBenchmark benchmark = new TransferSizeBenchmark();
+    ColumnSet columns = new ColumnSet();
+    long recordCount = 0;
+    long byRecordBytes = 0;
+    for (Iterator<NodeRecord> records = store.scanRecords(false); records.hasNext(); ) {
+      List<NodeRecord> chunk = readChunk(records);
+      recordCount += chunk.size();
+      byRecordBytes += CompressedRecords.encode(chunk).length;
+      RecordColumns.encodeRecords(chunk.iterator(), dictionary, columns);
+      benchmark.columnIndex = 0;
+      columns.forEachColumn(benchmark::addColumn);
+    }
+    System.out.printf(
+        "%d records; %d bytes in the memory area's format%n", recordCount, byRecordBytes);
+    System.out.printf("dictionary: %d bytes%n", Compression.compress(dictionary.getList()).length);
+    for (int group = 0; group < GROUPS.size(); group++) {
+      System.out.printf(
+          "%s: %d bytes, entropy %.0f%n",
+          GROUPS.get(group), benchmark.sentBytes[group], benchmark.entropyBytes[group]);
+    }
+  }
+
+  private static List<NodeRecord> readChunk(Iterator<NodeRecord> records) {
+    List<NodeRecord> chunk = new ArrayList<>();
+    for (int byteCount = 0; byteCount < CHUNK_BYTES && records.hasNext(); ) {
+      NodeRecord record = records.next();
+      byteCount += record.bytes().length;
+      if (!record.isArchivable()) {
+        chunk.add(record);
+      }
+    }
+    return chunk;
+  }
+
+  private void addColumn(byte[] bytes, int length) {
+    int group = Math.clamp(columnIndex++ - TEXT_COLUMN_COUNT + 1, 0, GROUPS.size() - 1);
+    sentBytes[group] += Math.min(length, Compression.compressFast(bytes, length).length);
+    int[] counts = new int[256];
+    for (int index = 0; index < length; index++) {
+      counts[bytes[index] & 0xff]++;
+    }
+    for (int count : counts) {
+      if (count > 0) {
+        entropyBytes[group] += count * Math.log(length / (double) count) / Math.log(2) / Byte.SIZE;
+      }
+    }
+  }
+}
