@@ -94,6 +94,22 @@ class PageApiTest {
   }
 
   @Test
+  void retryOfCompletedCommandGetsItsEditAndChangesNothing() throws Exception {
+    List<String> ids =
+        insertSection("{'type':'table','children':[" + repeatRow(FULL_ROW, 3) + "]}");
+    var request =
+        peer.createRequest("/tables/" + ids.get(1) + "/edits")
+            .header("Idempotency-Key", "delete-row")
+            .POST(
+                BodyPublishers.ofString(
+                    "{\"command\":\"deleteRow\",\"row\":\"%s\"}".formatted(ids.get(2))));
+    String first = peer.sendRequest(request).body();
+
+    assertThat(peer.sendRequest(request).body()).isEqualTo(first).contains("\"edit\"");
+    assertThat(peer.getChildren(ids.get(1))).hasSize(2);
+  }
+
+  @Test
   void longColumnIsDeletedInSeveralEditsThatUndoRestores() throws Exception {
     String rows =
         String.join(

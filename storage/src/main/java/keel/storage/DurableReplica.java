@@ -125,6 +125,15 @@ final class DurableReplica implements Replica {
   }
 
   @Override
+  public @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) {
+    try {
+      return appender.findReceipt(idempotencyKey);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+  }
+
+  @Override
   public void appendRemoteEdits(List<Edit> edits) {
     appender.appendRemoteEdits(edits);
   }

@@ -66,22 +66,26 @@ final class EditAppender {
     return edits;
   }
 
+  /** Implements {@link Replica#findReceipt}. */
+  @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) throws IOException {
+    replica.checkOpen();
+    EditReceipt first =
+        replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
+    if (first == null) {
+      return null;
+    }
+    // The first request may still be waiting for its fsync.
+    return commits.isEmpty() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
+  }
+
   /** Implements {@link Replica#submitEdit}. */
   CompletableFuture<EditReceipt> submitEdit(
       String author, List<Operation> operations, @Nullable String idempotencyKey) {
     try {
       replica.checkOpen();
-      EditReceipt first =
-          idempotencyKey == null
-              ? null
-              : replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
-      if (first == null) {
-        return applyLocalEdit(author, operations, idempotencyKey);
-      }
-      // The first request may still be waiting for its fsync.
-      return commits.isEmpty()
-          ? CompletableFuture.completedFuture(first)
-          : replica.awaitSync(first);
+      CompletableFuture<EditReceipt> first =
+          idempotencyKey == null ? null : findReceipt(idempotencyKey);
+      return first != null ? first : applyLocalEdit(author, operations, idempotencyKey);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(Failures.translate(e));
     } catch (RuntimeException e) {

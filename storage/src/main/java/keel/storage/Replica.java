@@ -36,6 +36,13 @@ public interface Replica {
       String author, List<Operation> operations, @Nullable String idempotencyKey);
 
   /**
+   * Returns what {@link #submitEdit} yields for a key that was used, or null for a new key.
+   *
+   * @throws StorageException if the stored keys cannot be read
+   */
+  @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey);
+
+  /**
    * Integrates and logs edits that are in causal order, skipping those that the document holds.
    * They become durable with the next local edit or within about a second. After an exception, the
    * document's version tells which prefix was applied; that prefix is logged and reported.

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -14,6 +15,7 @@ import keel.formats.JsonReader;
 import keel.formats.NodeJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.http.JsonFields;
 import keel.storage.EditReceipt;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,11 @@ final class TableEditResource implements Handler {
   @Override
   public void handleRequest(Exchange exchange) {
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
+    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
+    if (first != null) {
+      exchange.sendJsonWhenDone(first, receipt -> createReply(List.of(receipt)));
+      return;
+    }
     DocumentView snapshot = context.replica().getDocument().createSnapshot();
     Id table = RequestIds.parseNodeId(exchange.getPathParameter(), snapshot.getRootId());
     exchange.runStepOn(
@@ -44,6 +51,14 @@ final class TableEditResource implements Handler {
             new Execution(exchange, new TableCommand(table, reader), snapshot, key).planNextSlice();
           }
         });
+  }
+
+  private static JsonFields createReply(List<EditReceipt> receipts) {
+    return json -> {
+      json.writeStringField("edit", receipts.getLast().edit().toString());
+      NodeJson.writeIds(json, "created", receipts.getLast().created());
+      NodeJson.writeIds(json, "edits", receipts.stream().map(EditReceipt::edit).toList());
+    };
   }
 
   /** One command in progress. Its steps run one at a time, on a worker or the event loop. */
@@ -87,7 +102,11 @@ final class TableEditResource implements Handler {
       if (changes.isEmpty()) {
         throw command.createMissingColumnError();
       }
-      submitEdits(List.copyOf(changes), idempotencyKey, new ArrayList<>(), this::sendReply);
+      submitEdits(
+          List.copyOf(changes),
+          idempotencyKey,
+          new ArrayList<>(),
+          receipts -> exchange.sendJson(createReply(receipts)));
     }
 
     /** Only the last edit has {@code key}: a retry before it plans the remainder again. */
@@ -127,15 +146,6 @@ final class TableEditResource implements Handler {
                           exchange.runStep(_ -> onDurable.accept(receipt));
                         }
                       }));
-    }
-
-    private void sendReply(List<EditReceipt> receipts) {
-      exchange.sendJson(
-          json -> {
-            json.writeStringField("edit", receipts.getLast().edit().toString());
-            NodeJson.writeIds(json, "created", receipts.getLast().created());
-            NodeJson.writeIds(json, "edits", receipts.stream().map(EditReceipt::edit).toList());
-          });
     }
   }
 }
