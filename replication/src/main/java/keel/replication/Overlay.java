@@ -267,6 +267,11 @@ final class Overlay {
         && (attempt.state != State.CONNECTING || !attempt.dialed.isUnreachable);
   }
 
+  private boolean isStalledHandshake(Connection attempt) {
+    return attempt.state == State.HANDSHAKING
+        && context.getMillis() - attempt.stateMillis >= PROMPT_CONNECT_MILLIS;
+  }
+
   private boolean isPromising(Connection attempt) {
     return context.getMillis() - attempt.stateMillis
         < (attempt.state == State.CONNECTING ? PROMPT_CONNECT_MILLIS : PROMPT_HANDSHAKE_MILLIS);
@@ -283,6 +288,13 @@ final class Overlay {
       // With more members, more peers share the probing.
       intervalMillis =
           Math.clamp(5L * table.getMembers().size(), URGENT_PROBE_MILLIS, MAX_PROBE_MILLIS);
+    }
+    if (isIsolated && connections.stream().anyMatch(this::isStalledHandshake)) {
+      // A forwarder can accept connections and pass nothing on. Each probe then blocks its address
+      // for the handshake period, and a faster rate would leave none for the rest of that period.
+      int addressCount = Math.clamp(table.getMembers().size() - 1, 1, MAX_ATTEMPT_COUNT / 2);
+      intervalMillis =
+          Math.clamp(PROMPT_HANDSHAKE_MILLIS / addressCount, intervalMillis, MAX_PROBE_MILLIS);
     }
     long now = context.getMillis();
     if (now < probeMillis + intervalMillis) {
@@ -355,6 +367,13 @@ final class Overlay {
   }
 
   private void dial(Transport transport, Member member) {
+    if (connections.size() - context.neighbors.size() >= MAX_ATTEMPT_COUNT) {
+      // Handshakes that get no answer must not use up the attempts. The oldest comes first.
+      connections.stream()
+          .filter(attempt -> attempt.state == State.HANDSHAKING && !isPromising(attempt))
+          .findFirst()
+          .ifPresent(this::onFailure);
+    }
     if (connections.size() - context.neighbors.size() < MAX_ATTEMPT_COUNT) {
       // A few attempts wait longer, for paths whose round trip exceeds the usual timeout.
       int timeoutMillis =
