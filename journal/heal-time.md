@@ -50,11 +50,6 @@ With a core for each thread the heal is no faster; it needs half the CPU time, w
 share cores. The last row was taken seconds after the peers joined, and its rise is unexplained.
 Peers that had been idle for longer used 0.6% on a busy machine, of which 0.5% in the event loop.
 
-## Not tried
-
-Decompressing and parsing on a worker would take 15% off the laptop's merge. That does not reach the
-limit, which needs a cheaper transformation, or merging independent nodes in parallel.
-
 ## On 150 machines, the laptop was swarmed
 
 With 16 peers the heal took 1.2 s. On 150 separate 2-core machines, 20 heals at commit `9e4c5ea` took
@@ -80,3 +75,100 @@ then restarted with other JVM options after every third heal:
 
 So the guess was wrong: the optimizing compiler gains nothing in the first minute. The larger young
 generation may gain 10%, which is within the spread, and costs up to 36 MB on every peer. Neither was kept.
+
+## The heavy shift
+
+300,000 offline edits against 1,000,000 took 22 to 29 s. In the first profile (4 peers and the driver
+on 6 cores, 42 s under the profiler), the laptop's event loop and collector used 16.1 s of CPU time in
+16 s: 34% in `Document.integrate`, 33% in garbage collection, and the rest in live saves, links and the log.
+Young collections came every 25 ms and took 5 to 10 ms. No tuning of that merge could reach 5 s.
+
+The changes below were compared by replay: the data directories from just before a heal are copied,
+new JVMs start behind a packet filter, and the filter is removed. The only live load is 100 saves a second on two peers.
+The machine had a load average of 20 to 40, and **each figure is one run**, so differences below 10%
+mean nothing. The core changed at the same time, so compare within a row only.
+
+| change, by itself | before, s | after, s | kept |
+| --- | --- | --- | --- |
+| Catch up from a checkpoint (2 laptops); includes decoding on workers | not replayed; 22 to 29 in the benchmark | 11.4 | yes |
+| A fixed young generation of 96 MB, tenured at age 1 (2 laptops) | 11.4 | 9.3 | no: resident memory |
+| A young generation that grows after full collections, with survivor spaces (2 laptops; the second run profiled) | 10.3 | 10.6 | no: half the collections, each twice as long |
+| Send the existing checkpoint, and reapply own edits in 32 KB batches instead of 1 MB (4 laptops) | 8.4 | 8.5 | yes: no gain here, where the sources had little to write; it bounds the wait of a later request |
+| A young generation that grows at each young collection (4 laptops); see `jvm-memory.md` | 8.5 | 6.9 | yes |
+| Up to 40 MB of deferred edits instead of 6 (4 laptops) | 6.9 | 6.0 | yes, as 24 MB |
+
+Three more changes were not measured by themselves: merging pauses during the download, a backlog
+postpones checkpoints for up to 10 s instead of 3, and overlapping downloads share their encoded chunks.
+Two downloads had cost their source 1.7 s of CPU time.
+
+**When a checkpoint is faster.** Downloading and storing 45 MB of tables took 2 to 3 s, or about 55 ns
+a byte. Merging took 10 to 25 µs for an edit of about 95 bytes, collections included, or 100 to 260 ns a
+byte. The rule counts a byte of each alike, which leaves a margin for the checkpoint's other costs: the
+source's CPU time, and a history that has to be fetched afterwards. Edits that only the receiver has
+are subtracted, since it applies them again. An even split therefore always merges.
+
+With all of these, commit `4c43cc8` on an otherwise idle 32-core machine, all checks passed:
+
+    bin/keel-bench run heavy-shift --peers 12 --offline-peers 4 --bulk-rate 30000 --heals 1 \
+      --hold-seconds 1 --warmup-seconds 2 --export-count 3 --seed SEED
+
+| | three runs |
+| --- | --- |
+| slowest laptop, s | 6.04, 6.02, 6.09 |
+| slowest other peer, s | 3.82, 3.78, 3.77 |
+| save p99 during the heal, ms | 103, 89, 93 |
+| resident a second later, median MB | 312, 331, 305 |
+
+The target of 5 s is missed. Every peer merges the laptops' 300,000 edits, which takes 3.7 s, and a
+laptop starts on that only after about 2.3 s of download and installation. Each of these four laptops
+reapplies 75,000 edits of its own; each of 45 would reapply 6,700.
+
+## The laptop's event loop
+
+After reading, compression and decoding had moved to workers (0.2 s of CPU time in a heal), a profile of
+two warm heals gave, for each: 377 ms in `Document.integrate`, 48 ms for the log and its bookkeeping, 28 ms
+for staging and relaying, 144 ms for links, live edits and HTTP, and 175 ms of young collections. The move
+was not timed by itself. The collector was the largest part outside the core:
+
+| the laptop's JVM, replayed once each | young collections | their total, ms |
+| --- | --- | --- |
+| 12 MB with survivor spaces (before; two runs) | 28, 28 | 177, 193 |
+| the parallel collector, 2 and 4 threads | 30, 30 | 196, 207 |
+| tenured at age 1 | 19 | 143 |
+| a fixed 24 MB | 9 | 90 |
+| **growing, everything tenured at once** | 13 | 102 |
+
+| then, three alternating replays | heal, ms | young collections, ms |
+| --- | --- | --- |
+| that setting | 918, 856, 932 | 101, 92, 101 |
+| **with compact object headers** | 891, 713, 803 | 92, 83, 85 |
+| with those and transparent huge pages | 1002, 980, 1113 | 184, 182, 178 |
+
+Huge pages had helped a merge in one process by 15%. On a peer they doubled the collections, probably
+because a growing heap has whole huge pages cleared within the pause.
+
+Relaying a batch before merging it was not built: with 16 peers the others finish in 0.43 s and the
+laptop in 0.63 to 0.81 s (100,000 nodes, two heals). Logging batches as they came would save under 5%.
+
+## Faster probes made a heal slower
+
+An isolated peer with unsent edits now probes every 60 ms instead of 125, which should save 30 ms on average. Nine heals
+of 16 peers on a quiet machine then took 2.0 to 2.6 s, and all peers were late alike. With dropped
+packets the delay did not appear; behind the benchmark's proxy it did. The proxy accepts a connection and
+passes nothing on, so each probe blocked its address for 3 s and held one of the attempts for 15 s.
+The faster probes used up both, and then none was sent. Now such probes are spread
+evenly, and the oldest unanswered handshake makes room. Five heals each behind the proxy, with a tenth of the edits:
+
+| | heal, ms |
+| --- | --- |
+| before | 487, 1739, 285, 538, 288 |
+| after | 378, 181, 611, 197, 194 |
+
+## Saves during a merge
+
+The target of 5 ms is missed. A save passes the event loop twice, and may each time wait for one
+batch (2 to 4 ms); its p99 is set by young collections of 8 to 14 ms, and up to 45 ms in the heavy shift.
+Shorter slices cannot fix that, and the low-pause collectors cost too much memory (`jvm-memory.md`).
+
+The 3.9 s that saves seemed to wait during a burst were the benchmark's: the burst and the live load
+shared one queue of connections in the driver. The peer already serves its connections in turn.

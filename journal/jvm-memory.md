@@ -111,6 +111,25 @@ time at 400,000 nodes (7.0 s against 5.8 s) and 16% at 4,000,000, where the wall
 A full collection with 8 MB live still takes 35 ms, of which marking is 24. A save that meets a
 collection during a bulk merge therefore misses the 5 ms target.
 
+## A young generation that grows during a merge
+
+The fixed 12 MB made young collections 30% of a heavy merge, and a fixed large size stays resident. The
+serial collector resizes the young generation, to a fraction of the old one, only when the survivor
+spaces are empty. With `AlwaysTenure` they always are, so it follows the old generation up to 64 MB in a
+merge, and back at the next full collection. Collector time in the heavy shift fell from 2.2 to 2.7 s
+to 0.8 to 1.1 s a peer; `heal-time.md` has the alternatives, and the gain from compact headers, now on.
+
+The price is more promotion under live load. Side by side in one cluster, for 70 s:
+
+| | receiver: resident MB, mean | full pauses, ms | 500 local edits a second: resident MB | full pauses, ms |
+| --- | --- | --- | --- | --- |
+| 12 MB with survivor spaces | 136, 137 | none | 150 | none |
+| **growing** | 126 | 52, 48 | 125 | 58, 37, 66, 65 |
+
+That run collected at twice the live size plus 8 MB; the default is 16 MB, for fewer pauses.
+`CollectionSchedule` also repeats a collection, up to three times, while the live size stays above what
+it was before a merge. Six peers held 114 to 205 MB 14 s after a heavy shift.
+
 ## Import
 
 One run each, at the same time, under the load of the second series.
