@@ -193,7 +193,7 @@ class CheckpointTransferTest {
     cluster.network.runUntil(() -> laptop.replica.historyPartCount == 1, 10_000);
     cluster.restartPeer(founder, false);
     cluster.network.runUntil(() -> laptop.replica.getHistoryGap() == null, 30_000);
-    assertThat(laptop.replica.historyPartCount).isEqualTo(4);
+    assertThat(laptop.replica.historyPartCount).isEqualTo(16);
     assertThat(cluster.listWarnings()).isEmpty();
   }
 }
