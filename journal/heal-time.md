@@ -164,6 +164,9 @@ evenly, and the oldest unanswered handshake makes room. Five heals each behind t
 | before | 487, 1739, 285, 538, 288 |
 | after | 378, 181, 611, 197, 194 |
 
+The test for this still found a second without a probe, when every candidate had a pending handshake.
+Such addresses are now probed again.
+
 ## Saves during a merge
 
 The target of 5 ms is missed. A save passes the event loop twice, and may each time wait for one

@@ -289,9 +289,10 @@ final class Overlay {
       intervalMillis =
           Math.clamp(5L * table.getMembers().size(), URGENT_PROBE_MILLIS, MAX_PROBE_MILLIS);
     }
-    if (isIsolated && connections.stream().anyMatch(this::isStalledHandshake)) {
-      // A forwarder can accept connections and pass nothing on. Each probe then blocks its address
-      // for the handshake period, and a faster rate would leave none for the rest of that period.
+    // A forwarder can accept connections and pass nothing on. Every address may then have a pending
+    // handshake, so probes ignore those, at about one for each address in a handshake period.
+    boolean isStalled = isIsolated && connections.stream().anyMatch(this::isStalledHandshake);
+    if (isStalled) {
       int addressCount = Math.clamp(table.getMembers().size() - 1, 1, MAX_ATTEMPT_COUNT / 2);
       intervalMillis =
           Math.clamp(PROMPT_HANDSHAKE_MILLIS / addressCount, intervalMillis, MAX_PROBE_MILLIS);
@@ -307,6 +308,12 @@ final class Overlay {
     }
     if (candidates.isEmpty()) {
       candidates = listCandidates(member -> member.isUnreachable, false);
+    }
+    if (candidates.isEmpty() && isStalled) {
+      candidates =
+          table.getMembers().stream()
+              .filter(member -> member.instanceId != instanceId && now >= member.dialAfterMillis)
+              .toList();
     }
     if (candidates.isEmpty()) {
       return context.neighbors.size() < MIN_NEIGHBOR_COUNT

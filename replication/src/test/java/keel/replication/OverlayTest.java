@@ -22,6 +22,23 @@ class OverlayTest {
     assertThat(cluster.listWarnings()).isEmpty();
   }
 
+  /** A paused peer accepts connections and answers no handshake, as a forwarder in a partition. */
+  @Test
+  void probesContinueWhileHandshakesGetNoAnswer() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 16);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    cluster.network.runFor(10_000);
+    cluster.peers.subList(0, 15).forEach(peer -> peer.setPaused(true));
+    laptop.makeEdits(10, 30);
+    cluster.network.runFor(10_000);
+
+    for (int interval = 0; interval < 60; interval++) {
+      int previousCount = laptop.connectCount;
+      cluster.network.runFor(1000);
+      assertThat(laptop.connectCount).isGreaterThan(previousCount);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "150, 1, 30000",

@@ -10,6 +10,7 @@ import keel.replication.simulation.SimulatedProcess;
 final class SimulatedPeer extends SimulatedProcess implements AddressStore, ReplicationListener {
   final FakeReplica replica;
   final Replicator replicator;
+  int connectCount;
   final List<String> warnings = new ArrayList<>();
   final List<String> divergences = new ArrayList<>();
   final List<byte[]> ephemeralPayloads = new ArrayList<>();
@@ -25,7 +26,12 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
     this.site = network.random.nextLong(1, Long.MAX_VALUE);
     replica.peer = this;
     replicator = new Replicator(replica, this, this, network.random.split(), this);
-    replicator.start(this, new PeerAddress("0.0.0.0", address.port()));
+    replicator.start(
+        (target, timeoutMillis) -> {
+          connectCount++;
+          return connect(target, timeoutMillis);
+        },
+        new PeerAddress("0.0.0.0", address.port()));
   }
 
   /** Makes an edit whose body is incompressible. */
