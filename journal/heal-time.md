@@ -3,7 +3,7 @@
 ## Problem
 
 A laptop that returns with 20,000 edits, against 60,000 of the others, should be identical to them
-within 1 s. It takes about 1.2 s on a quiet machine.
+within 1 s. At first it took about 1.2 s on a quiet machine; the sections are in the order of the work.
 
 ## The parts
 
@@ -119,7 +119,7 @@ With all of these, commit `4c43cc8` on an otherwise idle 32-core machine, all ch
 | save p99 during the heal, ms | 103, 89, 93 |
 | resident a second later, median MB | 312, 331, 305 |
 
-The target of 5 s is missed. Every peer merges the laptops' 300,000 edits, which takes 3.7 s, and a
+These runs predate the probing fix below. The target of 5 s is missed. Every peer merges the laptops' 300,000 edits, which takes 3.7 s, and a
 laptop starts on that only after about 2.3 s of download and installation. Each of these four laptops
 reapplies 75,000 edits of its own; each of 45 would reapply 6,700.
 
@@ -166,6 +166,18 @@ evenly, and the oldest unanswered handshake makes room. Five heals each behind t
 
 The test for this still found a second without a probe, when every candidate had a pending handshake.
 Such addresses are now probed again.
+
+Commits `4c43cc8` and `47384fb`, alternately on an otherwise idle 32-core machine, with proxy partitions.
+Other changes lie between them too. All checks passed.
+
+    bin/keel-bench run laptop --peers 16 --editing-peers 8 --warmup-seconds 3 --heals 2 \
+      --hold-seconds 1.5 --bulk-rate 12000 --export-count 2 --seed SEED
+
+| | before | after |
+| --- | --- | --- |
+| heal to identical, ms | 2485, 2524, 2364, 2432, 2498, 2253 | 806, 659, 863, 544, 617, 667 |
+| save p99 during the heal, ms | 23, 17, 13 | 17, 23, 17 |
+| resident after the heals, median MB | 155, 146, 167 | 165, 145, 154 |
 
 ## Saves during a merge
 
