@@ -68,22 +68,25 @@ async function measureTyping(name: string, page: Page, field: Locator): Promise<
   }
 }
 
-test("keystroke to paint", async ({ page: emptyPage, largeManual, openEditor }) => {
-  const { local, paragraphs, getFirstCell } = largeManual;
-  const stopDistantLoad = startLoad(largeManual);
-  await emptyPage.setContent("<p contenteditable></p><div></div>");
-  await emptyPage.locator("p").focus();
-  await measureTyping("empty page", emptyPage, emptyPage.locator("p"));
-  await emptyPage.goto("about:blank");
-  await emptyPage.setContent("<p contenteditable></p><div></div>");
-  await emptyPage.locator("p").focus();
-  await emptyPage.locator("div").evaluate((counter) => {
-    setInterval(() => (counter.textContent = String(Date.now())), 80);
-  });
-  await measureTyping("empty page with a counter", emptyPage, emptyPage.locator("p"));
-  await emptyPage.close();
-  await stopDistantLoad();
+test("keystroke to paint on an empty page", async ({ page, largeManual }) => {
+  const stopLoad = startLoad(largeManual);
+  for (const hasCounter of [false, true]) {
+    await page.goto("about:blank");
+    await page.setContent("<p contenteditable></p><div></div>");
+    await page.locator("p").focus();
+    // The counter changes as often as the editor shows others' edits.
+    if (hasCounter) {
+      await page.locator("div").evaluate((counter) => {
+        setInterval(() => (counter.textContent = String(Date.now())), 80);
+      });
+    }
+    await measureTyping(hasCounter ? "with a counter" : "empty page", page, page.locator("p"));
+  }
+  await stopLoad();
+});
 
+test("keystroke to paint in the editor", async ({ largeManual, openEditor }) => {
+  const { local, paragraphs, getFirstCell } = largeManual;
   const siblings = paragraphs.filter(({ parent }) => parent === paragraphs[0]!.parent);
   const cases = {
     section: siblings.map(({ id }) => id),

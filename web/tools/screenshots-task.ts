@@ -1,4 +1,5 @@
 import { join } from "node:path";
+import { placeCaret } from "../tests/page/support";
 import { DEMO_MANUAL, expect, test } from "../tests/support/fixtures";
 import { editConcurrently, getRow, indexNodes, openPanel } from "../tests/support/shell";
 
@@ -81,4 +82,32 @@ test("screenshots of every view, in test-results", async ({ startPeers, openEdit
   await page.getByRole("button", { name: "Change your name" }).click();
   await page.setViewportSize({ width: 1024, height: 700 });
   await saveScreenshot("name");
+});
+
+test("screenshots of the page's states, in test-results", async ({ startPeers, openEditor }) => {
+  const [first, second] = await startPeers(DEMO_MANUAL);
+  const getId = await indexNodes(first);
+  const cell = getId("Test the fuel injectors");
+  const page = await openEditor(first, "Ada Lindqvist", cell);
+  const saveScreenshot = (name: string) =>
+    page.screenshot({ path: join(test.info().project.outputDir, `${name}.png`) });
+  await placeCaret(page, cell);
+  await expect(page.getByRole("button", { name: "Delete row" })).toBeVisible();
+  await saveScreenshot("table");
+  await second.submitEdit("Ben Okafor", { op: "delete", node: getId("Main engine intervals") });
+  await expect(page.getByTestId("page-banner")).toBeVisible();
+  await saveScreenshot("deleted");
+  const section = getId("Fuel injectors");
+  await editConcurrently(first, second, async () => {
+    await first.submitEdit("Ada Lindqvist", { op: "move", node: getId("Anodes"), parent: section });
+    await second.submitEdit("Ben Okafor", { op: "delete", node: section });
+  });
+  await page.evaluate((node) => (location.hash = `#node=${node}`), section);
+  await expect(page.locator(".page-missing").first()).toBeVisible();
+  await saveScreenshot("retained");
+  await page.locator(".ProseMirror h1").click();
+  await first.kill();
+  await page.keyboard.type(" again");
+  await expect(page.getByTestId("save-state")).toContainText("Not saved yet");
+  await saveScreenshot("stopped");
 });

@@ -93,7 +93,9 @@ export class SectionPage implements Page {
     this.followedSection = null;
     this.editor.setCaret(null);
     this.references.clear();
+    this.editor.openingCount++;
     await this.session.openNode(section);
+    this.editor.openingCount--;
     if (!this.editor.selection) this.scroller.scrollTop = 0;
   }
 

@@ -144,6 +144,23 @@ test("cut and paste keeps a cross-reference, which opens its target", async ({
   await expectTexts(page, ["Close the valve."]);
 });
 
+test("the browser's Back leaves a section while the caret is in it", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(createManual(createParagraph("Drain")), 1);
+  const node = await peer.findNodeId("Drain");
+  const page = await openEditor(peer, "Ann", await peer.findNodeId("Valves"));
+  await expectTexts(page, ["Close the valve."]);
+  await page.evaluate((id) => (location.hash = `#node=${id}`), node);
+  await placeCaret(page, node);
+  await page.goBack();
+  await expectTexts(page, ["Close the valve."]);
+  await placeCaret(page, await peer.findNodeId("Close the valve."));
+  await page.keyboard.type("!");
+  await expectTexts(page, ["Close the valve.!"]);
+});
+
 test("a row and a concurrent column keep values under their headings", async ({
   startPeers,
   openEditor,

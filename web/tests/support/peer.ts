@@ -26,6 +26,11 @@ export async function runKeel(...args: string[]): Promise<string> {
   return (await promisify(execFile)(LAUNCHER, args, { env: ENVIRONMENT })).stdout;
 }
 
+/** Starts a command of bin/keel that runs until it is stopped. */
+export function spawnKeel(...args: string[]) {
+  return spawn(LAUNCHER, args, { env: ENVIRONMENT, stdio: ["ignore", "pipe", "ignore"] });
+}
+
 /** A real peer process on loopback, which serves the editor in web/dist. */
 export class TestPeer {
   endpoint!: Endpoint;

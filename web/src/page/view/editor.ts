@@ -40,6 +40,8 @@ export class Editor {
   /** Null until the user has put the caret in the text. */
   selection: AnchoredSelection | null = null;
   collaborators: readonly Collaborator[] = [];
+  /** While a section opens, the old page's selection is not adopted: the page would follow it back. */
+  openingCount = 0;
   /** The formats chosen for the next text, if they differ from those at the caret. */
   private chosenFormats: Set<Format> | null = null;
   private typing: { group: string; timeMillis: number } | null = null;
@@ -279,9 +281,8 @@ export class Editor {
   /** Focus that lands where the view's selection already is causes no transaction. */
   private adoptFirstSelection(): void {
     const { selection } = this.view.state;
-    if (!this.selection && this.view.hasFocus() && !(selection instanceof NodeSelection)) {
-      this.adoptViewSelection();
-    }
+    if (this.selection || this.openingCount > 0 || selection instanceof NodeSelection) return;
+    if (this.view.hasFocus()) this.adoptViewSelection();
   }
 
   private adoptViewSelection(): void {
