@@ -33,3 +33,16 @@ Only the last was built; the others were rejected on paper.
 - Bold and italic are both `emphasis`, and the peer removes marks by type. Removing one has to add the other again.
 - A test expected a deleted column to vanish for everyone. It stays for whoever has the caret in it, by the same rule as a
   deleted paragraph, and that is right.
+
+## What the randomized tests found
+
+Every character that a test user types is unique, so a lost or doubled one can be named. One test holds the edits back and
+checks that saving changes nothing on the page; the other runs three users through a partition and a crash.
+
+- Text without a key event, as from an emoji picker, was dropped if it replaced a selection across blocks.
+- A new table had no grid until it was saved, so Tab left it.
+- Deleted content stayed on the page after the caret had left it, until the next edit arrived.
+- Undo lost text after an undone split: see [editor-undo.md](editor-undo.md).
+
+A screenshot found one more. Going to another section by Back, with the caret in the text, returned to the old section: the
+page adopted the browser's selection again and followed it.

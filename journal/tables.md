@@ -41,3 +41,25 @@ when it is written with `CalsAttributes` and read again.
 In a one-off check, 159 CALS tables from public DocBook, DITA and S1000D documents (483 spanning
 cells) read with no entry lost, no two entries in one cell and no row span shortened. Four declare
 a wrong or non-numeric `cols`, so the width follows the colspecs and entries.
+
+## Long tables
+
+In 20,000 rows of 4 columns, every command read all cells, and most pinned all 80,000 in one edit. Times are from click to
+"Saved" under the usual load, with both peers and the browser on four cores of a busy machine; each cell has three runs.
+
+| State | Insert a row, ms | Delete a column, first and later, s | Its undo, s | Worst other save, ms |
+| --- | --- | --- | --- | --- |
+| Whole table, one edit | 883 to 1,827 | 3.0, 1.0 | 0.1 to 0.2 | 1,729 |
+| Slices of rows; edits of 256 operations | 110 to 168 | 7.1, 3.8 | 5.3 to 6.2 | 372 |
+| Child ids created on demand; no page read between the parts of an undo | 165 to 210 | 5.8, 1.9 | 1.8 to 2.1 | 439 |
+
+- Deleting a column and undoing that became slower. It is the price of not blocking: each small edit waits for its own `fsync`
+  and is sent to the page as an event, where one large edit was only a reset.
+- We expected the edits to delay other saves. A profile showed the event loop mostly idle and 9.3 s of young collections in
+  65 s, caused by lists of 20,000 ids for each slice and page read. The third row brought that to 5.6 s in 50 s. Its worst
+  save follows a full collection.
+- Pinning only nearby rows would be unsound under the old layout rule: after concurrent row deletions a new span could land
+  on an unpinned row and shift it. So a pinned entry's span no longer displaces anything, and a command pins exactly the
+  rows that spans join to its own.
+- Hiding a deleted column's entries without deleting them would make that command one operation. It was rejected, because
+  search and the JSON export would still show them.
