@@ -34,7 +34,7 @@ asking, since it costs less than a second commit.
 
 ## Result and cost
 
-Stranded joiners: none in the first 25,000 seeds. The simulator's excuse now needs two destroyed directories that both had the
+Stranded joiners: 1 in 100,000 seeds, against 72. The simulator's excuse now needs two destroyed directories that both had the
 edit, and every early join is checked for a second holder.
 
 A join from a peer without neighbours waits for the memory area. So do most simulated joins, whose

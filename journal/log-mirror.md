@@ -42,6 +42,6 @@ The difference is within the noise. Log bytes on disk double.
 
 ## Result
 
-In 25,000 seeds, 2,609 restored a log from its mirror. In 315 the simulator had damaged a record that a
+In 100,000 seeds, 10,279 restored a log from its mirror. In 1,304 the simulator had damaged a record that a
 power loss or an I/O error also kept from the mirror. Seeds in which a salvaged edit had to wait fell from
-65 to 7 in 10,000.
+654 to 70.

@@ -160,7 +160,14 @@ final class Clients {
   private void recordEdit(
       SimulatedPeer peer, Request request, Edit edit, SafetyChecker.Observation before) {
     Replica replica = Objects.requireNonNull(peer.replica);
-    TreeView after = TreeView.read(replica.getDocument(), replica.hasMemoryArea());
+    TreeView after =
+        peer.callUnlessDamaged(() -> TreeView.read(replica.getDocument(), replica.hasMemoryArea()));
+    if (after == null) {
+      // The edit is logged, but its effect is unknown, so it may have removed any node.
+      Set<Id> nodes = before.tree().nodesById().keySet();
+      addRecord(peer, request, edit, before, List.of(), List.of(), nodes);
+      return;
+    }
     List<Id> created = new ArrayList<>();
     for (NodeView node : after.nodes()) {
       if (node.id().site() == edit.site() && node.id().counter() >= edit.firstCounter()) {
@@ -184,6 +191,18 @@ final class Clients {
     if (!after.hasMemoryArea()) {
       simulation.countBranch(Branch.EDIT_WITHOUT_MEMORY_AREA);
     }
+    addRecord(peer, request, edit, before, created, moved, removed);
+    peer.acceptTree(after);
+  }
+
+  private void addRecord(
+      SimulatedPeer peer,
+      Request request,
+      Edit edit,
+      SafetyChecker.Observation before,
+      List<Id> created,
+      List<Id> moved,
+      Set<Id> removed) {
     int index = simulation.ledger.getEditCount();
     if (simulation.isTracing()) {
       String text = request.operation.toString();
@@ -195,7 +214,6 @@ final class Clients {
         new EditRecord(
             index, edit, request.key, request.disk, before.edits(), created, moved, removed));
     peer.ownEdits.add(edit.getId());
-    peer.acceptTree(after);
   }
 
   private void acceptReceipt(Request request, EditReceipt receipt) {
