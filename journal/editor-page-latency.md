@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is 16 ms on the full manual under load, also in a 20,000-row table. docs/editing.md has the method and the current figures.
+The target is 16 ms on the full manual under load, also in a 20,000-row table. docs/editor-speed.md has the method and the current figures.
 All runs shared 32 cores with a load average of 20 to 50, and a bare paragraph's median moved between 3 and 7 ms from run to run, so
 differences of a few milliseconds are noise.
 
@@ -36,6 +36,33 @@ Medians in ms under load: the key's wait for the main thread, its handling, the 
 
 - Removing the load: 15.3 against 15.7, and 18.7 against 20.6. The event stream is not the cause.
 - No spell checking, a composited scroller and the pointer off the page, together: 15.6 and 18.6.
-- `--disable-frame-rate-limit`: 15.3 against 16.8, and 18.2 against 20.5. We had taken the wait for the 60 Hz frame clock; it is unexplained.
+- `--disable-frame-rate-limit`: 15.3 against 16.8, and 18.2 against 20.5. We had taken the wait for the 60 Hz frame clock; see below.
 
-Not tried: an idle machine, a GPU, and holding the save indicator still while typing, which would spare two frames a key.
+## The wait is for the display interval, and for our own script
+
+An empty page has a p99 of 12 ms. With a counter that changes every 80 ms it has 21 ms, for the same own time: Chromium paints
+a key at once only if it has not painted in the current interval. A trace of the editor showed 2.5 to 3.3 frames a key, for the
+save indicator, the outline and others' edits.
+
+It also showed that the old measurement was wrong. ProseMirror handles a key in a microtask after the `input` event, so 2 to
+4 ms of our script had been counted as waiting. And keys came every 70 ms exactly; they now come at uneven intervals.
+
+Median and p99 in ms, one run each, at load averages of 20 to 42. Each row includes the one before.
+
+| State | Section | Table |
+| --- | --- | --- |
+| Before | 15.0, 29.1 | 18.8, 34.6 |
+| All other updates start directly after a key's frame; "Saved" waits for a pause (on four cores) | 19.2, 47.7 | 23.7, 39.8 |
+| The shell waits for a pause; the toolbar renders only on change; no rendering of what the browser typed itself | 11.3, 23.8 | 15.9, 27.3 |
+
+The second row was a loss even against the old code on the same four cores (17.1, 40.4 and 18.4, 38.7): 4 ms of requests and
+toolbar rendering ran at the end of each key's frame. The third row's changes were not timed one by one. In a profile of the
+table, the whole rendering had cost 1.8 ms a key over its two runs, the toolbar 0.6 ms and the outline's event filter 0.7 ms.
+
+These did not help:
+
+- A paint layer for each row or block, with or without composited scrollers: medians of 14.6 and 13.8 in the table, against 14.7.
+- Windows of 43 rows instead of 58: 14.1, against 14.3 in the next run without it.
+
+What remains in the table is about 5.5 ms of handling and 5.5 ms of frame, mostly the browser's layout, hit test and paint.
+Not tried: an idle machine, and a GPU.
