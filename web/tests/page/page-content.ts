@@ -54,9 +54,13 @@ function readGrids(html: string | null): string[] {
     const text = copy.textContent.replace(/\[deleted\]|\s/g, "");
     return `${text}[${cell.rowSpan}x${cell.colSpan}]`;
   };
+  // The page and the export each have a row of their own for what a retained table is missing.
+  const isMissingMarker = (row: HTMLTableRowElement) =>
+    row.classList.contains("page-stub-row") ||
+    /^\s*\[INCOMPLETE:[^\]]*\]\s*$/.test(row.textContent);
   return Array.from(root.querySelectorAll("table"), (table) =>
     Array.from(table.rows)
-      .filter((row) => !row.classList.contains("page-stub-row"))
+      .filter((row) => !isMissingMarker(row))
       .map((row) => Array.from(row.cells, describeCell).join(" "))
       .join(" | "),
   );
