@@ -39,3 +39,12 @@ took for a merge and left alone.
 
 The fetch takes twice as long, in the background. The merge of archive files also reserves its index at
 once now, where it grew an array of megabytes step by step; that was not measured by itself.
+
+## What remains
+
+At the end of the long run the editing peer had 165 MB of anonymous memory, against 101 MB at its start. At
+6,000,000 edits it had 66 MB of mapped files, so its lookups had exceeded the quota. Neither has been profiled.
+With equal work on a new import of the same content, the editing peer differs by 10%.
+
+With 500,000 past sites, 45% of the event loop's start goes into filling the version's hash trie one site at a
+time, and 17% into decoding the header. Both were left as they are.

@@ -33,7 +33,7 @@ The three changes of the second row were measured only together. Encoding and de
 0.5 to 1.1 µs before and after, within the noise of a busy machine. Columns also cut a new manual's
 join from 10.6 to 9.5 MB. Larger chunks were left out, as 16 of them are in flight on a 150 MB process.
 
-## Why it is still twice a new manual
+## Why it was still twice a new manual
 
 Of the 20.5 MB, text is 8.0 and structure 11.8. Zstandard gains little on the structure, because it is
 mostly counters of ids, in keys, placements and child lists, and each is about 23 random bits. A new
@@ -44,3 +44,46 @@ Dropping it means rewriting keys and entries as initial content. That is safe on
 edit can still arrive, which needs every member's agreement; a laptop that never returns would prevent
 it, and one that returns would be refused. It was not built. A base for the entry's own id, and
 timestamps relative to each other, might give another 5 to 10%; that is an estimate.
+
+## A third of the live records were deleted nodes
+
+The next run sent 29.3 MB after 10,000,000 edits. The guess was that the records had grown. But counting them
+gave 581,000 at about 8,000,000 edits and 755,000 at the end, for 380,000 visible nodes. A deleted child of a
+retained node stayed in its parent's list, and so in the live tier, and nobody restores or empties a retained
+section in this workload. Everything that was moved into one and deleted later stayed for good.
+
+Such a child is now unlisted if its own markers delete its whole subtree, as under a live parent. That leaves
+34,000 pinned nodes. On the old data, in 1 MB chunks of the old format, leaving all pinned records out gave
+21.1 MB, so this change alone is worth about 8 MB.
+
+## Transcoding for the transfer
+
+The stored record has to be fast, so the transfer got its own format. `NodeTranscoder` walks the stored bytes
+and sends each field to a column, in either direction, without building a node. A number is a symbol for its
+magnitude, which Zstandard's Huffman stage codes, and raw bits. An id is a distance from a predicted or a
+recent one. Chunks hold 1 MB, since each has a code table for each of about 55 columns.
+
+| Change, by itself | Data | Before | After |
+| --- | --- | --- | --- |
+| Structure by field, 512 KB chunks | about 1,500,000 edits | 5.0 MB | 3.3 MB |
+| Words by rank in a sampled dictionary | the text of the same | 8.2 MB | 5.3 MB |
+| The same on real manuals | 2 MB of prose | 613 KB | 547 to 562 KB |
+| Timestamps in milliseconds, from that of a nearby id | 10,000,000 edits | 0.90 MB | 0.53 MB |
+| A cache of 4,096 parents and key prefixes (dropped) | 10,000,000 edits | | 0.11 MB less |
+| A sample of 5 MB instead of 3, without long numbers (dropped) | 5,700,000 edits | | 0.05 MB less |
+| Zstandard level 9 on 4 MB blocks instead of the dictionary (dropped) | the text above | 8.2 MB | 7.1 MB, at 15 MB/s |
+
+The generated text has a Zipf vocabulary and no repeated phrases, which flatters the dictionary: real prose
+gains 10%, not 35%. The dictionary also cut a new manual's join from 9.7 to 5.6 MB, so the factor between the
+two is no better than it was.
+
+## The floor
+
+After 10,000,000 edits and the return of two members, the live part is 15.3 MB, and a new import of it 6.0 MB.
+The order-0 entropy of the structure's columns is 8.65 MB, of 9.0 MB sent. That bounds this choice of columns
+and predictions, not every model. But 4.0 MB of it are the low bits of ids and timestamps, and those alone put
+the factor at 1.7.
+
+What is left, by the columns' sizes: child lists repeat the placements (about 0.7 MB, but dropping them needs a
+global sort at the receiver, after the last chunk), key prefixes repeat those of siblings in other chunks (about
+1 MB, which needs tree order), and the pinned nodes are 2.9 MB of stored bytes. None of these was built.
