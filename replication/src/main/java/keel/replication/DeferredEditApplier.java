@@ -13,9 +13,15 @@ final class DeferredEditApplier {
 
   private static final long RETRY_MILLIS = 1000;
 
+  /** A long catch-up has longer gaps, and would rewrite its busiest nodes in each of them. */
+  private static final long MAX_DELAY_MILLIS = 2000;
+
   private final Context context;
   private final Timer timer;
   private long resumeMillis;
+
+  /** The batches merged since the last slice. */
+  private long batchCount;
 
   DeferredEditApplier(Context context) {
     this.context = context;
@@ -24,7 +30,9 @@ final class DeferredEditApplier {
 
   /** Call it for each merged batch. */
   void postpone() {
-    resumeMillis = context.getMillis() + BULK_PAUSE_MILLIS;
+    batchCount++;
+    resumeMillis =
+        context.getMillis() + Math.min(BULK_PAUSE_MILLIS + 2L * batchCount, MAX_DELAY_MILLIS);
   }
 
   /** Schedules the next slice if the replica has deferred edits. */
@@ -37,6 +45,7 @@ final class DeferredEditApplier {
   private void applySlice() {
     if (context.getMillis() >= resumeMillis) {
       try {
+        batchCount = 0;
         context.replica.applyDeferredEdits(SLICE_NODE_COUNT);
       } catch (RuntimeException e) {
         context.reportWarning("cannot apply deferred edits, and will retry: " + e.getMessage());

@@ -5,8 +5,14 @@ final class CheckpointSchedule {
   private static final double URGENT_LOAD = 8;
   private static final double MINIMUM_LOAD = 1.0 / 32;
 
-  /** A log that grows by this load between two polls is receiving a backlog. */
-  private static final int BACKLOG_LOAD = 3;
+  /**
+   * A log that grows by this load between two polls is receiving a backlog. A slow machine merges
+   * little more than that.
+   */
+  private static final double BACKLOG_LOAD = 0.625;
+
+  /** A backlog from many peers arrives with gaps, so it counts as going on for this many polls. */
+  private static final int BACKLOG_POLL_COUNT = 3;
 
   /** Polls are a second apart, so this covers the longest heal that is promised. */
   private static final int MAX_POSTPONEMENT_COUNT = 10;
@@ -21,6 +27,7 @@ final class CheckpointSchedule {
   private long dueMillis = NEVER;
   private long retryMillis;
   private int postponementCount;
+  private int remainingBacklogPollCount;
 
   CheckpointSchedule(StorageEnvironment environment) {
     this.environment = environment;
@@ -42,8 +49,10 @@ final class CheckpointSchedule {
       lastActivityMillis = nowMillis;
     }
     lastPollMillis = nowMillis;
-    boolean isMergingBacklog =
-        lastLogBytes >= 0 && logBytes - lastLogBytes > BACKLOG_LOAD * policy.logBytes();
+    remainingBacklogPollCount =
+        lastLogBytes >= 0 && logBytes - lastLogBytes > BACKLOG_LOAD * policy.logBytes()
+            ? BACKLOG_POLL_COUNT
+            : Math.max(0, remainingBacklogPollCount - 1);
     if (logBytes != lastLogBytes) {
       lastLogBytes = logBytes;
       lastActivityMillis = nowMillis;
@@ -62,7 +71,7 @@ final class CheckpointSchedule {
       return false;
     }
     // A checkpoint in the middle of a merge would compete with it and be out of date at once.
-    if (isMergingBacklog && postponementCount++ < MAX_POSTPONEMENT_COUNT) {
+    if (remainingBacklogPollCount > 0 && postponementCount++ < MAX_POSTPONEMENT_COUNT) {
       return false;
     }
     postponementCount = 0;
