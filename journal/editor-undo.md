@@ -21,10 +21,46 @@ Enter and undo. The text came back in the deleted tail, where nobody saw it.
 | Find a neighbour by the member that holds its key now, not the one at the time of the join | 4 of 20,000 |
 | Look for a neighbour in the joined members that follow, and through boundaries at a member's start | 34 of 200,000 |
 | Insert the copies before the replaced text is removed | 24 of 200,000 |
+| Record both neighbours of removed text, and keep the copy between them or their copies | 0 of 600,000 |
 
-**The remaining failures are real.** In them, restored text returns at a wrong position within its paragraph. Each one that we read
-has several undone splits of that paragraph. No character or mark was lost or doubled in 100,000 histories. The likely cause is
-that a restored run is copied straight into the live member, so the joined members in between do not know its order.
+The last 24 failures restored text at a wrong position. Its position was inferred from the keys of a joined member, but a
+restored run is copied straight into the live member, so a removed key and a copy have no common order. The shortest history
+that we found has five edits: in `abcd`, replace `ab` by `A`, delete `A`, replace `c` by `C`, then twice split and undo.
+Undoing the replacement and the deletion gave `cAd`. The inverse now holds the neighbours (`RemovedText`). When one author undoes
+in reverse order, they are adjacent again, which leaves one position.
+
+## Marks over several characters
+
+The test above marks single characters only. A second generator adds ranges of up to four characters, overlapping marks and up
+to 52 steps. It found a failure in two edits: mark `abc`, select `bcd`, press Enter and undo. Only `a` was marked. A mark's keys
+may be those of removed characters, and a join lost them.
+
+| Change, each on top of the last | Failing histories |
+| --- | --- |
+| None, with up to 27 steps | 2,878 of 50,000 |
+| Move each end of a mark to the copy; record the shown extent of a mark that a splice resizes, and restore it | 90 of 50,000 |
+| Never end a mark in the joined tail | 26 of 100,000 |
+| Leave the text of joined members out of every extent | 41 of 200,000, so no gain by itself |
+| Restore a mark that covered only a replacement; move ends that lie between the copy and the boundary | 6 of 300,000 |
+| Always give a restored mark the keys of shown characters | 0 of 300,000 |
+| The committed generator: 52 steps, nested marks of one type, removal of marks | 84 of 200,000 |
+| Among marks with one extent, prefer the expected keys | 13 of 200,000 |
+| Skip joined text in the remainders of a removed mark; move every mark that overlaps the tail | 0 of 200,000 |
+
+To repeat both runs: `mvn -pl core test -Dtest=UndoPropertiesTest -Dkeel.undoSeedCount=200000`.
+
+## Undo out of order
+
+Two peers that undid their edits in any order found two more cases.
+
+- Undoing a split whose first half had been split again appended the tail to the first part, ahead of the second. It now goes
+  to the preceding live part.
+- A character that returns under its old key can sort behind the copy of its right neighbour, in 15 of 150,000 such histories.
+  That undo is refused. A copy under a new key would be correct, but two people who undo one deletion would get the text twice.
+
+These histories have no expected text, so they were checked for convergence and errors only.
+
+## Removing the boundary
 
 Removing the boundary instead would make all of this unnecessary. It was not tried, because the merge rules and their proof
 assume that boundaries stay.

@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,9 +35,12 @@ final class JoinedText {
   JoinedText(EditContext edit, UndoHistory undoHistory, Node family) {
     this.edit = edit;
     this.family = family;
-    joins = new ArrayList<>(undoHistory.getJoins());
-    joins.addAll(edit.joins);
-    List<Long> members = joins.isEmpty() ? List.of() : TextSlice.listMembers(family);
+    joins = new ArrayList<>();
+    if (family.hasKind(EntryKind.TEXT_BOUNDARY)) {
+      joins.addAll(undoHistory.getJoins());
+      joins.addAll(edit.joins);
+    }
+    LongList members = joins.isEmpty() ? LongList.of() : TextSlice.listMembers(family);
     joins.removeIf(
         join ->
             !members.contains(join.member()) || edit.nodes.findVisibleNode(join.member()) != null);
@@ -75,6 +79,26 @@ final class JoinedText {
       key = copy != null ? copy : OrderKeys.getBoundBefore(boundary);
     }
     return new Location(findMember(key), getRank(family.text, key, isAfter), lowerKey);
+  }
+
+  /**
+   * Returns where the removed character {@code key} is restored: at its position if that is between
+   * {@code leftKey} and {@code rightKey}, or else beside the one that it would pass. Both are keys
+   * of members that are not joined, or null for no limit.
+   */
+  Location locateBetween(int[] key, int @Nullable [] leftKey, int @Nullable [] rightKey) {
+    Location location = locateKey(key, true);
+    long member = location.member();
+    int index = location.index();
+    if (rightKey != null && index > getRank(family.text, rightKey, false)) {
+      member = findMember(rightKey);
+      index = getRank(family.text, rightKey, false);
+    }
+    if (leftKey != null && index < getRank(family.text, leftKey, true)) {
+      member = findMember(leftKey);
+      index = getRank(family.text, leftKey, true);
+    }
+    return new Location(member, index, location.lowerKey());
   }
 
   /** A boundary extends the key before the split, which may be another joined member's boundary. */
@@ -116,7 +140,9 @@ final class JoinedText {
     int[] nearestCopy = null;
     for (TextJoin join : joins) {
       int index = getRank(join.source(), key, isAfter) - (isLeft ? 1 : 0);
-      while (index >= 0 && index < join.copy().length() && !isShown(join.copy().getKey(index))) {
+      while (index >= 0
+          && index < join.copy().length()
+          && findShownKey(join.copy().getKey(index)) == null) {
         index += step;
       }
       if (index >= 0 && index < join.copy().length()) {
@@ -132,18 +158,26 @@ final class JoinedText {
     return nearestCopy;
   }
 
-  /** Returns whether the character {@code key}, or its copy, is in a member that is not joined. */
-  private boolean isShown(int[] key) {
+  /**
+   * Returns the key of the character {@code key}, or of its copy, in a member that is not joined.
+   * Returns null if {@code key} is null or the character has been removed.
+   */
+  int @Nullable [] findShownKey(int @Nullable [] key) {
+    if (key == null) {
+      return null;
+    }
     if (!isJoined(key)) {
-      return containsKey(family.text, key);
+      return containsKey(family.text, key) ? key : null;
     }
     for (TextJoin join : joins) {
-      if (containsKey(join.source(), key)
-          && isShown(join.copy().getKey(join.source().getRank(key, edit.sites)))) {
-        return true;
+      if (containsKey(join.source(), key)) {
+        int[] shown = findShownKey(join.copy().getKey(join.source().getRank(key, edit.sites)));
+        if (shown != null) {
+          return shown;
+        }
       }
     }
-    return false;
+    return null;
   }
 
   private boolean containsKey(Text text, int[] key) {

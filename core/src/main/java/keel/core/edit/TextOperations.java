@@ -1,12 +1,13 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryOrder;
@@ -138,25 +139,35 @@ final class TextOperations {
     return unseen;
   }
 
-  /** Reverts a split. A boundary is never removed, so the text is copied back. */
-  void joinText(Node node, Node sibling, MoveOperations moves) {
+  /** Reverts a split of {@code head}. A boundary is never removed, so the text is copied back. */
+  void joinText(Node head, Node sibling, MoveOperations moves) {
+    Node node = findPrecedingMember(head, sibling);
     if (node.state != NodeState.LIVE || sibling.state != NodeState.LIVE) {
       return;
     }
     Text tail = TextSlice.of(edit.nodes, sibling).getText();
     int length = TextSlice.of(edit.nodes, node).getText().length();
-    List<Mark> tailMarks = marks.cutMarksAtStart(sibling);
     spliceText(node, length, 0, tail.getCharacters(), null);
     Text joined = TextSlice.of(edit.nodes, node).getText();
     edit.joins.add(new TextJoin(sibling.id, tail, joined.slice(length, joined.length())));
-    for (Mark mark : tailMarks) {
-      int from = Math.max(0, length + mark.from());
-      if (from < length + mark.to()) {
-        marks.addMark(
-            node, new Mark(from, length + mark.to(), mark.type(), mark.attributes()), null);
+    marks.moveMarksToCopy(sibling, node.id, TextSlice.of(edit.nodes, node).start() + length);
+    moves.deleteNode(sibling);
+  }
+
+  /**
+   * Returns the last live member that was split off {@code head} after {@code sibling}, or else
+   * {@code head}.
+   */
+  private Node findPrecedingMember(Node head, Node sibling) {
+    LongList members = TextSlice.listMembers(edit.nodes.getTextFamily(head));
+    int headIndex = members.indexOf(head.id);
+    for (int index = members.indexOf(sibling.id) - 1; index > headIndex; index--) {
+      Node member = edit.nodes.getNode(members.getLong(index));
+      if (member.state == NodeState.LIVE) {
+        return member;
       }
     }
-    moves.deleteNode(sibling);
+    return head;
   }
 
   /** Records the changed words, drops emptied marks, and remembers how to revert the change. */
@@ -170,40 +181,43 @@ final class TextOperations {
 
   /** Also drops the marks that {@code splices} emptied; an undo restores them after their text. */
   private void addInverses(Node family, Text before, List<TextDifference> splices) {
-    marks.removeEmptyMarks(family);
+    List<MarkOperations.ResizedMark> resized = marks.updateMarks(family, before, splices);
+    long id = family.id;
+    List<UndoHistory.Inverse> inverses = new ArrayList<>(splices.size());
     for (TextDifference splice : splices) {
-      Text removed = before.slice(splice.oldIndex(), splice.oldIndex() + splice.deleteCount());
+      List<RemovedText> removed =
+          RemovedText.divideByMember(
+              family,
+              before,
+              splice.oldIndex(),
+              splice.oldIndex() + splice.deleteCount(),
+              edit.sites);
       Text inserted =
           family.text.slice(splice.newIndex(), splice.newIndex() + splice.insertCount());
-      long id = family.id;
-      edit.inverses.add(undo -> undo.texts.revertSplice(undo.getNode(id), removed, inserted));
+      inverses.add(undo -> undo.texts.revertSplice(undo.getNode(id), removed, inserted));
     }
+    if (resized.isEmpty()) {
+      edit.inverses.addAll(inverses);
+      return;
+    }
+    edit.inverses.add(
+        undo ->
+            undo.marks.restoreExtents(
+                undo.getNode(id),
+                resized,
+                () -> inverses.reversed().forEach(inverse -> inverse.apply(undo))));
   }
 
   /**
    * Restores what is still missing of {@code removed}, and removes what is left of {@code
    * inserted}.
    */
-  private void revertSplice(Node family, Text removed, Text inserted) {
+  private void revertSplice(Node family, List<RemovedText> removed, Text inserted) {
     // The tail of an undone split stays as it is for a redo; its copy changes instead.
     JoinedText joined = new JoinedText(edit, undoHistory, family);
     List<Runnable> insertions = new ArrayList<>();
-    for (TextDifference splice : TextDifference.compute(family.text, removed, edit.sites)) {
-      int index = splice.newIndex();
-      for (Run run : removed.slice(index, index + splice.insertCount()).getRuns()) {
-        String characters = removed.substring(index, index + run.length());
-        // A run that starts before a boundary may end behind it.
-        int length = countUnjoined(run, joined);
-        if (length > 0) {
-          String head = characters.substring(0, length);
-          insertions.add(() -> edit.insertText(family.id, run.key(), head, edit.createId()));
-        }
-        if (length < run.length()) {
-          Run rest = new Run(run.getKey(length), run.length() - length, Run.ORIGINAL_ONLY);
-          insertCopy(family, rest, characters.substring(length));
-        }
-        index += run.length();
-      }
+    for (RemovedText part : removed) {
+      restoreText(family, part, joined, insertions);
     }
     Text before = family.text;
     insertions.forEach(Runnable::run);
@@ -220,6 +234,47 @@ final class TextOperations {
       }
     }
     finishChange(family, before);
+  }
+
+  /**
+   * Copies the missing characters of {@code removed} that lie in {@code joined} members, and adds
+   * to {@code insertions} the steps that restore the others under their old keys.
+   */
+  private void restoreText(
+      Node family, RemovedText removed, JoinedText joined, List<Runnable> insertions) {
+    Text text = removed.text();
+    int[] leftKey = joined.findShownKey(removed.leftKey());
+    int[] rightKey = joined.findShownKey(removed.rightKey());
+    for (TextDifference splice : TextDifference.compute(family.text, text, edit.sites)) {
+      int index = splice.newIndex();
+      for (Run run : text.slice(index, index + splice.insertCount()).getRuns()) {
+        String characters = text.substring(index, index + run.length());
+        // A run that starts before a boundary may end behind it.
+        int length = countUnjoined(run, joined);
+        if (length > 0) {
+          String head = characters.substring(0, length);
+          insertions.add(() -> edit.insertText(family.id, run.key(), head, edit.createId()));
+          checkOrder(family, leftKey, run.key());
+          leftKey = run.getKey(length - 1);
+          checkOrder(family, leftKey, rightKey);
+        }
+        if (length < run.length()) {
+          Run rest = new Run(run.getKey(length), run.length() - length, Run.ORIGINAL_ONLY);
+          leftKey = insertCopy(family, rest, characters.substring(length), leftKey, rightKey);
+        }
+        index += run.length();
+      }
+    }
+  }
+
+  /** Refuses an undo whose old keys would put the text on the wrong side of a neighbour's copy. */
+  private void checkOrder(Node family, int @Nullable [] first, int @Nullable [] second) {
+    if (first != null && second != null && OrderKeys.compare(first, second, edit.sites) > 0) {
+      throw Arguments.createBadRequest(
+          "cannot undo: the text removed from node "
+              + edit.sites.unpack(family.id)
+              + " cannot be restored between its neighbours, because later splits were undone");
+    }
   }
 
   /** Removes the characters of {@code text}, except those in a {@code joined} member. */
@@ -243,20 +298,31 @@ final class TextOperations {
     return length;
   }
 
-  /** Restores a run of a split-off member that has been joined: its copy is inserted instead. */
-  private void insertCopy(Node family, Run run, String characters) {
+  /**
+   * Restores a run of a split-off member that has been joined: its copy is inserted instead,
+   * between {@code leftKey} and {@code rightKey}. Returns the last key of the copy.
+   */
+  private int[] insertCopy(
+      Node family,
+      Run run,
+      String characters,
+      int @Nullable [] leftKey,
+      int @Nullable [] rightKey) {
     JoinedText joined = new JoinedText(edit, undoHistory, family);
-    JoinedText.Location location = joined.locateKey(run.key(), true);
+    JoinedText.Location location = joined.locateBetween(run.key(), leftKey, rightKey);
     int index = location.index();
     TextCursor cursor =
         new TextCursor(
             location.member(), TextSlice.of(family, location.member(), edit.sites), index);
     int[] left = cursor.getLeftKey();
     int[] right = cursor.getRightKey();
-    int[] lowerKey = location.lowerKey();
-    if (OrderKeys.compare(left == null ? new int[0] : left, lowerKey, edit.sites) < 0
-        && (right == null || OrderKeys.compare(lowerKey, right, edit.sites) < 0)) {
-      left = lowerKey;
+    // Neither key need be in the text: an undo may restore it later, under the same key.
+    for (int[] lowerKey : Arrays.asList(location.lowerKey(), leftKey)) {
+      if (lowerKey != null
+          && OrderKeys.compare(left == null ? new int[0] : left, lowerKey, edit.sites) < 0
+          && (right == null || OrderKeys.compare(lowerKey, right, edit.sites) < 0)) {
+        left = lowerKey;
+      }
     }
     Text before = family.text;
     edit.insertText(
@@ -267,5 +333,6 @@ final class TextOperations {
             joined.findMember(run.key()),
             Text.fromRuns(characters, new Run[] {run}),
             family.text.slice(index, index + run.length())));
+    return family.text.getKey(index + run.length() - 1);
   }
 }

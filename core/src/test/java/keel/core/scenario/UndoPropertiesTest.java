@@ -1,6 +1,7 @@
 package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeView;
@@ -20,17 +22,89 @@ import org.junit.jupiter.api.Test;
 class UndoPropertiesTest {
   private record Step(Id edit, List<String> previousState) {}
 
+  private interface EditGenerator {
+    Operation[] createOperations(Peer peer, Random random, int stepIndex);
+  }
+
+  private static final int SEED_COUNT = Integer.getInteger("keel.undoSeedCount", 2000);
+
   @Test
   void undoAndRedoRestoreTextsAndObjects() {
-    for (int seed = 0; seed < 2000; seed++) {
-      runHistory(seed);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      runHistory(seed, 3 + seed % 25, UndoPropertiesTest::createOperations);
     }
+  }
+
+  @Test
+  void undoAndRedoRestoreRangesAndOverlappingMarks() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      runHistory(seed, 3 + seed % 50, UndoPropertiesTest::createRangeOperations);
+    }
+  }
+
+  @Test
+  void undoRestoresTextBeforeItsNeighbourAfterTwoUndoneSplits() {
+    Peer peer = createPeer();
+    Id node = getParagraph(peer, 0);
+    peer.apply(new Operation.Splice(node, 0, 2, "A", null));
+    Id deletion = peer.apply(new Operation.Splice(node, 0, 1, "", null));
+    Id replacement = peer.apply(new Operation.Splice(node, 0, 1, "C", null));
+    peer.undoEdit(peer.apply(new Operation.SplitText(node, 1, null)));
+    peer.undoEdit(peer.apply(new Operation.SplitText(node, 0, null)));
+    peer.undoEdit(replacement);
+    peer.undoEdit(deletion);
+    assertThat(describeParagraphs(peer)).containsExactly("Acd[]");
+  }
+
+  @Test
+  void undoRestoresTheEndOfAMarkAfterAnUndoneSplit() {
+    Peer peer = createPeer();
+    Id node = getParagraph(peer, 0);
+    peer.apply(new Operation.AddMark(node, new Mark(0, 3, "x", Map.of()), null));
+    peer.undoEdit(
+        peer.apply(
+            new Operation.Splice(node, 1, 3, "", null), new Operation.SplitText(node, 1, null)));
+    assertThat(describeParagraphs(peer)).containsExactly("abcd[0-3]");
+  }
+
+  @Test
+  void undoneSplitJoinsThePartThatAnotherPeerSplitOffItsFirstHalf() {
+    Peer peer = createPeer();
+    Peer other = new Peer(Map.of(), 1);
+    Id node = getParagraph(peer, 0);
+    Id split = peer.apply(new Operation.SplitText(node, 2, null));
+    other.receiveEdits(peer.log);
+    other.apply(new Operation.SplitText(node, 1, null));
+    peer.receiveEdits(other.log);
+    peer.undoEdit(split);
+    other.receiveEdits(peer.log);
+    assertThat(describeParagraphs(peer)).containsExactly("a[]", "bcd[]");
+    assertThat(other.describeState()).isEqualTo(peer.describeState());
+  }
+
+  @Test
+  void undoOutOfOrderIsRefusedIfItWouldRestoreTextBehindItsRightNeighbour() {
+    Peer peer = createPeer();
+    Id node = getParagraph(peer, 0);
+    peer.apply(new Operation.Splice(node, 1, 2, "", null));
+    peer.apply(new Operation.Splice(node, 1, 1, "B", null));
+    Id deletion = peer.apply(new Operation.Splice(node, 0, 1, "", null));
+    Id replacement = peer.apply(new Operation.Splice(node, 0, 1, "D", null));
+    Id split = peer.apply(new Operation.SplitText(node, 1, null));
+    peer.apply(new Operation.SplitText(node, 0, null));
+    peer.undoEdit(replacement);
+    peer.undoEdit(split);
+    List<Object> state = peer.describeState();
+    assertThatThrownBy(() -> peer.undoEdit(deletion))
+        .isInstanceOf(InvalidOperationException.class)
+        .hasMessageContaining("cannot be restored between its neighbours");
+    assertThat(peer.describeState()).isEqualTo(state);
   }
 
   @Test
   void undoneSplitKeepsTheExtentOfTheMarkThatItDivided() {
     Peer peer = createPeer();
-    Id node = peer.document.getChildren(peer.document.getRootId()).getFirst();
+    Id node = getParagraph(peer, 0);
     Id mark = peer.apply(new Operation.AddMark(node, new Mark(1, 3, "x", Map.of()), null));
     Id join = peer.undoEdit(peer.apply(new Operation.SplitText(node, 2, null)));
     assertThat(describeParagraphs(peer)).containsExactly("abcd[1-3]");
@@ -52,13 +126,16 @@ class UndoPropertiesTest {
     return peer;
   }
 
-  private static void runHistory(int seed) {
+  private static Id getParagraph(Peer peer, int index) {
+    return peer.document.getChildren(peer.document.getRootId()).get(index);
+  }
+
+  private static void runHistory(int seed, int stepCount, EditGenerator generator) {
     Random random = new Random(seed);
     Peer peer = createPeer();
     Deque<Step> undoStack = new ArrayDeque<>();
     Deque<Step> redoStack = new ArrayDeque<>();
     List<Object> log = new ArrayList<>();
-    int stepCount = 3 + seed % 25;
     for (int index = 0; index < stepCount || !undoStack.isEmpty(); index++) {
       int choice = index < stepCount ? random.nextInt(10) : 0;
       Deque<Step> source = choice < 3 ? undoStack : redoStack;
@@ -71,7 +148,8 @@ class UndoPropertiesTest {
             .as("seed %d: %s", seed, log)
             .isEqualTo(step.previousState());
       } else {
-        undoStack.push(new Step(peer.apply(createOperations(peer, random, index)), state));
+        undoStack.push(
+            new Step(peer.apply(generator.createOperations(peer, random, index)), state));
         redoStack.clear();
         log.add(describeParagraphs(peer));
       }
@@ -99,6 +177,26 @@ class UndoPropertiesTest {
             new Operation.SplitText(node, from, null)
           };
       default -> new Operation[] {replacement};
+    };
+  }
+
+  private static Operation[] createRangeOperations(Peer peer, Random random, int stepIndex) {
+    List<Id> paragraphs = peer.document.getChildren(peer.document.getRootId());
+    Id node = paragraphs.get(random.nextInt(paragraphs.size()));
+    int length = peer.document.getNode(node).text().length();
+    int from = random.nextInt(length + 1);
+    int to = from + random.nextInt(Math.min(4, length - from) + 1);
+    String text = Character.toString('A' + stepIndex).repeat(random.nextInt(4));
+    String type = random.nextBoolean() ? "x" : "y";
+    Operation replacement = new Operation.Splice(node, from, to - from, text, null);
+    Operation split = new Operation.SplitText(node, from, null);
+    return switch (random.nextInt(from < to ? 9 : 5)) {
+      case 0, 1 -> new Operation[] {split};
+      case 2 -> new Operation[] {replacement, split};
+      case 3, 4, 5 -> new Operation[] {replacement};
+      case 6 -> new Operation[] {new Operation.RemoveMark(node, from, to, type, null)};
+      default ->
+          new Operation[] {new Operation.AddMark(node, new Mark(from, to, type, Map.of()), null)};
     };
   }
 
