@@ -5,11 +5,8 @@ final class CheckpointSchedule {
   private static final double URGENT_LOAD = 8;
   private static final double MINIMUM_LOAD = 1.0 / 32;
 
-  /**
-   * A log that grows by this load between two polls is receiving a backlog. A slow machine merges
-   * little more than that.
-   */
-  private static final double BACKLOG_LOAD = 0.625;
+  /** A log that grows by this load between two polls is receiving a backlog. */
+  private static final int BACKLOG_LOAD = 3;
 
   /** A backlog from many peers arrives with gaps, so it counts as going on for this many polls. */
   private static final int BACKLOG_POLL_COUNT = 3;

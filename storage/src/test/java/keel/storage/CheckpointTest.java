@@ -78,6 +78,17 @@ class CheckpointTest {
   }
 
   @Test
+  void postponesAnUrgentCheckpointOverGapsInABacklog() {
+    CheckpointSchedule schedule = new CheckpointSchedule(runtime.createEnvironment());
+    List<Boolean> results = new ArrayList<>();
+    for (long logMegabytes : new long[] {0, 10, 10, 10, 20, 20, 20, 20}) {
+      results.add(schedule.pollDue(0, logMegabytes << 20));
+      runtime.nowMillis += 1000;
+    }
+    assertThat(results).containsExactly(false, false, false, false, false, false, false, true);
+  }
+
+  @Test
   void checkpointsWhenIdleAndAtClose() {
     Fixtures.create(runtime, disk, createManual(2, 2));
     Replica replica =
