@@ -1,7 +1,6 @@
 package keel.core.ot;
 
 import java.util.function.Consumer;
-import keel.core.NodeState;
 import keel.core.state.ContentSink;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -36,29 +35,25 @@ public final class ContentIntegrator implements ContentSink {
   public void insertEntry(long nodeId, Entry entry) {
     entries.insertEntry(node, entry);
     entryHashChange += sites.hashId(entry.id());
-    flagLateEdit();
+    node.flagLateEdit();
   }
 
   @Override
   public void removeEntry(long nodeId, long entryId) {
     if (entries.removeEntry(node, entryId, EntryKind.CONTENT_MASK) != null) {
       entryHashChange -= sites.hashId(entryId);
-      flagLateEdit();
+      node.flagLateEdit();
     }
   }
 
   @Override
   public void insertText(long familyId, int[] key, String text, long copy) {
     characters.insertText(node, key, text, copy);
-    flagLateEdit();
+    node.flagLateEdit();
   }
 
   @Override
   public void removeText(long familyId, int siteIndex, int offset, int length, long copy) {
     characters.removeText(node, siteIndex, offset, length, copy);
-  }
-
-  private void flagLateEdit() {
-    node.mayHaveLateEdit |= node.state != NodeState.LIVE && !node.isNew();
   }
 }

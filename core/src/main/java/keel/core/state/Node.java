@@ -159,10 +159,10 @@ public final class Node {
     return wordChanges.size() == 0 ? entries : wordChanges.appendTo(entries);
   }
 
-  /** Returns whether the open transaction has created this node. */
+  /** Call it when content changes. Sets {@link #mayHaveLateEdit} unless the node is live or new. */
   @SuppressWarnings("ReferenceEquality")
-  public boolean isNew() {
-    return before == this;
+  public void flagLateEdit() {
+    mayHaveLateEdit |= state != NodeState.LIVE && before != this;
   }
 
   public boolean isVisibleOrPinned() {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Objects;
 import java.util.function.Consumer;
 import keel.core.MalformedDataException;
-import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -71,8 +70,8 @@ public final class TreeResolver {
       if (changesCandidates && (movedNodes.isEmpty() || movedNodes.getLast().id != node.id)) {
         movedNodes.add(node);
       }
-    } else if (node.state != NodeState.LIVE && NodeTable.getBefore(node) != null) {
-      node.mayHaveLateEdit = true;
+    } else {
+      node.flagLateEdit();
     }
   }
 
