@@ -187,3 +187,47 @@ Shorter slices cannot fix that, and the low-pause collectors cost too much memor
 
 The 3.9 s that saves seemed to wait during a burst were the benchmark's: the burst and the live load
 shared one queue of connections in the driver. The peer already serves its connections in turn.
+
+## A laptop on Wi-Fi uploaded its edits seven times
+
+With real TCP at 50 ms, 2% loss and 20 Mbit/s, a laptop among 27 peers took 6.0 to 6.8 s, and even the others
+took 2.7 to 3.4 s to get its 1.1 MB. Loss was the first suspect, but the machines use BBR. The laptop had
+seven links, and it was the first to announce its edits on each, so seven copies would fill the uplink for 3.1 s, with
+its own fetches queued behind them. `UploadGate` now lets one neighbour fetch first. With 10 peers the
+sockets' counters then showed one upload of 1.0 MB, and about 5.5 MB coming in at 2.4 MB a second, which is the
+link's rate. The heals took 3.8, 2.9 and 2.9 s. The gain is not isolated: the peer counts differ, other
+changes lie between, and one earlier heal with 10 peers had taken 3.3 s.
+
+## The heavy shift on 150 machines
+
+With 45 laptops on 2-core machines it took 11.9, 11.9 and, under a profiler, 11.3 s, against 6.0 s with 12 peers
+on one large machine. The peers that had stayed connected needed 8.9 to 9.8 s. A profile of seven of them
+over the first 9 s, and every peer's CPU time by thread and second, showed:
+
+| share of the process's samples | |
+| --- | --- |
+| `Document.integrate` | 23% |
+| writing a checkpoint, from about the fifth second | 19%, of which 7 points apply deferred edits |
+| the collector | 12% |
+| applying deferred edits on the event loop, in gaps between batches | 6% |
+| reading edits for neighbours; encoding checkpoints for laptops | 6%; 4% |
+
+The median peer's event loop was busy for 4 s and then had gaps, in which the checkpoint and the rewriting
+started. The slowest laptops spent 2 to 3 s on the checkpoint's download and were then busy for 9 s, with
+both cores nearly saturated.
+
+A backlog now postpones a checkpoint for two more polls, and the pause before rewriting grows with the
+number of batches. One run then took 10.6 s (the connected peers 8.6 s). That run also had the backlog
+threshold at 320 KB a second instead of 1.5 MB, from a misreading of the default log size. It would postpone
+checkpoints under a steady 3,000 edits a second, so it was put back, and the result was not measured again.
+
+The promise of 10 s is therefore still broken on these machines. Not tried: why some edits arrive late
+(`UploadGate` and `ExchangeGate` can delay a stream by 4.5 s together); giving the laptops a checkpoint
+that already includes the other laptops' edits, so that they do not merge 300,000 after installing one.
+
+## 150 to 1,000 peers
+
+At 150 peers the 20 heals took 0.87 to 1.46 s (median 1.09), rising as the manual aged by 1.7 million edits. The
+connected peers had the laptop's edits after 0.79 s at the median; the laptop was the slowest. At 1,000 peers with one
+core each it is the reverse: the laptop took 1.3 to 1.5 s and the slowest other peer 2.3 to 2.7 s, about the
+same with 50 ms and 2% loss on every link. That suggests peers short of CPU time, not hops; it was not profiled.
