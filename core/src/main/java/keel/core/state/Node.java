@@ -159,10 +159,15 @@ public final class Node {
     return wordChanges.size() == 0 ? entries : wordChanges.appendTo(entries);
   }
 
-  /** Call it when content changes. Sets {@link #mayHaveLateEdit} unless the node is live or new. */
+  /** Returns whether the open transaction has created this node. */
   @SuppressWarnings("ReferenceEquality")
+  public boolean isNew() {
+    return before == this;
+  }
+
+  /** Call it when content changes. Sets {@link #mayHaveLateEdit} unless the node is live or new. */
   public void flagLateEdit() {
-    mayHaveLateEdit |= state != NodeState.LIVE && before != this;
+    mayHaveLateEdit |= state != NodeState.LIVE && !isNew();
   }
 
   public boolean isVisibleOrPinned() {
