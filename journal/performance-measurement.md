@@ -1,5 +1,7 @@
 # Measuring the finished peer
 
+The findings below are of commits up to `381cdd9`. `heal-time.md` and `tree-resolution.md` have what changed them.
+
 ## Problem
 
 Wall times on the development machine varied by a factor of two with its load. The figures of
