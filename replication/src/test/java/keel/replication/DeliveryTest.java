@@ -95,11 +95,8 @@ class DeliveryTest {
 
   @Test
   void offlineEditsAreUploadedAboutOnce() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 30);
+    SimulatedCluster cluster = createClusterWithOfflineEdits();
     SimulatedPeer laptop = cluster.peers.getLast();
-    laptop.replicator.setOnline(false);
-    laptop.makeEdits(3000, 1000);
-    cluster.network.runFor(3000);
     cluster.network.delayMicros = 25_000;
     long before = laptop.replicator.getStatus().sentByteCount();
     laptop.replicator.setOnline(true);
@@ -110,11 +107,8 @@ class DeliveryTest {
 
   @Test
   void offlineEditsReachTheOthersWhenTheirFirstRecipientCannotStoreThem() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 30);
+    SimulatedCluster cluster = createClusterWithOfflineEdits();
     SimulatedPeer laptop = cluster.peers.getLast();
-    laptop.replicator.setOnline(false);
-    laptop.makeEdits(3000, 1000);
-    cluster.network.runFor(3000);
     List<SimulatedPeer> others = cluster.peers.subList(0, 29);
     long[] before = others.stream().mapToLong(DeliveryTest::getReceivedBytes).toArray();
     others.forEach(peer -> peer.replica.isDiskFull = true);
@@ -147,6 +141,16 @@ class DeliveryTest {
     laptop.replicator.setOnline(true);
     // One link would take 12 s, and four take at least 3 s.
     assertThat(cluster.awaitConvergence()).isLessThan(4500);
+  }
+
+  /** The last of 30 peers is offline, with 3,000 unsent edits of 1,000 bytes. */
+  private static SimulatedCluster createClusterWithOfflineEdits() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 30);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    laptop.makeEdits(3000, 1000);
+    cluster.network.runFor(3000);
+    return cluster;
   }
 
   private static long getReceivedBytes(SimulatedPeer peer) {
