@@ -17,7 +17,7 @@ abbrev Key := List Int
 
 inductive EntryKind
   | target | origin | initial | label | attribute | delete | skip | split | dismissal
-  | childBoundary | textBoundary | mark | wordChange | character
+  | childBoundary | textBoundary | mark | join | joinMarker | wordChange | character
   deriving DecidableEq, Inhabited
 
 def EntryKind.isPlacement (kind : EntryKind) : Bool :=

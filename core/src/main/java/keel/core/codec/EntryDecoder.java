@@ -81,6 +81,8 @@ abstract class EntryDecoder {
       case DISMISSAL -> new Entry.Dismissal(id, input.readLong());
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> new Entry.Boundary(id, kind, readKey(), readId());
       case MARK -> new Entry.Markup(id, readKey(), readKey(), readSymbol(), readAttributes());
+      case JOIN -> new Entry.Join(id, readId(), readId(), readId(), readId());
+      case JOIN_MARKER -> new Entry.JoinMarker(id, readId(), readId());
       case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), input.readString());
       case CHARACTER -> throw new MalformedDataException("character outside a run");
     };

@@ -107,6 +107,18 @@ abstract class EntryEncoder {
         writeId(boundary.member());
       }
       case MARK -> writeMarkup((Entry.Markup) entry);
+      case JOIN -> {
+        Entry.Join join = (Entry.Join) entry;
+        writeId(join.member());
+        writeId(join.markerId());
+        writeId(join.family());
+        writeId(join.nextMember());
+      }
+      case JOIN_MARKER -> {
+        Entry.JoinMarker marker = (Entry.JoinMarker) entry;
+        writeId(marker.placementId());
+        writeId(marker.member());
+      }
       case WORD_CHANGE -> {
         Entry.WordChange change = (Entry.WordChange) entry;
         writeKey(change.first());

@@ -184,7 +184,8 @@ final class NodeTranscoder {
         copyIds(fields.copyVarint(otherNumbers), id);
       }
       case SKIP -> copyIds(1, id);
-      case SPLIT -> copyIds(2, id);
+      case SPLIT, JOIN_MARKER -> copyIds(2, id);
+      case JOIN -> copyIds(4, id);
       case DISMISSAL -> {
         for (int index = 0; index < Long.BYTES; index++) {
           fields.copyByte(otherNumbers);

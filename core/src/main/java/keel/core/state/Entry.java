@@ -99,6 +99,29 @@ public sealed interface Entry {
   }
 
   /**
+   * Shows the text of {@code member} after a key range of the text family {@code family}, while the
+   * delete marker {@code markerId} of {@code member} is in effect. Both that family and the
+   * member's own hold such an entry.
+   *
+   * @param nextMember the member whose boundary ends the range, or none for the last range. So the
+   *     joined text stays behind all that is typed in the range or split off it
+   */
+  record Join(long id, long member, long markerId, long family, long nextMember) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.JOIN;
+    }
+  }
+
+  /** Records that {@code member} was joined to the node when that had {@code placementId} first. */
+  record JoinMarker(long id, long placementId, long member) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.JOIN_MARKER;
+    }
+  }
+
+  /**
    * Records that an edit changed the word between two keys (inclusive) to {@code word}. An edit
    * replaces the changes that it has seen there, so two on one word are concurrent.
    */

@@ -14,6 +14,8 @@ public enum EntryKind {
   CHILD_BOUNDARY,
   TEXT_BOUNDARY,
   MARK,
+  JOIN,
+  JOIN_MARKER,
   /** Held in {@link WordChanges}, not in the entry array. */
   WORD_CHANGE,
   /** Held in a {@link Text}, not in the entry array. */

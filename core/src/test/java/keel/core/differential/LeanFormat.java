@@ -163,7 +163,13 @@ record LeanFormat(SiteTable sites) {
       case Entry.DeleteMarker marker -> fields.context = marker.context();
       case Entry.Skip skip -> fields.reference = skip.placementId();
       case Entry.WordChange change -> fields.key = change.first();
-      case Entry.SplitMarker _, Entry.Dismissal _ -> {}
+      case Entry.Join join -> {
+        fields.reference = join.member();
+        fields.moveId = join.markerId();
+        fields.textFamily = join.family();
+        fields.family = join.nextMember();
+      }
+      case Entry.SplitMarker _, Entry.JoinMarker _, Entry.Dismissal _ -> {}
     }
     return fields;
   }
