@@ -26,6 +26,14 @@ public interface NodeStore {
    */
   byte @Nullable [] readRecord(long key);
 
+  /** Returns a cursor for one thread. */
+  default RecordCursor openCursor() {
+    return key -> {
+      byte[] record = readRecord(key);
+      return record == null ? null : new ByteReader(record);
+    };
+  }
+
   /**
    * Reports each record that has an index flag of {@code mask} and the index value {@code value},
    * in any order. It may also report superseded records; the caller checks the newest one.

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import keel.core.ByteReader;
 import keel.core.NodeRecord;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
@@ -148,6 +149,48 @@ final class LiveTable extends RecordTable {
       hasResidentPages = true;
     }
     return searchSlots(mapping, start, recordCount, blockIndex, key);
+  }
+
+  /** Returns a checked copy of a block at the start of {@code buffer}, or of a larger array. */
+  byte[] copyBlock(int blockIndex, byte[] buffer) {
+    int length = file.getLength(blockIndex);
+    byte[] block = length <= buffer.length ? buffer : new byte[length + BLOCK_BYTES];
+    ByteBuffer checked = reader.readBlock(blockIndex);
+    if (checked != null) {
+      checked.get(0, block, 0, length);
+    } else {
+      hasResidentPages = true;
+      mapping.get((int) file.getOffset(blockIndex), block, 0, length);
+      file.checkBlock(blockIndex, ByteBuffer.wrap(block, 0, length));
+    }
+    return block;
+  }
+
+  static long[] readKeys(byte[] block) {
+    long[] keys = new long[readInt(block, 0)];
+    for (int index = 0; index < keys.length; index++) {
+      int slot = Integer.BYTES + index * SLOT_BYTES;
+      keys[index] =
+          (long) readInt(block, slot + Integer.BYTES) << Integer.SIZE
+              | Integer.toUnsignedLong(readInt(block, slot));
+    }
+    return keys;
+  }
+
+  /** Returns a reader of the record at {@code index} of {@code block}. */
+  static ByteReader openBody(byte[] block, int recordCount, int index) {
+    int start =
+        index == 0 ? Integer.BYTES + recordCount * SLOT_BYTES : readInt(block, index * SLOT_BYTES);
+    start += (block[start] & INDEXED) == 0 ? 1 : 1 + INDEX_BYTES;
+    return new ByteReader(block, start, readInt(block, (index + 1) * SLOT_BYTES));
+  }
+
+  /** The first compiler tier makes this several times as fast as a {@link ByteBuffer}. */
+  private static int readInt(byte[] block, int offset) {
+    return (block[offset] & 0xff)
+        | (block[offset + 1] & 0xff) << 8
+        | (block[offset + 2] & 0xff) << 16
+        | block[offset + 3] << 24;
   }
 
   /** Searches the block that begins at {@code start} in {@code bytes}. */

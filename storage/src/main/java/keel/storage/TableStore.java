@@ -7,6 +7,7 @@ import java.util.List;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
+import keel.core.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +49,17 @@ record TableStore(
   @Override
   public byte @Nullable [] readRecord(long key) {
     byte[] record = findRecord(liveTables, key);
-    if (record == null) {
-      record = findRecord(memorySegments, key);
-    }
+    return record != null ? record : readArchivedRecord(key);
+  }
+
+  @Override
+  public RecordCursor openCursor() {
+    return new TableCursor(this);
+  }
+
+  /** As {@link #readRecord}, for a key that no live table has. */
+  byte @Nullable [] readArchivedRecord(long key) {
+    byte[] record = findRecord(memorySegments, key);
     if (record == null) {
       checkMemoryArea();
     }

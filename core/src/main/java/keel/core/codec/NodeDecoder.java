@@ -6,10 +6,13 @@ import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.NodeState;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.NodeOutline;
 import keel.core.state.OrderKeys;
 import keel.core.state.OverlayState;
 import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 import keel.core.state.Text;
@@ -24,8 +27,8 @@ public final class NodeDecoder extends EntryDecoder {
   private long latestId;
   private long otherId;
 
-  private NodeDecoder(long id, byte[] record, SiteTable sites, SymbolTable symbols) {
-    super(new ByteReader(record), id);
+  private NodeDecoder(long id, ByteReader record, SiteTable sites, SymbolTable symbols) {
+    super(record, id);
     this.sites = sites;
     this.symbols = symbols;
     latestId = id;
@@ -46,7 +49,76 @@ public final class NodeDecoder extends EntryDecoder {
   }
 
   public static Node decode(long id, byte[] record, SiteTable sites, SymbolTable symbols) {
-    return new NodeDecoder(id, record, sites, symbols).readNode(id);
+    return new NodeDecoder(id, new ByteReader(record), sites, symbols).readNode(id);
+  }
+
+  /** Fills {@code outline}. The text is decoded only for the runs, and only if it has any. */
+  public static void readOutline(
+      long id,
+      ByteReader record,
+      SiteTable sites,
+      SymbolTable symbols,
+      NodeOutline outline,
+      boolean includesRuns) {
+    new NodeDecoder(id, record, sites, symbols).readOutline(id, outline, includesRuns);
+  }
+
+  private void readOutline(long id, NodeOutline outline, boolean includesRuns) {
+    int flags = input.readByte();
+    boolean readsRuns = includesRuns && (flags & NodeEncoder.HAS_RUNS) != 0;
+    int textLength = 0;
+    if (readsRuns) {
+      textLength = input.readString().length();
+    } else {
+      input.advance(input.readCount());
+    }
+    outline.id = id;
+    outline.type = readSymbol();
+    outline.isPinned = (flags & NodeEncoder.STATE_MASK) == NodeEncoder.PINNED_STATE;
+    outline.state = outline.isPinned ? NodeState.DELETED : STATES[flags & NodeEncoder.STATE_MASK];
+    outline.mayHaveLateEdit = (flags & NodeEncoder.MAY_HAVE_LATE_EDIT) != 0;
+    outline.isPlain = (flags & NodeEncoder.IS_MEMBER) == 0;
+    outline.placementId = id;
+    outline.moveIds.clear();
+    outline.contentIds.clear();
+    outline.children.clear();
+    if (!outline.isPlain) {
+      readId();
+      readId();
+    }
+    if ((flags & NodeEncoder.IS_UNMOVED) != 0) {
+      readId();
+      readKey();
+      outline.contentIds.add(id);
+    }
+    if ((flags & NodeEncoder.HAS_RUNS) != 0) {
+      input.readCount();
+    }
+    for (int count = input.readCount(); count > 0; count--) {
+      Entry entry = readEntry();
+      EntryKind kind = entry.kind();
+      boolean isMove = kind == EntryKind.TARGET || kind == EntryKind.ORIGIN;
+      (isMove ? outline.moveIds : outline.contentIds).add(entry.id());
+      outline.isPlain &= (kind.getMask() & NodeOutline.NON_PLAIN_MASK) == 0;
+    }
+    if ((flags & NodeEncoder.IS_UNMOVED) == 0) {
+      int index = input.readInt(outline.moveIds.size());
+      outline.placementId = index < outline.moveIds.size() ? outline.moveIds.getLong(index) : id;
+      outline.isPlain &= index == 0;
+    }
+    if ((flags & NodeEncoder.HAS_CHILDREN) != 0) {
+      for (int count = input.readCount(); count > 0; count--) {
+        outline.children.add(readId());
+        input.readVarint();
+      }
+    }
+    if (readsRuns) {
+      for (Run run : new RunDecoder(this).readRuns(textLength)) {
+        if (run.getSiteIndex() != SiteTable.INITIAL_SITE) {
+          outline.contentIds.add(run.getNewestId());
+        }
+      }
+    }
   }
 
   private Node readNode(long id) {

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
+import keel.core.RecordCursor;
 import keel.core.codec.EditDecoder;
 import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
@@ -19,6 +21,7 @@ import keel.core.history.MemoryArea;
 import keel.core.ot.ContentIntegrator;
 import keel.core.state.Node;
 import keel.core.state.NodeBacking;
+import keel.core.state.NodeOutline;
 import keel.core.state.OverlayState;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
@@ -41,6 +44,7 @@ final class NodeRecords implements NodeBacking {
   private final Header header;
   private final NodeEncoder encoder;
   private NodeStore store;
+  private RecordCursor cursor;
   private Long2ObjectOpenHashMap<byte[]> changes;
 
   /** The states that replace those in the records, both changed and stored. */
@@ -67,6 +71,7 @@ final class NodeRecords implements NodeBacking {
     this.header = header;
     this.encoder = new NodeEncoder(header.sites, header.symbols);
     this.store = store;
+    this.cursor = store.openCursor();
     this.changes = changes;
     this.deferred = deferred;
     this.appliedChains = appliedChains;
@@ -95,8 +100,21 @@ final class NodeRecords implements NodeBacking {
   }
 
   @Override
-  public @Nullable Node peekNode(long id) {
-    return deferred.hasEditBefore(id, Long.MAX_VALUE) ? null : loadNode(id);
+  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+    if (!deferred.isEmpty() && deferred.hasEditBefore(id, Long.MAX_VALUE)) {
+      return false;
+    }
+    byte[] changed = changes.get(id);
+    ByteReader record = changed != null ? new ByteReader(changed) : cursor.openRecord(id);
+    if (record == null) {
+      return false;
+    }
+    NodeDecoder.readOutline(id, record, header.sites, header.symbols, outline, includesRuns);
+    OverlayState state = states.get(id);
+    if (state != null) {
+      outline.setState(state);
+    }
+    return true;
   }
 
   @Override
@@ -251,6 +269,7 @@ final class NodeRecords implements NodeBacking {
     states = remainingStates;
     changes = remaining;
     store = newStore;
+    cursor = newStore.openCursor();
   }
 
   /**

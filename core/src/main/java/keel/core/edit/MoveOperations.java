@@ -59,7 +59,7 @@ final class MoveOperations {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
     skipRejectedCandidates();
-    long[] context = DeleteContexts.prepareDelete(nodes, tree, node);
+    long[] context = tree.prepareDelete(node);
     edit.insertEntry(node.id, new Entry.DeleteMarker(edit.createId(), edit.timestamp, context));
     tree.resolve();
     long id = node.id;

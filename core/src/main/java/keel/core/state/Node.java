@@ -58,6 +58,9 @@ public final class Node {
   /** Scratch space of one traversal; not stored. */
   public int visitStamp;
 
+  /** About the index of a visible child, where a search for one starts; not stored. */
+  public int visibleChildHint;
+
   /** Whether the tree has yet to be brought in line with this node's entries; not stored. */
   public boolean isPending;
 
@@ -176,7 +179,12 @@ public final class Node {
 
   /** Returns what the placement in effect adds to the tree hash in the state {@code nodeState}. */
   public long hashPosition(NodeState nodeState, SiteTable sites) {
-    return Hashes.combine(nodeState.ordinal(), sites.hashId(placement.id()));
+    return hashPosition(placement.id(), sites) * (nodeState.ordinal() + 1);
+  }
+
+  /** The factor of a node's state in the tree hash, so that a change of state needs one hash. */
+  static long hashPosition(long placementId, SiteTable sites) {
+    return Hashes.mix(sites.hashId(placementId));
   }
 
   public Entry.Placement getInitialPlacement() {

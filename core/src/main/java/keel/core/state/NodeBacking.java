@@ -7,16 +7,19 @@ public interface NodeBacking {
   /** Returns a new object for the node {@code id}, or null if there is none. */
   @Nullable Node loadNode(long id);
 
-  /** As {@link #loadNode}, but null unless {@link #saveStates} may change the node. */
-  default @Nullable Node peekNode(long id) {
-    return null;
+  /**
+   * Fills {@code outline} and returns true if the record of {@code id} is all there is to the node,
+   * so that {@link #saveStates} may change it.
+   */
+  default boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+    return false;
   }
 
   void saveNode(Node node);
 
   /** Changes only the state and the pin of each node in {@code states}. */
   default void saveStates(StateOverlay states) {
-    throw new UnsupportedOperationException("peekNode returns no node");
+    throw new UnsupportedOperationException("readOutline reads no node");
   }
 
   /** Returns whether the node {@code id} has been saved recently, which predicts its next use. */

@@ -33,6 +33,16 @@ public abstract class NodeSource {
     return node != null && node.state.isVisible() ? node : null;
   }
 
+  /** As {@link #getNode}, for a caller that only reads the node once; nothing is cached. */
+  public Node peekNode(long id) {
+    return getNode(id);
+  }
+
+  /** Returns whether {@code id}, which a visible node lists, is visible. */
+  public boolean isVisible(long id) {
+    return findVisibleNode(id) != null;
+  }
+
   /** As {@link #findVisibleNode}, but also finds a pinned node. */
   public final @Nullable Node findVisibleOrPinnedNode(long id) {
     try {

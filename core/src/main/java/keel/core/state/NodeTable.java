@@ -30,6 +30,7 @@ public final class NodeTable extends NodeSource {
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
+  private final NodeOutline outline = new NodeOutline();
   private int transactionNumber;
   private int unsavedCount;
   private int visitStamp;
@@ -65,15 +66,26 @@ public final class NodeTable extends NodeSource {
   }
 
   /**
-   * Returns the node {@code id} without caching it if its record is all there is to it, and null
-   * otherwise. Only {@link #pendingStates} can change such a node.
+   * Fills {@code outline} and returns true if the record of {@code id} is all there is to the node.
+   * Only {@link #pendingStates} can change such a node.
    */
-  public @Nullable Node peekNode(long id) {
-    Node node = cache.containsKey(id) ? null : backing.peekNode(id);
-    if (node != null) {
-      pendingStates.applyTo(node);
+  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+    if (cache.containsKey(id) || !backing.readOutline(id, outline, includesRuns)) {
+      return false;
     }
-    return node;
+    pendingStates.applyTo(outline);
+    return true;
+  }
+
+  @Override
+  public Node peekNode(long id) {
+    Node node = cache.get(id);
+    return node != null ? node : createUncachedSource().getNode(id);
+  }
+
+  @Override
+  public boolean isVisible(long id) {
+    return readOutline(id, outline, false) ? outline.state.isVisible() : super.isVisible(id);
   }
 
   @Override
@@ -117,6 +129,13 @@ public final class NodeTable extends NodeSource {
       public @Nullable Node findNode(long id) {
         Node node = NodeTable.this.findNode(id);
         return node == null || node.before == null ? node : getBefore(node);
+      }
+
+      @Override
+      public boolean isVisible(long id) {
+        return !cache.containsKey(id) && backing.readOutline(id, outline, false)
+            ? outline.state.isVisible()
+            : super.isVisible(id);
       }
     };
   }

@@ -19,11 +19,15 @@ public final class PendingStates {
     this.sites = sites;
   }
 
-  /** Gives {@code state} to a node from {@link NodeTable#peekNode}. */
-  public void put(Node node, OverlayState state) {
+  /** Gives {@code state} to a node from {@link NodeTable#readOutline}. */
+  public void put(NodeOutline node, OverlayState state) {
     states.put(node.id, state);
-    hashChange += hashStateChange(node, state.getNodeState());
+    addStateChange(node.placementId, node.state, state.getNodeState());
     hasRestoredNode |= state == OverlayState.LIVE;
+  }
+
+  public boolean isEmpty() {
+    return states.size() == 0;
   }
 
   /** Returns what the pending states add to the tree hash. */
@@ -46,7 +50,8 @@ public final class PendingStates {
     return ids;
   }
 
-  boolean contains(long id) {
+  /** Returns whether the open transaction has changed the uncached node {@code id}. */
+  public boolean contains(long id) {
     return states.get(id) != null;
   }
 
@@ -59,12 +64,19 @@ public final class PendingStates {
     }
   }
 
+  void applyTo(NodeOutline node) {
+    OverlayState state = states.get(node.id);
+    if (state != null) {
+      node.setState(state);
+    }
+  }
+
   /** Moves the pending state of the newly loaded and touched {@code node} into it. */
   void moveTo(Node node) {
     NodeState storedState = node.state;
     applyTo(node);
     states.remove(node.id);
-    hashChange += hashStateChange(node, storedState);
+    addStateChange(node.placement.id(), node.state, storedState);
   }
 
   void saveTo(NodeBacking backing) {
@@ -81,7 +93,7 @@ public final class PendingStates {
     hasRestoredNode = false;
   }
 
-  private long hashStateChange(Node node, NodeState state) {
-    return node.hashPosition(state, sites) - node.hashPosition(node.state, sites);
+  private void addStateChange(long placementId, NodeState from, NodeState to) {
+    hashChange += Node.hashPosition(placementId, sites) * (to.ordinal() - from.ordinal());
   }
 }

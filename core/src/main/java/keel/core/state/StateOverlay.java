@@ -1,21 +1,26 @@
 package keel.core.state;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A map from node ids to states that their records do not have yet. The ids of a subtree are nearly
- * consecutive, so a word holds 32 of them in two bits each: 0, or the state's ordinal plus 1. No
- * word is 0.
+ * consecutive, so a page has a byte for each of 64 ids: 0, or the state's ordinal plus 1. Even a
+ * read changes the remembered page, so one thread uses an overlay at a time.
  */
 public final class StateOverlay {
   private static final OverlayState[] STATES = OverlayState.values();
-  private static final int WORD_SHIFT = 5;
-  private static final long CODE_MASK = 3;
-  private static final long LOW_BITS = 0x5555_5555_5555_5555L;
+  private static final int PAGE_SHIFT = 6;
+  private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
 
-  private final Long2LongOpenHashMap words = new Long2LongOpenHashMap();
+  /** Stands for every absent page, and is never written. */
+  private static final byte[] EMPTY_PAGE = new byte[PAGE_LENGTH];
+
+  private final Long2ObjectOpenHashMap<byte[]> pages = new Long2ObjectOpenHashMap<>();
+  private long lastPageIndex = -1;
+  private byte[] lastPage = EMPTY_PAGE;
   private int size;
 
   public int size() {
@@ -23,79 +28,86 @@ public final class StateOverlay {
   }
 
   public @Nullable OverlayState get(long id) {
-    int code = size == 0 ? 0 : (int) ((words.get(id >>> WORD_SHIFT) >>> getShift(id)) & CODE_MASK);
+    int code = size == 0 ? 0 : findPage(id)[(int) id & (PAGE_LENGTH - 1)];
     return code == 0 ? null : STATES[code - 1];
   }
 
   public void put(long id, OverlayState state) {
-    replaceBits(
-        id >>> WORD_SHIFT, CODE_MASK << getShift(id), (state.ordinal() + 1L) << getShift(id));
+    setCode(id, state.ordinal() + 1);
   }
 
   public void putAll(StateOverlay source) {
-    source
-        .words
-        .long2LongEntrySet()
-        .fastForEach(
-            entry ->
-                replaceBits(
-                    entry.getLongKey(), maskCodes(entry.getLongValue()), entry.getLongValue()));
+    for (Long2ObjectMap.Entry<byte[]> entry : source.pages.long2ObjectEntrySet()) {
+      byte[] codes = entry.getValue();
+      byte[] page = getWritablePage(entry.getLongKey() << PAGE_SHIFT);
+      int addedCount = 0;
+      for (int index = 0; index < PAGE_LENGTH; index++) {
+        if (codes[index] != 0) {
+          addedCount += page[index] == 0 ? 1 : 0;
+          page[index] = codes[index];
+        }
+      }
+      size += addedCount;
+    }
   }
 
   public void remove(long id) {
-    if (size > 0) {
-      replaceBits(id >>> WORD_SHIFT, CODE_MASK << getShift(id), 0);
+    if (get(id) != null) {
+      setCode(id, 0);
     }
   }
 
   /** Returns the entries that {@code other} lacks or has with another state. */
   public StateOverlay subtract(StateOverlay other) {
     StateOverlay result = new StateOverlay();
-    words
-        .long2LongEntrySet()
-        .fastForEach(
-            entry -> {
-              long key = entry.getLongKey();
-              long word = entry.getLongValue();
-              result.replaceBits(key, 0, word & maskCodes(word ^ other.words.get(key)));
-            });
+    for (Long2ObjectMap.Entry<byte[]> entry : pages.long2ObjectEntrySet()) {
+      long firstId = entry.getLongKey() << PAGE_SHIFT;
+      byte[] codes = entry.getValue();
+      byte[] otherCodes = other.pages.getOrDefault(entry.getLongKey(), EMPTY_PAGE);
+      for (int index = 0; index < PAGE_LENGTH; index++) {
+        if (codes[index] != 0 && codes[index] != otherCodes[index]) {
+          result.setCode(firstId + index, codes[index]);
+        }
+      }
+    }
     return result;
   }
 
   /** Reports each id, in no particular order. */
   public void forEachId(LongConsumer consumer) {
-    words
-        .long2LongEntrySet()
-        .fastForEach(
-            entry -> {
-              long firstId = entry.getLongKey() << WORD_SHIFT;
-              for (long bits = maskCodes(entry.getLongValue()) & LOW_BITS;
-                  bits != 0;
-                  bits &= bits - 1) {
-                consumer.accept(firstId + Long.numberOfTrailingZeros(bits) / 2);
-              }
-            });
-  }
-
-  private void replaceBits(long key, long mask, long bits) {
-    long oldWord = words.get(key);
-    long word = (oldWord & ~mask) | bits;
-    if (word != oldWord) {
-      size += (Long.bitCount(maskCodes(word)) - Long.bitCount(maskCodes(oldWord))) / 2;
-      if (word == 0) {
-        words.remove(key);
-      } else {
-        words.put(key, word);
+    for (Long2ObjectMap.Entry<byte[]> entry : pages.long2ObjectEntrySet()) {
+      byte[] codes = entry.getValue();
+      for (int index = 0; index < PAGE_LENGTH; index++) {
+        if (codes[index] != 0) {
+          consumer.accept((entry.getLongKey() << PAGE_SHIFT) + index);
+        }
       }
     }
   }
 
-  /** Returns a mask with both bits of each code of {@code word} that is not 0. */
-  private static long maskCodes(long word) {
-    return ((word | word >>> 1) & LOW_BITS) * CODE_MASK;
+  private void setCode(long id, int code) {
+    byte[] page = getWritablePage(id);
+    int index = (int) id & (PAGE_LENGTH - 1);
+    size += (code == 0 ? 0 : 1) - (page[index] == 0 ? 0 : 1);
+    page[index] = (byte) code;
   }
 
-  private static int getShift(long id) {
-    return 2 * (int) (id & ((1 << WORD_SHIFT) - 1));
+  private byte[] findPage(long id) {
+    return id >>> PAGE_SHIFT == lastPageIndex ? lastPage : lookUpPage(id >>> PAGE_SHIFT);
+  }
+
+  private byte[] lookUpPage(long pageIndex) {
+    lastPageIndex = pageIndex;
+    lastPage = pages.getOrDefault(pageIndex, EMPTY_PAGE);
+    return lastPage;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private byte[] getWritablePage(long id) {
+    if (findPage(id) == EMPTY_PAGE) {
+      lastPage = new byte[PAGE_LENGTH];
+      pages.put(lastPageIndex, lastPage);
+    }
+    return lastPage;
   }
 }

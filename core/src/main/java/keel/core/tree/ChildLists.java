@@ -3,6 +3,7 @@ package keel.core.tree;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import keel.core.NodeState;
 import keel.core.state.Node;
+import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
@@ -21,7 +22,7 @@ public final class ChildLists {
     LongArrayList children = new LongArrayList(parent.getChildCount());
     for (int index = 0; index < parent.getChildCount(); index++) {
       // A live node lists no deleted child.
-      if (parent.state == NodeState.LIVE || nodes.findVisibleNode(parent.getChild(index)) != null) {
+      if (parent.state == NodeState.LIVE || nodes.isVisible(parent.getChild(index))) {
         children.add(parent.getChild(index));
       }
     }
@@ -29,24 +30,36 @@ public final class ChildLists {
   }
 
   /** Returns the key of a listed child, and keeps it in {@code parent} if it had to be read. */
-  public static int[] getChildKey(NodeTable nodes, Node parent, int index) {
+  public static int[] getChildKey(NodeSource nodes, Node parent, int index) {
     int[] key = parent.findChildKey(index);
     if (key == null) {
-      long id = parent.getChild(index);
-      Node child = nodes.peekNode(id);
-      key = (child != null ? child : nodes.getNode(id)).placement.key();
+      key = nodes.peekNode(parent.getChild(index)).placement.key();
       parent.setChildKey(index, key);
     }
     return key;
   }
 
   /** Returns the index of {@code node} in the child list of {@code parent}, or -1. */
-  public static int findChild(NodeTable nodes, Node parent, Node node) {
+  public static int findChild(NodeSource nodes, Node parent, Node node) {
     if (parent.getChildCount() <= Node.MAX_FLAT_CHILD_COUNT) {
       return parent.findChild(node.id); // A search by key might have to read siblings.
     }
     int rank = getRank(nodes, parent, node.placement.key(), node.id);
     return rank < parent.getChildCount() && parent.getChild(rank) == node.id ? rank : -1;
+  }
+
+  /** Pushes in reverse, so that a walk reads the records in their stored order. */
+  static void pushChildren(Node parent, LongArrayList stack) {
+    for (int index = parent.getChildCount() - 1; index >= 0; index--) {
+      stack.push(parent.getChild(index));
+    }
+  }
+
+  static void pushChildren(NodeOutline parent, LongArrayList stack) {
+    long[] children = parent.children.elements();
+    for (int index = parent.children.size() - 1; index >= 0; index--) {
+      stack.add(children[index]);
+    }
   }
 
   void attach(Node node) {
@@ -88,7 +101,7 @@ public final class ChildLists {
   }
 
   /** Only a malformed edit repeats a key. The id then decides, so that peers still agree. */
-  private static int getRank(NodeTable nodes, Node parent, int[] key, long id) {
+  private static int getRank(NodeSource nodes, Node parent, int[] key, long id) {
     int low = 0;
     int high = parent.getChildCount();
     // A new parent is filled in order, so its last child is probed first.

@@ -3,13 +3,14 @@ package keel.core.tree;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
+import keel.core.state.NodeTable;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * them, both ends included. A node is live if no deletion reaches it.
  */
 final class Deletions {
+  /** A node that a walk has yet to enter, and the deletions that reach its parent. */
+  record Visit(Node node, Node[] reachingParent) {}
+
   static final Node[] NONE = {};
 
   private Deletions() {}
@@ -73,18 +77,46 @@ final class Deletions {
    * Returns whether the subtree of {@code root} is deleted whatever happens to its ancestors. Its
    * parent then need not list it, and a retained parent does not keep it in the live tier.
    */
-  static boolean isSelfDeleted(NodeSource nodes, Node root) {
-    List<Node> stack = new ArrayList<>(List.of(root));
-    List<Node[]> reachingParents = new ArrayList<>(Collections.singleton(NONE));
+  static boolean isSelfDeleted(NodeTable nodes, Node root) {
+    if (!root.hasKind(EntryKind.DELETE)) {
+      return false;
+    }
+    List<Visit> stack = new ArrayList<>(List.of(new Visit(root, NONE)));
+    LongArrayList ids = new LongArrayList();
+    NodeOutline outline = new NodeOutline();
     while (!stack.isEmpty()) {
-      Node node = stack.removeLast();
-      Node[] reaching = descend(reachingParents.removeLast(), node);
+      Visit visit = stack.removeLast();
+      Node[] reaching = descend(visit.reachingParent(), visit.node());
       if (reaching.length == 0) {
         return false;
       }
-      for (int index = 0; index < node.getChildCount(); index++) {
-        stack.add(nodes.getNode(node.getChild(index)));
-        reachingParents.add(reaching);
+      ChildLists.pushChildren(visit.node(), ids);
+      while (!ids.isEmpty()) {
+        long id = ids.popLong();
+        if (nodes.readOutline(id, outline, false) && followsParent(outline, reaching)) {
+          ChildLists.pushChildren(outline, ids);
+        } else {
+          stack.add(new Visit(nodes.getNode(id), reaching));
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns true only if exactly the deletions that reach its parent reach {@code node}. */
+  static boolean followsParent(NodeOutline node, Node[] reachingParent) {
+    for (int index = 0; index < reachingParent.length && !node.moveIds.isEmpty(); index++) {
+      if (!coversAll(reachingParent[index], node.moveIds)) {
+        return false;
+      }
+    }
+    return node.isPlain;
+  }
+
+  static boolean coversAll(Node deletion, LongArrayList ids) {
+    for (int index = 0; index < ids.size(); index++) {
+      if (!covers(deletion, ids.getLong(index))) {
+        return false;
       }
     }
     return true;

@@ -65,6 +65,7 @@ public final class ExecutedForm {
         form.addTextChanges(old, node);
         if (old.state.isVisible() && node.state.isVisible()) {
           form.addValueChanges(old, node);
+          form.addUncachedDeletes(node);
         } else if (old.state.isVisible()
             && nodes.getNode(form.before.getOwner(old.placement).id).state.isVisible()) {
           form.changes.add(new TreeChange.Delete(nodes.sites.unpack(node.id)));
@@ -72,6 +73,20 @@ public final class ExecutedForm {
       }
     }
     return form.changes;
+  }
+
+  /** Deletes the children of a retained node that lost their state without being touched. */
+  private void addUncachedDeletes(Node parent) {
+    for (int index = 0;
+        parent.state == NodeState.RETAINED
+            && !after.pendingStates.isEmpty()
+            && index < parent.getChildCount();
+        index++) {
+      long child = parent.getChild(index);
+      if (after.pendingStates.contains(child) && before.isVisible(child)) {
+        changes.add(new TreeChange.Delete(sites.unpack(child)));
+      }
+    }
   }
 
   private void addArrivals(List<Node> touchedNodes) {

@@ -1,6 +1,7 @@
 package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,22 +9,26 @@ import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.NodeOutline;
 import keel.core.state.NodeTable;
 import keel.core.state.OverlayState;
-import keel.core.state.StateOverlay;
+import keel.core.tree.Deletions.Visit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Updates {@link Node#state} and {@link Node#isListed} after placements or delete markers changed.
- * A change costs the size of the subtrees that are not live before or after it, plus its depth if
- * its parent is not live. So moving a live chapter takes constant time.
+ * Updates {@link Node#state} after placements or delete markers changed. A change costs the size of
+ * the subtrees that are not live before or after it, plus its depth if its parent is not live. So
+ * moving a live chapter takes constant time.
  */
 final class LivenessResolver {
-  private record Visit(Node node, Node[] reachingParent) {}
+  /** The number of earlier siblings that may leave before a hint is behind its child. */
+  private static final int HINT_MARGIN = 8;
 
   private final NodeTable nodes;
   private final TreeSummary summary;
   private final ChildLists childLists;
+  private final PinResolver pins;
+  private final NodeOutline outline = new NodeOutline();
 
   /**
    * The nodes that have changed between retained and deleted, which their children may not have.
@@ -40,41 +45,44 @@ final class LivenessResolver {
 
   private boolean hasRevisitedNode;
 
-  /** The nodes that {@link #prepareDelete} has deleted, which a walk need not enter. */
-  private @Nullable StateOverlay preparedNodes;
+  /** The topmost nodes that {@link #prepareDelete} has deleted, which a walk need not enter. */
+  private @Nullable LongOpenHashSet preparedRoots;
 
   LivenessResolver(NodeTable nodes, TreeSummary summary, ChildLists childLists) {
     this.nodes = nodes;
     this.summary = summary;
     this.childLists = childLists;
+    pins = new PinResolver(nodes, childLists);
   }
 
   /**
    * See {@link TreeResolver#prepareDelete}. Each other child of a node that it deletes goes to
    * {@code pendingNodeSink}, as no walk reaches it.
    */
-  void prepareDelete(Node root, Consumer<Node> visitor, Consumer<Node> pendingNodeSink) {
-    StateOverlay prepared = new StateOverlay();
-    preparedNodes = prepared;
+  void prepareDelete(Node root, DeleteContext context, Consumer<Node> pendingNodeSink) {
+    preparedRoots = new LongOpenHashSet();
     LongArrayList ids = LongArrayList.of(root.id);
     LongArrayList preparedChildren = new LongArrayList();
     while (!ids.isEmpty() || !preparedChildren.isEmpty()) {
       boolean isParentPrepared = !preparedChildren.isEmpty();
       long id = (isParentPrepared ? preparedChildren : ids).popLong();
-      Node node = nodes.peekNode(id);
-      if (node != null && node.state == NodeState.LIVE && followsParent(node, Deletions.NONE)) {
-        nodes.pendingStates.put(node, OverlayState.DELETED);
-        summary.visibleNodeCount--;
-        prepared.put(id, OverlayState.DELETED);
-        pushChildren(node, preparedChildren);
+      if (nodes.readOutline(id, outline, true)
+          && outline.isPlain
+          && outline.state != NodeState.RETAINED) {
+        setOutlineState(OverlayState.DELETED);
+        context.addOutline(outline);
+        if (!isParentPrepared) {
+          preparedRoots.add(id);
+        }
+        ChildLists.pushChildren(outline, preparedChildren);
       } else {
-        node = nodes.getNode(id);
+        Node node = nodes.getNode(id);
         if (isParentPrepared) {
           pendingNodeSink.accept(node);
         }
-        pushChildren(node, ids);
+        context.addNode(node, nodes.getTextFamily(node).text);
+        ChildLists.pushChildren(node, ids);
       }
-      visitor.accept(node);
     }
   }
 
@@ -92,17 +100,7 @@ final class LivenessResolver {
     for (int index = 0; index < formerParents.size(); index++) {
       updateAncestors(formerParents.get(index), false);
     }
-    for (int index = 0; index < nonLiveNodes.size(); index++) {
-      Node node = nonLiveNodes.get(index);
-      Node parent = nodes.getParent(node);
-      if (node.state == NodeState.DELETED
-          && parent != null
-          && (parent.state == NodeState.LIVE
-              || (parent.state == NodeState.RETAINED && Deletions.isSelfDeleted(nodes, node)))) {
-        childLists.detach(node, parent);
-      }
-    }
-    updatePins();
+    pins.resolve(nonLiveNodes, toggledParents);
   }
 
   /**
@@ -125,46 +123,9 @@ final class LivenessResolver {
     }
   }
 
-  /** Recomputes {@link Node#isPinned} from {@link #nonLiveNodes} down. */
-  private void updatePins() {
-    for (int index = 0; index < toggledParents.size(); index++) {
-      updateChildPins(toggledParents.get(index));
-    }
-    for (int index = 0; index < nonLiveNodes.size(); index++) {
-      Node node = nonLiveNodes.get(index);
-      boolean isPinned =
-          node.state == NodeState.DELETED
-              && node.isListed
-              && Objects.requireNonNull(nodes.getParent(node)).isVisibleOrPinned();
-      if (isPinned != node.isPinned) {
-        touchWithFamilies(node);
-        node.isPinned = isPinned;
-        updateChildPins(node);
-      }
-    }
-  }
-
-  /** Updates the uncached descendants of {@code parent}, and adds the others to the worklist. */
-  private void updateChildPins(Node parent) {
-    boolean isPinned = parent.isVisibleOrPinned();
-    LongArrayList ids = new LongArrayList();
-    pushChildren(parent, ids);
-    while (!ids.isEmpty()) {
-      long id = ids.popLong();
-      Node node = nodes.peekNode(id);
-      // The executed form needs the root of each deleted subtree as a touched node.
-      if (node == null || isMember(node) || (parent.state.isVisible() && !node.state.isVisible())) {
-        nonLiveNodes.add(nodes.getNode(id));
-      } else if (node.state == NodeState.DELETED && node.isPinned != isPinned) {
-        nodes.pendingStates.put(node, isPinned ? OverlayState.PINNED : OverlayState.DELETED);
-        pushChildren(node, ids);
-      }
-    }
-  }
-
   /** Forgets what a call of {@link #resolve} has left. */
   void discardPending() {
-    preparedNodes = null;
+    preparedRoots = null;
     TreeResolver.clearList(toggledParents);
     TreeResolver.clearList(nonLiveNodes);
   }
@@ -186,7 +147,7 @@ final class LivenessResolver {
         node.visitStamp = stamp;
         Node[] reaching = Deletions.descend(visit.reachingParent(), node);
         if (updateNode(node, reaching)) {
-          pushChildren(node, descendants);
+          ChildLists.pushChildren(node, descendants);
           updateUncachedNodes(descendants, reaching, stack);
         }
       }
@@ -227,49 +188,41 @@ final class LivenessResolver {
    * needs at most a new state gets that without being cached; any other is added to {@code stack}.
    */
   private void updateUncachedNodes(LongArrayList ids, Node[] reaching, List<Visit> stack) {
-    NodeState state = reaching.length == 0 ? NodeState.LIVE : NodeState.DELETED;
+    boolean isLive = reaching.length == 0;
     while (!ids.isEmpty()) {
       long id = ids.popLong();
-      if (preparedNodes != null && preparedNodes.get(id) != null) {
+      if (preparedRoots != null && preparedRoots.contains(id)) {
         continue;
       }
-      Node node = nodes.peekNode(id);
-      if (node == null || !followsParent(node, reaching)) {
+      if (!nodes.readOutline(id, outline, !isLive) || !needsOnlyState(outline, reaching)) {
         stack.add(new Visit(nodes.getNode(id), reaching));
-      } else if (node.state != state) {
-        nodes.pendingStates.put(
-            node, state == NodeState.LIVE ? OverlayState.LIVE : OverlayState.DELETED);
-        summary.visibleNodeCount += state == NodeState.LIVE ? 1 : -1;
-        pushChildren(node, ids);
-      } else if (state == NodeState.DELETED) {
-        pushChildren(node, ids);
+      } else if (isLive != (outline.state == NodeState.LIVE)) {
+        setOutlineState(isLive ? OverlayState.LIVE : OverlayState.DELETED);
+        ChildLists.pushChildren(outline, ids);
+      } else if (!isLive) {
+        ChildLists.pushChildren(outline, ids);
       }
     }
   }
 
-  /**
-   * Returns whether the same deletions reach {@code node} as its parent, and neither {@link
-   * Node#mayHaveLateEdit} nor the record of a family needs an update.
-   */
-  private static boolean followsParent(Node node, Node[] reaching) {
+  /** Returns true only if {@code node} follows its parent and has no new late edit. */
+  private static boolean needsOnlyState(NodeOutline node, Node[] reachingParent) {
     return node.state != NodeState.RETAINED
-        && !node.hasKind(EntryKind.DELETE)
-        && !isMember(node)
-        && (reaching.length == 0
-            || (Deletions.descend(reaching, node).length == reaching.length
-                && !hasNewLateEdit(node, reaching)));
+        && Deletions.followsParent(node, reachingParent)
+        && (reachingParent.length == 0
+            || node.mayHaveLateEdit
+            || Deletions.coversAll(reachingParent[reachingParent.length - 1], node.contentIds));
+  }
+
+  private void setOutlineState(OverlayState state) {
+    summary.visibleNodeCount +=
+        (state == OverlayState.LIVE ? 1 : 0) - (outline.state == NodeState.LIVE ? 1 : 0);
+    nodes.pendingStates.put(outline, state);
   }
 
   private static boolean hasNewLateEdit(Node node, Node[] reaching) {
     return !node.mayHaveLateEdit
         && !Deletions.findLateEdits(node, node.text, reaching[reaching.length - 1]).isEmpty();
-  }
-
-  /** Pushes in reverse, so that a walk reads the records in their stored order. */
-  private static void pushChildren(Node parent, LongArrayList stack) {
-    for (int index = parent.getChildCount() - 1; index >= 0; index--) {
-      stack.push(parent.getChild(index));
-    }
   }
 
   /**
@@ -289,9 +242,14 @@ final class LivenessResolver {
     }
   }
 
+  /** Starts at the child that the previous call found, so a long table is seldom scanned. */
   private boolean hasVisibleChild(Node node) {
-    for (int index = 0; index < node.getChildCount(); index++) {
-      if (nodes.getNode(node.getChild(index)).state.isVisible()) {
+    int childCount = node.getChildCount();
+    int hintIndex = Math.max(0, Math.min(node.visibleChildHint, childCount) - HINT_MARGIN);
+    for (int offset = 0; offset < childCount; offset++) {
+      int index = (hintIndex + offset) % childCount;
+      if (nodes.isVisible(node.getChild(index))) {
+        node.visibleChildHint = index;
         return true;
       }
     }
@@ -302,7 +260,7 @@ final class LivenessResolver {
     if (node.state == state) {
       return;
     }
-    touchWithFamilies(node);
+    touchWithFamilies(nodes, node);
     summary.visibleNodeCount += (state.isVisible() ? 1 : 0) - (node.state.isVisible() ? 1 : 0);
     if (node.state != NodeState.LIVE && state != NodeState.LIVE) {
       toggledParents.add(node);
@@ -311,14 +269,10 @@ final class LivenessResolver {
     node.isPinned = false;
   }
 
-  private static boolean isMember(Node node) {
-    return node.childFamily != node.id || node.textFamily != node.id;
-  }
-
   /** The tier of a family's record depends on its members, so it is written again with them. */
-  private void touchWithFamilies(Node node) {
+  static void touchWithFamilies(NodeTable nodes, Node node) {
     nodes.touch(node);
-    if (isMember(node)) {
+    if (node.childFamily != node.id || node.textFamily != node.id) {
       nodes.touch(nodes.getNode(node.childFamily));
       nodes.touch(nodes.getNode(node.textFamily));
     }

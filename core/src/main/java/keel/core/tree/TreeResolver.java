@@ -2,7 +2,6 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.Objects;
-import java.util.function.Consumer;
 import keel.core.MalformedDataException;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -89,12 +88,14 @@ public final class TreeResolver {
   }
 
   /**
-   * Reports each node that is listed in the subtree of {@code root}, and deletes the uncached ones
-   * on the way, so that a local delete reads each record once. No candidate may be rejected. Before
-   * the next {@link #resolve}, {@code root} must get a delete marker that covers all those nodes.
+   * Returns the context for a delete marker of {@code root}, and deletes the uncached nodes of its
+   * subtree on the way, so that each record is read once. No candidate may be rejected. Before the
+   * next {@link #resolve}, {@code root} must get that marker.
    */
-  public void prepareDelete(Node root, Consumer<Node> visitor) {
-    liveness.prepareDelete(root, visitor, this::addPending);
+  public long[] prepareDelete(Node root) {
+    DeleteContext context = new DeleteContext();
+    liveness.prepareDelete(root, context, this::addPending);
+    return context.toIds();
   }
 
   public void resolve() {
