@@ -179,12 +179,7 @@ public final class Node {
 
   /** Returns what the placement in effect adds to the tree hash in the state {@code nodeState}. */
   public long hashPosition(NodeState nodeState, SiteTable sites) {
-    return hashPosition(placement.id(), sites) * (nodeState.ordinal() + 1);
-  }
-
-  /** The factor of a node's state in the tree hash, so that a change of state needs one hash. */
-  static long hashPosition(long placementId, SiteTable sites) {
-    return Hashes.mix(sites.hashId(placementId));
+    return Hashes.combine(nodeState.ordinal(), sites.hashId(placement.id()));
   }
 
   public Entry.Placement getInitialPlacement() {

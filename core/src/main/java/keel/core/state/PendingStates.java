@@ -2,6 +2,7 @@ package keel.core.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import keel.core.Hashes;
 import keel.core.NodeState;
 
 /**
@@ -94,6 +95,7 @@ public final class PendingStates {
   }
 
   private void addStateChange(long placementId, NodeState from, NodeState to) {
-    hashChange += Node.hashPosition(placementId, sites) * (to.ordinal() - from.ordinal());
+    long hash = sites.hashId(placementId); // As in Node.hashPosition.
+    hashChange += Hashes.combine(to.ordinal(), hash) - Hashes.combine(from.ordinal(), hash);
   }
 }
