@@ -8,8 +8,8 @@ import java.util.Objects;
 public final class ByteReader {
   private static final int MAX_VARINT_BYTES = 10;
 
-  private final byte[] bytes;
-  private final int end;
+  private byte[] bytes;
+  private int end;
   private int position;
 
   public ByteReader(byte[] bytes) {
@@ -24,8 +24,25 @@ public final class ByteReader {
     this.end = end;
   }
 
+  /** Continues with another range, as a new reader of it would. */
+  public void reset(byte[] newBytes, int newStart, int newEnd) {
+    Objects.checkFromToIndex(newStart, newEnd, newBytes.length);
+    bytes = newBytes;
+    position = newStart;
+    end = newEnd;
+  }
+
+  /** Returns the whole array, of which this reader has a range. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
   public int getPosition() {
     return position;
+  }
+
+  public int getEnd() {
+    return end;
   }
 
   public boolean hasRemaining() {
@@ -34,7 +51,10 @@ public final class ByteReader {
 
   /** Returns the next byte, from 0 to 255. */
   public int readByte() {
-    return bytes[advance(1)] & 0xff;
+    if (position == end) {
+      throw createTruncationError(1);
+    }
+    return bytes[position++] & 0xff;
   }
 
   public long readLong() {
@@ -106,11 +126,16 @@ public final class ByteReader {
 
   /** Skips {@code byteCount} bytes and returns the position of the first. */
   public int advance(int byteCount) {
-    if (byteCount < 0 || byteCount > end - position) {
-      throw new MalformedDataException(
-          byteCount + " bytes expected at offset " + position + ", but the data ends at " + end);
+    int start = position;
+    if (byteCount < 0 || byteCount > end - start) {
+      throw createTruncationError(byteCount);
     }
-    position += byteCount;
-    return position - byteCount;
+    position = start + byteCount;
+    return start;
+  }
+
+  private MalformedDataException createTruncationError(int byteCount) {
+    return new MalformedDataException(
+        byteCount + " bytes expected at offset " + position + ", but the data ends at " + end);
   }
 }

@@ -37,12 +37,16 @@ public final class ByteWriter {
   /** Writes unsigned LEB128. */
   public void writeVarint(long value) {
     reserve(10);
+    // Locals keep the first compiler tier from loading and storing a field for each byte.
+    byte[] target = bytes;
+    int at = size;
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      target[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    target[at] = (byte) rest;
+    size = at + 1;
   }
 
   /** Writes zigzag LEB128. */
@@ -77,9 +81,14 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** Small enough for the first compiler tier to inline. */
   private void reserve(int byteCount) {
     if (byteCount > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), size + (size >> 1)));
+      grow(byteCount);
     }
+  }
+
+  private void grow(int byteCount) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), size + (size >> 1)));
   }
 }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import keel.core.ByteReader;
+import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
+import keel.core.state.ContentSink;
 import keel.core.state.Entry;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
@@ -15,34 +17,95 @@ import keel.core.state.StepSink;
 import keel.core.state.VersionVector;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes what {@link EditEncoder} wrote, and checks that each new id is in the edit's range. */
+/**
+ * Decodes what {@link EditEncoder} wrote, and checks that each new id is in the edit's range. It
+ * reads one edit at a time: {@link #open} it, then read its steps once.
+ */
 public final class EditDecoder extends EntryDecoder {
   private static final int END = -1;
+  private static final int MAX_POOLED_KEY_LENGTH = 16 * OrderKeys.SEGMENT_LENGTH;
 
-  private final Edit edit;
   private final SiteTable sites;
   private final @Nullable VersionVector version;
-  private final long firstId;
-  private final long contentNode;
-  private final int firstTag;
-  private int[] siteIndexes = new int[6];
-  private int siteCount = 2;
-  private @Nullable List<String> symbols;
+  private final List<String> symbols = new ArrayList<>();
+
+  /** By length, the arrays that take the keys during {@link #validateSteps}. */
+  private final int[] @Nullable [] pooledKeys = new int[MAX_POOLED_KEY_LENGTH + 1][];
+
+  private int[] siteIndexes = new int[8];
+  private int siteCount;
+  private long firstId;
+  private long lastId;
+  private long timestamp;
+  private int bodyStart;
+  private int bodyEnd;
+  private long contentNode;
+  private int firstTag;
+  private boolean isValidating;
 
   /** New entries have ascending ids, so none is used twice. */
   private long lastEntryId;
 
-  private EditDecoder(Edit edit, int siteIndex, SiteTable sites, @Nullable VersionVector version) {
-    super(
-        new ByteReader(edit.bytes(), edit.authorOffset(), edit.bytes().length),
-        PackedIds.pack(siteIndex, edit.firstCounter()));
-    this.edit = edit;
+  /**
+   * Creates a decoder of the edits that {@code version} includes; a reference to anything outside
+   * it is malformed. Without a version, unknown sites are added to {@code sites}.
+   */
+  public EditDecoder(SiteTable sites, @Nullable VersionVector version) {
     this.sites = sites;
     this.version = version;
+  }
+
+  /** Decodes without a document: unknown sites are added to {@code sites} without declarations. */
+  public static void inspect(Edit edit, SiteTable sites, StepSink sink) {
+    int siteIndex = sites.findIndex(edit.site());
+    EditDecoder decoder = new EditDecoder(sites, null);
+    decoder.open(edit, siteIndex < 0 ? sites.defineSite(edit.site(), 0, 1) : siteIndex);
+    decoder.readSteps(sink);
+  }
+
+  /** Starts to decode {@code edit}, whose site has {@code siteIndex}. */
+  public void open(Edit edit, int siteIndex) {
     firstId = PackedIds.pack(siteIndex, edit.firstCounter());
-    lastEntryId = firstId - 1;
-    siteIndexes[1] = siteIndex;
+    lastId = PackedIds.pack(siteIndex, edit.lastCounter());
+    timestamp = edit.timestamp();
+    reset(edit.bytes(), edit.authorOffset(), edit.bytes().length, firstId);
     input.advance(input.readCount()); // The author.
+    openBody(edit.bytes().length);
+  }
+
+  /**
+   * Writes the open edit for {@link #openCompact}: what decoding needs of its header, in terms of
+   * the site table, and its body. This form is never stored or sent.
+   */
+  public void writeCompact(ByteWriter output) {
+    int siteIndex = PackedIds.getSiteIndex(firstId);
+    output.writeVarint(siteIndex);
+    output.writeVarint(PackedIds.getCounter(firstId));
+    output.writeVarint(lastId - firstId);
+    output.writeSignedVarint(timestamp - sites.getStartTimestamp(siteIndex));
+    output.writeVarint(bodyEnd - bodyStart);
+    output.writeBytes(input.getArray(), bodyStart, bodyEnd - bodyStart);
+  }
+
+  /** Starts to decode what {@link #writeCompact} wrote, at the position of {@code source}. */
+  public void openCompact(ByteReader source) {
+    int siteIndex = (int) source.readVarint();
+    firstId = PackedIds.pack(siteIndex, (int) source.readVarint());
+    lastId = firstId + source.readVarint();
+    timestamp = sites.getStartTimestamp(siteIndex) + source.readSignedVarint();
+    int start = source.advance(source.readCount());
+    reset(source.getArray(), start, source.getPosition(), firstId);
+    openBody(source.getPosition());
+  }
+
+  private void openBody(int end) {
+    bodyStart = input.getPosition();
+    bodyEnd = end;
+    lastEntryId = firstId - 1;
+    siteIndexes[1] = PackedIds.getSiteIndex(firstId);
+    siteCount = 2;
+    symbols.clear();
+    isValidating = false;
     int tag = readTag();
     int contentFlags = EditEncoder.IS_CONTENT_EDIT | EditEncoder.NAMES_NODE;
     boolean isContentEdit = tag != END && (tag & contentFlags) == contentFlags;
@@ -50,21 +113,8 @@ public final class EditDecoder extends EntryDecoder {
     firstTag = contentNode == PackedIds.NONE ? tag : tag & ~contentFlags;
   }
 
-  /**
-   * Starts to decode {@code edit}, whose site has {@code siteIndex}.
-   *
-   * @param version includes {@code edit}; a reference to anything outside it is malformed
-   */
-  public static EditDecoder open(Edit edit, int siteIndex, SiteTable sites, VersionVector version) {
-    return new EditDecoder(edit, siteIndex, sites, version);
-  }
-
-  /** Decodes without a document: unknown sites are added to {@code sites} without declarations. */
-  public static void inspect(Edit edit, SiteTable sites, StepSink sink) {
-    int siteIndex = sites.findIndex(edit.site());
-    new EditDecoder(
-            edit, siteIndex < 0 ? sites.defineSite(edit.site(), 0, 1) : siteIndex, sites, null)
-        .readSteps(sink);
+  public int getBodySize() {
+    return bodyEnd - bodyStart;
   }
 
   /** Returns the node of a content edit, or {@link PackedIds#NONE} for any other edit. */
@@ -72,13 +122,19 @@ public final class EditDecoder extends EntryDecoder {
     return contentNode;
   }
 
-  /** Passes the steps to {@code sink}. One use. */
+  /** Checks the steps of a content edit as {@link #readSteps} does, with few allocations. */
+  public void validateSteps() {
+    isValidating = true;
+    readSteps(ContentSink.DISCARD);
+  }
+
+  /** Passes the steps to {@code sink}. */
   public void readSteps(StepSink sink) {
     long node = contentNode;
     for (int tag = firstTag; tag != END; tag = readTag()) {
       if (contentNode != PackedIds.NONE
           && (tag < EditEncoder.INSERT_ENTRY || tag > EditEncoder.REMOVE_TEXT)) {
-        throw new MalformedDataException(edit + " is a content edit with a step of tag " + tag);
+        throw createError("is a content edit with a step of tag " + tag);
       }
       if ((tag & EditEncoder.NAMES_NODE) != 0) {
         node = readSeenId();
@@ -98,8 +154,7 @@ public final class EditDecoder extends EntryDecoder {
           Entry entry = readEntry();
           checkNewId(entry.id());
           if (contentNode != PackedIds.NONE && !entry.kind().isContent()) {
-            throw new MalformedDataException(
-                edit + " is a content edit with an entry of kind " + entry.kind());
+            throw createError("is a content edit with an entry of kind " + entry.kind());
           }
           sink.insertEntry(node, entry);
         }
@@ -112,7 +167,7 @@ public final class EditDecoder extends EntryDecoder {
                 (int) input.readSignedVarint(),
                 input.readInt(Edit.MAX_COUNTER),
                 readSeenId());
-        default -> throw new MalformedDataException(edit + " has a step with unknown tag " + tag);
+        default -> throw createError("has a step with unknown tag " + tag);
       }
     }
   }
@@ -132,11 +187,10 @@ public final class EditDecoder extends EntryDecoder {
     long copy = readId();
     int offset = OrderKeys.getOffset(key);
     if (characters.isEmpty() || offset % OrderKeys.OFFSET_STEP != 0) {
-      throw new MalformedDataException(
-          edit + " inserts " + characters.length() + " characters at offset " + offset);
+      throw createError("inserts " + characters.length() + " characters at offset " + offset);
     }
     if (copy == Run.ORIGINAL) {
-      long newestId = new Run(key, characters.length(), Run.ORIGINAL_ONLY).getNewestId();
+      long newestId = Run.getNewestId(key, characters.length());
       checkNewId(newestId - characters.length() + 1);
       lastEntryId--; // The first and the last character may be the same.
       checkNewId(newestId);
@@ -147,12 +201,9 @@ public final class EditDecoder extends EntryDecoder {
   }
 
   private void checkNewId(long id) {
-    if (id <= lastEntryId || id > firstId + (edit.lastCounter() - edit.firstCounter())) {
-      throw new MalformedDataException(
-          edit
-              + " creates counter "
-              + PackedIds.getCounter(id)
-              + " out of order or outside its range");
+    if (id <= lastEntryId || id > lastId) {
+      throw createError(
+          "creates counter " + PackedIds.getCounter(id) + " out of order or outside its range");
     }
     lastEntryId = id;
   }
@@ -160,8 +211,7 @@ public final class EditDecoder extends EntryDecoder {
   private long readSeenId() {
     long id = readId();
     if (version != null && !version.containsPacked(id)) {
-      throw new MalformedDataException(
-          edit + " depends on " + sites.unpack(id) + ", which this peer lacks");
+      throw createError("depends on " + sites.unpack(id) + ", which this peer lacks");
     }
     return id;
   }
@@ -173,8 +223,7 @@ public final class EditDecoder extends EntryDecoder {
       long site = input.readLong();
       int siteIndex = sites.findIndex(site);
       if (version != null && (siteIndex < 0 || version.getCounterAt(siteIndex) == 0)) {
-        throw new MalformedDataException(
-            edit + " depends on site " + site + ", which this peer lacks");
+        throw createError("depends on site " + site + ", which this peer lacks");
       }
       if (siteCount == siteIndexes.length) {
         siteIndexes = Arrays.copyOf(siteIndexes, 2 * siteCount);
@@ -186,9 +235,6 @@ public final class EditDecoder extends EntryDecoder {
 
   @Override
   String readSymbol() {
-    if (symbols == null) {
-      symbols = new ArrayList<>();
-    }
     int code = input.readInt(symbols.size());
     if (code == symbols.size()) {
       symbols.add(input.readString());
@@ -198,6 +244,32 @@ public final class EditDecoder extends EntryDecoder {
 
   @Override
   long getTimeBase(long id) {
-    return edit.timestamp();
+    return timestamp;
+  }
+
+  @Override
+  int[] allocateKey(int length) {
+    if (!isValidating || length > MAX_POOLED_KEY_LENGTH) {
+      return new int[length];
+    }
+    int[] key = pooledKeys[length];
+    if (key == null) {
+      key = new int[length];
+      pooledKeys[length] = key;
+    }
+    return key;
+  }
+
+  @Override
+  String readContent() {
+    if (isValidating) {
+      input.advance(input.readCount());
+      return "";
+    }
+    return input.readString();
+  }
+
+  private MalformedDataException createError(String problem) {
+    return new MalformedDataException("Edit " + sites.unpack(lastId) + " " + problem);
   }
 }

@@ -15,23 +15,35 @@ import keel.core.state.SiteTable;
 
 /** Reads what {@link EntryEncoder} wrote. Bad input throws {@link MalformedDataException}. */
 abstract class EntryDecoder {
-
+  private static final byte[] NO_BYTES = {};
   private static final int[] NO_KEY = {};
 
-  final ByteReader input;
+  final ByteReader input = new ByteReader(NO_BYTES);
   private long previousId;
   private int[] previousKey = NO_KEY;
-
-  EntryDecoder(ByteReader input, long baseId) {
-    this.input = input;
-    this.previousId = baseId;
-  }
 
   abstract int readSite();
 
   abstract String readSymbol();
 
   abstract long getTimeBase(long id);
+
+  /** Starts to read {@code bytes} from {@code start} to before {@code end}. */
+  final void reset(byte[] bytes, int start, int end, long baseId) {
+    input.reset(bytes, start, end);
+    previousId = baseId;
+    previousKey = NO_KEY;
+  }
+
+  /** Returns an array for a key of {@code length} ints. It may be that of the previous key. */
+  int[] allocateKey(int length) {
+    return new int[length];
+  }
+
+  /** Reads a string whose content no check depends on. */
+  String readContent() {
+    return input.readString();
+  }
 
   long readId() {
     long code = input.readVarint();
@@ -72,7 +84,7 @@ abstract class EntryDecoder {
       case INITIAL -> Entry.Placement.createInitial(id, readId(), readKey());
       case TARGET -> Entry.Placement.createTarget(id, readTimestamp(id), readId(), readKey());
       case ORIGIN -> readOrigin(id);
-      case LABEL -> new Entry.Value(id, kind, readTimestamp(id), "", input.readString());
+      case LABEL -> new Entry.Value(id, kind, readTimestamp(id), "", readContent());
       case ATTRIBUTE ->
           new Entry.Value(id, kind, readTimestamp(id), readSymbol(), input.readString());
       case DELETE -> new Entry.DeleteMarker(id, readTimestamp(id), readContext());
@@ -83,7 +95,7 @@ abstract class EntryDecoder {
       case MARK -> new Entry.Markup(id, readKey(), readKey(), readSymbol(), readAttributes());
       case JOIN -> new Entry.Join(id, readId(), readId(), readId(), readId());
       case JOIN_MARKER -> new Entry.JoinMarker(id, readId(), readId());
-      case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), input.readString());
+      case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), readContent());
       case CHARACTER -> throw new MalformedDataException("character outside a run");
     };
   }
@@ -103,7 +115,8 @@ abstract class EntryDecoder {
     if (at == length && at == previousKey.length && offsetDelta == 0) {
       return previousKey;
     }
-    int[] key = Arrays.copyOf(previousKey, length);
+    int[] key = allocateKey(length);
+    System.arraycopy(previousKey, 0, key, 0, at);
     if (offsetDelta != 0) {
       key[at - 1] += offsetDelta;
     }

@@ -18,20 +18,19 @@ import keel.core.state.SymbolTable;
 import keel.core.state.Text;
 import keel.core.state.WordChanges;
 
-/** Decodes what {@link NodeEncoder} wrote. */
+/** Decodes what {@link NodeEncoder} wrote. One thread uses an instance at a time. */
 public final class NodeDecoder extends EntryDecoder {
   private static final NodeState[] STATES = NodeState.values();
 
   private final SiteTable sites;
   private final SymbolTable symbols;
+  private final RunDecoder runDecoder = new RunDecoder(this);
   private long latestId;
   private long otherId;
 
-  private NodeDecoder(long id, ByteReader record, SiteTable sites, SymbolTable symbols) {
-    super(record, id);
+  public NodeDecoder(SiteTable sites, SymbolTable symbols) {
     this.sites = sites;
     this.symbols = symbols;
-    latestId = id;
   }
 
   /** Returns whether {@code record} is that of a live node, without decoding it. */
@@ -48,22 +47,9 @@ public final class NodeDecoder extends EntryDecoder {
     return copy;
   }
 
-  public static Node decode(long id, byte[] record, SiteTable sites, SymbolTable symbols) {
-    return new NodeDecoder(id, new ByteReader(record), sites, symbols).readNode(id);
-  }
-
   /** Fills {@code outline}. The text is decoded only for the runs, and only if it has any. */
-  public static void readOutline(
-      long id,
-      ByteReader record,
-      SiteTable sites,
-      SymbolTable symbols,
-      NodeOutline outline,
-      boolean includesRuns) {
-    new NodeDecoder(id, record, sites, symbols).readOutline(id, outline, includesRuns);
-  }
-
-  private void readOutline(long id, NodeOutline outline, boolean includesRuns) {
+  public void readOutline(long id, ByteReader record, NodeOutline outline, boolean includesRuns) {
+    open(id, record.getArray(), record.getPosition(), record.getEnd());
     int flags = input.readByte();
     boolean readsRuns = includesRuns && (flags & NodeEncoder.HAS_RUNS) != 0;
     int textLength = 0;
@@ -113,7 +99,7 @@ public final class NodeDecoder extends EntryDecoder {
       }
     }
     if (readsRuns) {
-      for (Run run : new RunDecoder(this).readRuns(textLength)) {
+      for (Run run : runDecoder.readRuns(textLength)) {
         if (run.getSiteIndex() != SiteTable.INITIAL_SITE) {
           outline.contentIds.add(run.getNewestId());
         }
@@ -121,7 +107,8 @@ public final class NodeDecoder extends EntryDecoder {
     }
   }
 
-  private Node readNode(long id) {
+  public Node decode(long id, byte[] record) {
+    open(id, record, 0, record.length);
     int flags = input.readByte();
     String characters = input.readString();
     String type = readSymbol();
@@ -150,7 +137,6 @@ public final class NodeDecoder extends EntryDecoder {
     Text text;
     WordChanges wordChanges = WordChanges.EMPTY;
     if (hasRuns) {
-      RunDecoder runDecoder = new RunDecoder(this);
       text = Text.fromRuns(characters, runDecoder.readRuns(characters.length()));
       wordChanges = WordChanges.fromSorted(runDecoder.readWordChanges(changeCount, text));
     } else {
@@ -166,6 +152,12 @@ public final class NodeDecoder extends EntryDecoder {
       node.setChildren(children, childKeys);
     }
     return node;
+  }
+
+  private void open(long id, byte[] bytes, int start, int end) {
+    reset(bytes, start, end, id);
+    latestId = id;
+    otherId = PackedIds.NONE;
   }
 
   /** Fills {@code ids} and returns the initial keys. */

@@ -161,12 +161,12 @@ public final class NodeEncoder extends EntryEncoder {
       output.writeSignedVarint(key[at + 2]);
       return;
     }
-    long magnitude = Math.abs((long) key[at + 2]);
+    int magnitude = Math.abs(key[at + 2]); // Unsigned.
     output.writeVarint(
         tag
             | (key[at + 2] < 0 ? HAS_NEGATIVE_OFFSET : 0)
-            | (magnitude % 2 != 0 ? HAS_ODD_OFFSET : 0));
-    writeId(PackedIds.pack(key[at + 1], (int) (magnitude / 2)));
+            | ((magnitude & 1) != 0 ? HAS_ODD_OFFSET : 0));
+    writeId(PackedIds.pack(key[at + 1], magnitude >>> 1));
   }
 
   static long encodeZigzag(long value) {

@@ -1,6 +1,5 @@
 package keel.core.codec;
 
-import java.util.Arrays;
 import keel.core.ByteWriter;
 import keel.core.state.Entry;
 import keel.core.state.OrderKeys;
@@ -89,7 +88,7 @@ final class RunEncoder {
     Run previous = START;
     for (int index = 0; index < runs.length; index++) {
       Run run = runs[index];
-      boolean isRestored = !Arrays.equals(run.copies(), Run.ORIGINAL_ONLY);
+      boolean isRestored = run.copies().length > 1 || run.copies()[0] != Run.ORIGINAL;
       writeKey(run.key(), previous, isRestored);
       if (index < runs.length - 1) {
         output.writeVarint(run.length());
@@ -192,8 +191,9 @@ final class RunEncoder {
       long distance = (long) key[last] - run.getOffset();
       if (distance >= 0
           && distance < (long) OrderKeys.OFFSET_STEP * run.length()
-          && distance % OrderKeys.OFFSET_STEP == 0
-          && Arrays.equals(key, 0, last, run.key(), 0, run.key().length - 1)) {
+          && (int) distance % OrderKeys.OFFSET_STEP == 0
+          && key.length == run.key().length
+          && OrderKeys.sharesRunPrefix(key, run.key())) {
         return start + (int) distance / OrderKeys.OFFSET_STEP;
       }
       start += run.length();

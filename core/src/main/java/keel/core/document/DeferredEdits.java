@@ -1,5 +1,6 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -7,7 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
-import keel.core.Edit;
+import keel.core.codec.EditDecoder;
+import keel.core.state.ContentSink;
 import keel.core.state.PackedIds;
 
 /**
@@ -15,15 +17,16 @@ import keel.core.state.PackedIds;
  * table access, where applying it costs reading, decoding and encoding the record.
  *
  * <p>The edits are copied into append-only chunks, which hold no references for the collector to
- * follow and which a copy shares. An item is the link to the node's previous item, and the edit
- * with its length. A link is the item's position and, in the low bits, the length of its chain.
+ * follow and which a copy shares. An item is the link to the node's previous item, and the edit in
+ * its compact form. A link is the item's position and, in the low bits, the length of its chain.
  */
 final class DeferredEdits {
   /** Bounds the work of reading one node. */
   private static final int MAX_CHAIN_LENGTH = 31;
 
   private static final int CHAIN_LENGTH_BITS = 5;
-  private static final int CHUNK_BYTES = 32 << 10;
+  private static final int CHUNK_BITS = 15;
+  private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
   private static final int MAX_EDIT_BYTES = 2 << 10;
   private static final long NO_LINK = 0;
 
@@ -31,6 +34,8 @@ final class DeferredEdits {
   private final List<byte[]> chunks = new ArrayList<>();
 
   private final ByteWriter item = new ByteWriter(0);
+  private final ByteReader reader = new ByteReader(ByteArrays.EMPTY_ARRAY);
+  private final long[] chainLinks = new long[MAX_CHAIN_LENGTH];
 
   /** The items before this position are released, or part of the store. */
   private long startPosition;
@@ -95,18 +100,20 @@ final class DeferredEdits {
     return isEmpty() ? PackedIds.NONE : passNodes[passIndex];
   }
 
-  /** Appends {@code edit} to the chain of {@code node}, or returns false if it does not fit. */
-  boolean addEdit(long node, Edit edit) {
+  /**
+   * Appends the open edit of {@code decoder} to the chain of {@code node}, or returns false if it
+   * does not fit.
+   */
+  boolean addEdit(long node, EditDecoder decoder) {
     long head = heads.get(node);
     int chainLength = (int) head & MAX_CHAIN_LENGTH;
-    if (chainLength == MAX_CHAIN_LENGTH || edit.bytes().length > MAX_EDIT_BYTES) {
+    if (chainLength == MAX_CHAIN_LENGTH || decoder.getBodySize() > MAX_EDIT_BYTES) {
       return false;
     }
     item.clear();
     item.writeVarint(head);
-    item.writeVarint(edit.bytes().length);
-    item.writeBytes(edit.bytes());
-    int offset = (int) (endPosition % CHUNK_BYTES);
+    decoder.writeCompact(item);
+    int offset = getOffset(endPosition);
     if (chunks.isEmpty() || offset == 0 || offset + item.size() > CHUNK_BYTES) {
       endPosition = Math.ceilDiv(endPosition, CHUNK_BYTES) * CHUNK_BYTES;
       startPosition = chunks.isEmpty() ? endPosition : startPosition;
@@ -121,19 +128,22 @@ final class DeferredEdits {
     return true;
   }
 
-  /** Returns the chain of {@code node}, oldest first. */
-  List<Edit> listEdits(long node) {
-    long link = isEmpty() ? NO_LINK : heads.get(node);
-    if (link == NO_LINK) {
-      return List.of();
+  /** Returns whether {@code node} has a chain. */
+  boolean hasChain(long node) {
+    return !isEmpty() && heads.containsKey(node);
+  }
+
+  /** Passes the steps of the chain of {@code node} to {@code sink}, oldest first. */
+  void readChain(long node, EditDecoder decoder, ContentSink sink) {
+    int count = 0;
+    for (long link = heads.get(node); isRetained(link); link = openItem(link).readVarint()) {
+      chainLinks[count++] = link;
     }
-    List<Edit> edits = new ArrayList<>((int) link & MAX_CHAIN_LENGTH);
-    while (isRetained(link)) {
-      ByteReader reader = openItem(link);
-      link = reader.readVarint();
-      edits.add(Edit.parse(reader.readBytes(reader.readCount())));
+    while (count > 0) {
+      openItem(chainLinks[--count]).readVarint();
+      decoder.openCompact(reader);
+      decoder.readSteps(sink);
     }
-    return edits.reversed();
   }
 
   /** Returns whether the chain of {@code node} has an item before {@code position}. */
@@ -153,7 +163,7 @@ final class DeferredEdits {
   /** Removes the items before {@code position} from all chains, and frees their chunks. */
   void releaseBefore(long position) {
     if (position > startPosition) {
-      int chunkCount = (int) (position / CHUNK_BYTES - startPosition / CHUNK_BYTES);
+      int chunkCount = getChunkIndex(position);
       chunks.subList(0, chunkCount).clear();
       startPosition = position;
       heads.values().removeIf((long link) -> !isRetained(link));
@@ -190,7 +200,15 @@ final class DeferredEdits {
 
   private ByteReader openItem(long link) {
     long position = link >>> CHAIN_LENGTH_BITS;
-    byte[] chunk = chunks.get((int) (position / CHUNK_BYTES - startPosition / CHUNK_BYTES));
-    return new ByteReader(chunk, (int) (position % CHUNK_BYTES), CHUNK_BYTES);
+    reader.reset(chunks.get(getChunkIndex(position)), getOffset(position), CHUNK_BYTES);
+    return reader;
+  }
+
+  private int getChunkIndex(long position) {
+    return (int) ((position >> CHUNK_BITS) - (startPosition >> CHUNK_BITS));
+  }
+
+  private static int getOffset(long position) {
+    return (int) position & (CHUNK_BYTES - 1);
   }
 }

@@ -18,7 +18,6 @@ import keel.core.edit.UndoHistory;
 import keel.core.ot.ContentIntegrator;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.ot.Step;
-import keel.core.state.ContentSink;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
@@ -69,6 +68,7 @@ public final class Document extends StateView {
 
   private final LongArrayList previousCounters = new LongArrayList();
   private final NodeRecords records;
+  private final EditDecoder decoder;
   private final @Nullable Consumer<Step> observer;
   private int minDeferredBatchSize = MIN_DEFERRED_BATCH_SIZE;
   private @Nullable ChangeListener listener;
@@ -90,6 +90,7 @@ public final class Document extends StateView {
           "deviceId=" + deviceId + ", expected a non-negative value");
     }
     records = new NodeRecords(header, store);
+    decoder = new EditDecoder(header.sites, header.version);
     this.deviceId = deviceId;
     this.random = random;
     this.observer = observer;
@@ -308,17 +309,16 @@ public final class Document extends StateView {
   }
 
   private void integrateEdit(Edit edit, boolean mayDefer) {
-    EditDecoder decoder =
-        EditDecoder.open(edit, advanceVersion(edit), header.sites, header.version);
+    decoder.open(edit, advanceVersion(edit));
     long id = decoder.getContentNode();
     if (id == PackedIds.NONE) {
       decoder.readSteps(integrator);
       return;
     }
-    boolean isDeferred = mayDefer && !nodes.isCached(id) && records.deferred.addEdit(id, edit);
+    boolean isDeferred = mayDefer && !nodes.isCached(id) && records.deferred.addEdit(id, decoder);
     Node node = isDeferred ? null : nodes.findNode(id);
     if (node == null) {
-      decoder.readSteps(ContentSink.DISCARD);
+      decoder.validateSteps();
     } else {
       nodes.touch(node);
       ContentIntegrator content = new ContentIntegrator(node, header.sites, observer);

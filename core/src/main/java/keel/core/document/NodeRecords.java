@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keel.core.ByteReader;
-import keel.core.Edit;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.RecordCursor;
@@ -43,6 +42,8 @@ final class NodeRecords implements NodeBacking {
 
   private final Header header;
   private final NodeEncoder encoder;
+  private final NodeDecoder decoder;
+  private final EditDecoder editDecoder;
   private NodeStore store;
   private RecordCursor cursor;
   private Long2ObjectOpenHashMap<byte[]> changes;
@@ -70,6 +71,8 @@ final class NodeRecords implements NodeBacking {
       @Nullable List<AppliedChain> appliedChains) {
     this.header = header;
     this.encoder = new NodeEncoder(header.sites, header.symbols);
+    this.decoder = new NodeDecoder(header.sites, header.symbols);
+    this.editDecoder = new EditDecoder(header.sites, header.version);
     this.store = store;
     this.cursor = store.openCursor();
     this.changes = changes;
@@ -92,16 +95,15 @@ final class NodeRecords implements NodeBacking {
       return null;
     }
     Node node = decodeNode(id, record);
-    List<Edit> edits = deferred.listEdits(id);
-    if (!edits.isEmpty()) {
-      applyEdits(edits, node);
+    if (deferred.hasChain(id)) {
+      applyChain(node);
     }
     return node;
   }
 
   @Override
   public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-    if (!deferred.isEmpty() && deferred.hasEditBefore(id, Long.MAX_VALUE)) {
+    if (deferred.hasChain(id)) {
       return false;
     }
     byte[] changed = changes.get(id);
@@ -109,7 +111,7 @@ final class NodeRecords implements NodeBacking {
     if (record == null) {
       return false;
     }
-    NodeDecoder.readOutline(id, record, header.sites, header.symbols, outline, includesRuns);
+    decoder.readOutline(id, record, outline, includesRuns);
     OverlayState state = states.get(id);
     if (state != null) {
       outline.setState(state);
@@ -164,15 +166,11 @@ final class NodeRecords implements NodeBacking {
     return change;
   }
 
-  private void applyEdits(List<Edit> edits, Node node) {
+  private void applyChain(Node node) {
     SiteTable sites = header.sites;
     Node before = node.copy();
     ContentIntegrator integrator = new ContentIntegrator(node, sites, null);
-    for (int index = 0; index < edits.size(); index++) {
-      Edit edit = edits.get(index);
-      EditDecoder.open(edit, sites.findIndex(edit.site()), sites, header.version)
-          .readSteps(integrator);
-    }
+    deferred.readChain(node.id, editDecoder, integrator);
     node.deferredHashChange =
         integrator.getEntryHashChange() + NodeHashes.hashChange(before, node, sites);
   }
@@ -216,7 +214,7 @@ final class NodeRecords implements NodeBacking {
   }
 
   Node decodeNode(long id, byte[] record) {
-    return NodeDecoder.decode(id, record, header.sites, header.symbols);
+    return decoder.decode(id, record);
   }
 
   /** Decodes and reports each node whose record passes {@code filter}. */

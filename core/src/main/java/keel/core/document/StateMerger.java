@@ -39,6 +39,7 @@ final class StateMerger {
   private final VersionVector theirVersion;
   private final SymbolTable symbols = new SymbolTable();
   private final NodeEncoder translator;
+  private final NodeDecoder decoder;
 
   StateMerger(
       NodeSource ourNodes, VersionVector ourVersion, StepSink steps, DocumentSnapshot theirs) {
@@ -61,6 +62,7 @@ final class StateMerger {
         theirVersion.setCounterAt(siteIndexes[index], counter);
       }
     }
+    decoder = new NodeDecoder(sites, symbols);
     translator = new NodeEncoder(theirSites, symbols, index -> siteIndexes[index]);
   }
 
@@ -210,11 +212,8 @@ final class StateMerger {
   }
 
   private Node translateNode(long theirId) {
-    return NodeDecoder.decode(
-        translateId(theirId),
-        translator.encode(theirs.getNodes().getNode(theirId)),
-        sites,
-        symbols);
+    return decoder.decode(
+        translateId(theirId), translator.encode(theirs.getNodes().getNode(theirId)));
   }
 
   private long translateId(long theirId) {

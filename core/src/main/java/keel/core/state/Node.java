@@ -342,7 +342,9 @@ public final class Node {
         || (before != this && Objects.requireNonNull(before).children == children)) {
       int length = capacity + 1 + (capacity >> 3);
       children = Arrays.copyOf(children, length);
-      childKeys = Arrays.copyOf(childKeys, length);
+      int[][] keys = new int[length][]; // C1 compiles copyOf with a reflective allocation.
+      System.arraycopy(childKeys, 0, keys, 0, childCount);
+      childKeys = keys;
     }
   }
 

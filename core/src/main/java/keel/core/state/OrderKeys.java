@@ -18,8 +18,10 @@ import java.util.Arrays;
 public final class OrderKeys {
   public static final int SEGMENT_LENGTH = 3;
 
+  static final int OFFSET_STEP_BITS = 1;
+
   /** The offset between two consecutive characters of a run. */
-  public static final int OFFSET_STEP = 2;
+  public static final int OFFSET_STEP = 1 << OFFSET_STEP_BITS;
 
   /** The common prefix of longer keys is found with vector instructions. */
   private static final int MAX_SCANNED_LENGTH = 8 * SEGMENT_LENGTH;
@@ -80,7 +82,7 @@ public final class OrderKeys {
     if (delta == 0) {
       return key;
     }
-    int[] result = key.clone();
+    int[] result = Arrays.copyOf(key, key.length); // C1 compiles clone() as a native call.
     result[key.length - 1] += delta;
     return result;
   }
@@ -104,6 +106,20 @@ public final class OrderKeys {
   public static int[] getBoundBefore(int[] key) {
     return appendSegment(
         addOffset(key, -1), key.length, Integer.MAX_VALUE, SiteTable.INITIAL_SITE, 1);
+  }
+
+  /** Returns whether {@code other} starts with all ints of {@code key} before its last offset. */
+  public static boolean sharesRunPrefix(int[] key, int[] other) {
+    if (other.length < key.length) {
+      return false;
+    }
+    // Keys mostly differ near their end.
+    for (int at = key.length - 2; at >= 0; at--) {
+      if (key[at] != other[at]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the number of ints in the whole segments that both keys start with. */

@@ -39,9 +39,14 @@ public record Run(int[] key, int length, long[] copies) {
 
   /** Returns the id of the last character typed; its site is the initial one for initial text. */
   public long getNewestId() {
-    int offset = getOffset();
+    return getNewestId(key, length);
+  }
+
+  /** As {@link #getNewestId()}, for a run with {@code key} and {@code length}. */
+  public static long getNewestId(int[] key, int length) {
+    int offset = OrderKeys.getOffset(key);
     int newest = offset < 0 ? -offset : offset + OrderKeys.OFFSET_STEP * (length - 1);
-    return PackedIds.pack(getSiteIndex(), newest / OrderKeys.OFFSET_STEP);
+    return PackedIds.pack(OrderKeys.getSiteIndex(key), newest / OrderKeys.OFFSET_STEP);
   }
 
   public boolean hasCopy(long copy) {
@@ -60,10 +65,9 @@ public record Run(int[] key, int length, long[] copies) {
 
   /** Returns whether {@code next} continues this run. */
   boolean isContinuedBy(Run next) {
-    int last = key.length - 1;
     return next.getOffset() == getOffset() + OrderKeys.OFFSET_STEP * length
         && next.key.length == key.length
-        && Arrays.equals(key, 0, last, next.key, 0, last)
+        && OrderKeys.sharesRunPrefix(key, next.key)
         && Arrays.equals(copies, next.copies);
   }
 
@@ -78,14 +82,12 @@ public record Run(int[] key, int length, long[] copies) {
    */
   public int countKeys(int[] bound, boolean isInclusive) {
     int last = key.length - 1;
-    if (bound.length < key.length
-        || bound[last - 1] != key[last - 1]
-        || !Arrays.equals(key, 0, last, bound, 0, last)) {
+    if (!OrderKeys.sharesRunPrefix(key, bound)) {
       return length;
     }
     long distance = (long) bound[last] - key[last];
     distance += isInclusive || bound.length > key.length ? 1 : 0;
-    return (int) Math.min(length, Math.ceilDiv(distance, OrderKeys.OFFSET_STEP));
+    return (int) Math.min(length, countSteps(distance + OrderKeys.OFFSET_STEP - 1));
   }
 
   /**
@@ -93,8 +95,13 @@ public record Run(int[] key, int length, long[] copies) {
    * this run is at {@code index} of its text.
    */
   Text.@Nullable Piece findPiece(int index, long start, long end) {
-    long from = Math.max(0, (start - getOffset()) / OrderKeys.OFFSET_STEP);
-    long to = Math.min(length, (end - getOffset()) / OrderKeys.OFFSET_STEP);
+    long from = Math.max(0, countSteps(start - getOffset()));
+    long to = Math.min(length, countSteps(end - getOffset()));
     return from < to ? new Text.Piece(index + (int) from, slice((int) from, (int) to)) : null;
+  }
+
+  /** Divides by the offset step, rounding down. C1 compiles a long division as a runtime call. */
+  private static long countSteps(long distance) {
+    return distance >> OrderKeys.OFFSET_STEP_BITS;
   }
 }

@@ -24,7 +24,7 @@ class RecordFuzzTest {
           NodeRecord record = records.get(random.nextInt(records.size()));
           byte[] bytes = Fuzzer.mutateBytes(record.bytes(), random);
           return isRefused(
-              () -> NodeDecoder.decode(record.key(), bytes, header.sites, header.symbols));
+              () -> new NodeDecoder(header.sites, header.symbols).decode(record.key(), bytes));
         });
   }
 
