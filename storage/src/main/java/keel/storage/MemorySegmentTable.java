@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** A segment of the memory area: a table whose blocks are {@link CompressedRecords}. */
 final class MemorySegmentTable extends RecordTable {
   static final int BLOCK_BYTES = 8 << 10;
-  private static final int CACHED_BLOCK_COUNT = 32;
+
+  /** Holds the deleted chapters that a merge keeps returning to; see journal/merge-speed.md. */
+  private static final int CACHED_BLOCK_COUNT = 256;
 
   /** Each read maps up to 64 KB, so this bounds the resident pages of a segment. */
   private static final int MAX_UNRELEASED_READ_COUNT = 128;
 
   private record CachedBlock(int index, CompressedRecords records) {}
 
-  /** A direct-mapped cache of decoded blocks. */
+  /** A direct-mapped cache of decoded blocks, which is emptied once a second. */
   private final AtomicReferenceArray<@Nullable CachedBlock> cache =
       new AtomicReferenceArray<>(CACHED_BLOCK_COUNT);
 
@@ -30,6 +32,13 @@ final class MemorySegmentTable extends RecordTable {
 
   @Override
   void limitResidentPages() {
+    for (int index = 0; index < CACHED_BLOCK_COUNT; index++) {
+      cache.setRelease(index, null);
+    }
+    releaseReadPages();
+  }
+
+  private void releaseReadPages() {
     if (unreleasedReadCount > 0) {
       unreleasedReadCount = 0;
       releasePages(0, getSize());
@@ -47,7 +56,7 @@ final class MemorySegmentTable extends RecordTable {
     if (block == null || block.index() != blockIndex) {
       byte[] encoded = readBlock(blockIndex);
       if (++unreleasedReadCount >= MAX_UNRELEASED_READ_COUNT) {
-        limitResidentPages();
+        releaseReadPages();
       }
       if (!CompressedRecords.containsKey(encoded, key)) {
         return null;
