@@ -9,6 +9,7 @@ import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.state.ContentSink;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -45,6 +46,9 @@ public final class EditDecoder extends EntryDecoder {
 
   /** New entries have ascending ids, so none is used twice. */
   private long lastEntryId;
+
+  /** Only a word change may share the id of a character that its edit typed. */
+  private long lastTypedId;
 
   /**
    * Creates a decoder of the edits that {@code version} includes; a reference to anything outside
@@ -102,6 +106,7 @@ public final class EditDecoder extends EntryDecoder {
     bodyStart = input.getPosition();
     bodyEnd = end;
     lastEntryId = firstId - 1;
+    lastTypedId = lastEntryId;
     siteIndexes[1] = PackedIds.getSiteIndex(firstId);
     siteCount = 2;
     symbols.clear();
@@ -152,7 +157,11 @@ public final class EditDecoder extends EntryDecoder {
                 input.readString());
         case EditEncoder.INSERT_ENTRY -> {
           Entry entry = readEntry();
-          checkNewId(entry.id());
+          if (entry.kind() == EntryKind.WORD_CHANGE) {
+            lastEntryId = checkIdAfter(lastEntryId, entry.id());
+          } else {
+            checkNewId(entry.id());
+          }
           if (contentNode != PackedIds.NONE && !entry.kind().isContent()) {
             throw createError("is a content edit with an entry of kind " + entry.kind());
           }
@@ -191,9 +200,9 @@ public final class EditDecoder extends EntryDecoder {
     }
     if (copy == Run.ORIGINAL) {
       long newestId = Run.getNewestId(key, characters.length());
-      checkNewId(newestId - characters.length() + 1);
-      lastEntryId--; // The first and the last character may be the same.
-      checkNewId(newestId);
+      long oldestId = newestId - characters.length() + 1;
+      checkIdAfter(Math.max(lastEntryId, lastTypedId), oldestId);
+      lastTypedId = checkIdAfter(oldestId - 1, newestId);
     } else {
       checkNewId(copy);
     }
@@ -201,11 +210,16 @@ public final class EditDecoder extends EntryDecoder {
   }
 
   private void checkNewId(long id) {
-    if (id <= lastEntryId || id > lastId) {
+    lastEntryId = checkIdAfter(Math.max(lastEntryId, lastTypedId), id);
+  }
+
+  /** Returns {@code id}, which must be in the edit's range and above {@code previousId}. */
+  private long checkIdAfter(long previousId, long id) {
+    if (id <= previousId || id > lastId) {
       throw createError(
           "creates counter " + PackedIds.getCounter(id) + " out of order or outside its range");
     }
-    lastEntryId = id;
+    return id;
   }
 
   private long readSeenId() {

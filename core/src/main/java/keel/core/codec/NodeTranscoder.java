@@ -291,7 +291,7 @@ final class NodeTranscoder {
     }
     if (flags >> RunEncoder.BASE_RUN_SHIFT == RunEncoder.NO_BASE_RUN) {
       copyIds(1, id);
-    } else if ((flags & RunEncoder.FOLLOWS_RUN) == 0) {
+    } else if ((flags & RunEncoder.HAS_PREDICTED_ID) == 0) {
       fields.copyVarint(changeDistances);
     }
   }

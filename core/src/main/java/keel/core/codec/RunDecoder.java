@@ -63,12 +63,13 @@ final class RunDecoder {
               : readKeyAfter(text, to - 1);
       String word =
           (flags & RunEncoder.IS_SHOWN) != 0 ? characters.substring(from, to) : input.readString();
-      changes[index] = new Entry.WordChange(readChangeId(flags, runs, runIndex), first, last, word);
+      long id = readChangeId(flags, runs, runIndex, to - runStart);
+      changes[index] = new Entry.WordChange(id, first, last, word);
     }
     return changes;
   }
 
-  private long readChangeId(int flags, Run[] runs, int runIndex) {
+  private long readChangeId(int flags, Run[] runs, int runIndex, int wordEnd) {
     int base = flags >> RunEncoder.BASE_RUN_SHIFT;
     if (base == RunEncoder.NO_BASE_RUN) {
       return decoder.readId();
@@ -76,8 +77,8 @@ final class RunDecoder {
     if (runIndex + base >= runs.length) {
       throw new MalformedDataException("word change with base run " + (runIndex + base));
     }
-    long distance = (flags & RunEncoder.FOLLOWS_RUN) != 0 ? 1 : input.readSignedVarint();
-    return runs[runIndex + base].getNewestId() + distance;
+    long distance = (flags & RunEncoder.HAS_PREDICTED_ID) != 0 ? 0 : input.readSignedVarint();
+    return RunEncoder.predictChangeId(runs, runIndex, base, wordEnd) + distance;
   }
 
   /** Returns the key of the character that is {@code offset} after the start of a run. */

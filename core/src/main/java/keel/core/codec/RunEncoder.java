@@ -38,8 +38,8 @@ final class RunEncoder {
   /** That text ends at the next separator. */
   static final int IS_WHOLE_WORD = 8;
 
-  /** The id is one more than the newest of the base run; otherwise their difference follows. */
-  static final int FOLLOWS_RUN = 16;
+  /** The id is that of {@link #predictChangeId}; otherwise their difference follows. */
+  static final int HAS_PREDICTED_ID = 16;
 
   /** Two bits: how many runs after that of the first character the base run is, or none. */
   static final int BASE_RUN_SHIFT = 5;
@@ -73,6 +73,21 @@ final class RunEncoder {
     return text.length() == 0
         ? START
         : new Run(text.getKey(Math.clamp(index, 0, text.length() - 1)), 1, Run.ORIGINAL_ONLY);
+  }
+
+  /**
+   * Returns the id of the character in the run {@code firstRun + base} that is nearest to the last
+   * one of a word, which ends at {@code wordEnd} after the start of {@code firstRun}.
+   */
+  static long predictChangeId(Run[] runs, int firstRun, int base, int wordEnd) {
+    int index = wordEnd - 1;
+    for (int skipped = firstRun; skipped < firstRun + base; skipped++) {
+      index -= runs[skipped].length();
+    }
+    Run run = runs[firstRun + base];
+    int offset =
+        run.getOffset() + OrderKeys.OFFSET_STEP * Math.max(0, Math.min(index, run.length() - 1));
+    return PackedIds.pack(run.getSiteIndex(), Math.abs(offset / OrderKeys.OFFSET_STEP));
   }
 
   static int findWordEnd(String characters, int from, int limit) {
@@ -125,9 +140,12 @@ final class RunEncoder {
       boolean isWholeWord =
           findWordEnd(characters, from, Math.min(to + 1, characters.length())) == to;
       flags |= (isShown ? IS_SHOWN : 0) | (isWholeWord ? IS_WHOLE_WORD : 0);
-      int base = findBaseRun(runs, runIndex, change.id());
-      long distance = base == NO_BASE_RUN ? 0 : change.id() - runs[runIndex + base].getNewestId();
-      output.writeByte(flags | (distance == 1 ? FOLLOWS_RUN : 0) | base << BASE_RUN_SHIFT);
+      int base = findBaseRun(runs, runIndex, to - runStart, change.id());
+      long distance =
+          base == NO_BASE_RUN
+              ? 0
+              : change.id() - predictChangeId(runs, runIndex, base, to - runStart);
+      output.writeByte(flags | (distance == 0 ? HAS_PREDICTED_ID : 0) | base << BASE_RUN_SHIFT);
       output.writeVarint(from - previousFrom);
       previousFrom = from;
       if ((flags & IS_WHOLE_WORD) == 0) {
@@ -144,7 +162,7 @@ final class RunEncoder {
       }
       if (base == NO_BASE_RUN) {
         encoder.writeId(change.id());
-      } else if (distance != 1) {
+      } else if (distance != 0) {
         output.writeSignedVarint(distance);
       }
     }
@@ -201,14 +219,15 @@ final class RunEncoder {
     return -1;
   }
 
-  private static int findBaseRun(Run[] runs, int firstRun, long id) {
+  private static int findBaseRun(Run[] runs, int firstRun, int wordEnd, long id) {
     int best = NO_BASE_RUN;
     long minDistance = MAX_ID_DISTANCE;
-    for (int base = 0; base < NO_BASE_RUN && firstRun + base < runs.length; base++) {
-      long newestId = runs[firstRun + base].getNewestId();
-      if (PackedIds.getSiteIndex(newestId) == PackedIds.getSiteIndex(id)
-          && Math.abs(id - newestId - 1) < minDistance) {
-        minDistance = Math.abs(id - newestId - 1);
+    for (int base = 0;
+        base < NO_BASE_RUN && firstRun + base < runs.length && minDistance > 0;
+        base++) {
+      long distance = Math.abs(id - predictChangeId(runs, firstRun, base, wordEnd));
+      if (distance < minDistance) {
+        minDistance = distance;
         best = base;
       }
     }

@@ -36,6 +36,9 @@ final class EditContext implements StepSink {
   private final long firstId;
   private long nextId;
 
+  /** The latest id of anything but a typed character. */
+  private long lastEntryId;
+
   EditContext(
       NodeTable nodes,
       VersionVector version,
@@ -50,6 +53,7 @@ final class EditContext implements StepSink {
     keys = new KeyFactory(sites, siteIndex);
     firstId = PackedIds.pack(siteIndex, version.getCounterAt(siteIndex) + 1);
     nextId = firstId;
+    lastEntryId = firstId - 1;
     encoder = new EditEncoder(sites, firstId, timestamp);
   }
 
@@ -59,10 +63,23 @@ final class EditContext implements StepSink {
   }
 
   long createId() {
-    return createIds(1);
+    lastEntryId = createIds(1);
+    return lastEntryId;
   }
 
-  /** Returns the first of {@code count} consecutive new ids. */
+  /**
+   * Returns the id for a word change: if possible that of the first or the last character that was
+   * just typed. A new id would end the run, so each keystroke would be a run of its own.
+   */
+  long createWordChangeId(boolean isLast) {
+    if (lastEntryId == nextId - 1) {
+      return createId();
+    }
+    lastEntryId = isLast ? nextId - 1 : lastEntryId + 1;
+    return lastEntryId;
+  }
+
+  /** Returns the first of {@code count} consecutive new ids for typed characters. */
   long createIds(int count) {
     if (count > Edit.MAX_COUNTER - PackedIds.getCounter(nextId)) {
       throw new InvalidOperationException(

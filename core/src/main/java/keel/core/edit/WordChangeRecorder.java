@@ -101,7 +101,7 @@ final class WordChangeRecorder {
       firstEnd++;
     }
     if (firstEnd == to) {
-      insertChange(coveredKeys.getFirst(), coveredKeys.getLast(), from, to);
+      insertChange(coveredKeys.getFirst(), coveredKeys.getLast(), from, to, true);
       return;
     }
     int lastStart = to;
@@ -116,16 +116,16 @@ final class WordChangeRecorder {
         lastWordFirst = key;
       }
     }
-    insertChange(coveredKeys.getFirst(), after.getKey(firstEnd - 1), from, firstEnd);
-    insertChange(lastWordFirst, coveredKeys.getLast(), lastStart, to);
+    insertChange(coveredKeys.getFirst(), after.getKey(firstEnd - 1), from, firstEnd, false);
+    insertChange(lastWordFirst, coveredKeys.getLast(), lastStart, to, true);
   }
 
-  private void insertChange(int[] first, int[] last, int from, int to) {
+  private void insertChange(int[] first, int[] last, int from, int to, boolean isLast) {
     int end = Math.min(to, from + MAX_WORD_LENGTH);
     if (end < to && Character.isLowSurrogate(after.charAt(end))) {
       end++;
     }
-    long id = edit.createId();
+    long id = edit.createWordChangeId(isLast);
     ownChanges.add(id);
     edit.insertEntry(family.id, new Entry.WordChange(id, first, last, after.substring(from, end)));
   }
