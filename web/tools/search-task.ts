@@ -35,7 +35,7 @@ test("opening and search", async ({ largeManual, openEditor }) => {
   const printMemory = async (moment: string) => {
     const status = await readFile(`/proc/${local.endpoint.pid}/status`, "utf8");
     const mebibytes = Math.round(Number(/VmRSS:\s*(\d+)/.exec(status)![1]) / 1024);
-    console.log(`peer ${moment}: ${mebibytes} MiB resident`);
+    console.log(`peer ${moment}: ${mebibytes} MiB resident`, status.match(/Rss\w+:.*/g));
   };
   const candidates = paragraphs
     .map(({ id, text }) => ({ id, words: text.split(" ").filter((word) => word.length > 2) }))
@@ -50,7 +50,7 @@ test("opening and search", async ({ largeManual, openEditor }) => {
   const page = await openEditor(local, "Benchmark", getFirstCell(10_000));
   await printMemory("before");
   await page.locator("#search-field").focus();
-  printSummary("first search, which waits for the index", [await measureSearch(page, "the")]);
+  printSummary("first search after the start", [await measureSearch(page, "absentqz")]);
   for (const [kind, createQuery] of Object.entries(QUERY_KINDS)) {
     const samples = [];
     for (const query of new Set(sources.map(({ words }) => createQuery(words)))) {

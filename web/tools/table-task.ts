@@ -47,7 +47,6 @@ test("table commands", async ({ largeManual, openEditor }) => {
     await Promise.all(saves);
     await sleep(100);
   };
-  await sleep(3000); // The search index is built.
   for (let round = 0; round < ROUND_COUNT; round++) {
     for (const names of COMMAND_SEQUENCES) {
       await placeCaret(page, getFirstCell(10_000));

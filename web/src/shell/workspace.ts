@@ -20,9 +20,6 @@ import { describeError } from "./wording";
 
 const STATUS_INTERVAL_MILLIS = 500;
 const CONFLICT_INTERVAL_MILLIS = 1500;
-const SEARCH_WARMUP_DELAY_MILLIS = 500;
-/** Each request also indexes the nodes that have changed since the last. */
-const SEARCH_KEEPALIVE_MILLIS = 10_000;
 
 export type PanelName = "conflicts" | "changes" | "memory" | "history" | "people";
 
@@ -46,7 +43,6 @@ export class Workspace {
   readonly savedEditCount = signal(0);
   page?: Page;
 
-  private searchTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly pageSaveState = signal<SaveState>({ unsavedCount: 0 });
   private readonly shellSaveState = signal<SaveState>({ unsavedCount: 0 });
   readonly saveState = computed<SaveState>(() => ({
@@ -77,9 +73,6 @@ export class Workspace {
       onReset: () => {
         this.conflictLoop.requestRefresh();
         this.presence.announce();
-        // A reset discards the index. It is built again once a catch-up has stopped causing them.
-        clearTimeout(this.searchTimer);
-        this.searchTimer = setTimeout(() => this.prepareSearch(), SEARCH_WARMUP_DELAY_MILLIS);
       },
     });
     this.navigation.sectionId.subscribe(() => {
@@ -89,7 +82,6 @@ export class Workspace {
     this.savedEditCount.subscribe(() => this.conflictLoop.requestUrgentRefresh());
     this.saveState.subscribe(() => this.statusLoop.requestRefresh());
     setInterval(() => this.statusLoop.requestRefresh(), STATUS_INTERVAL_MILLIS);
-    setInterval(() => document.hidden || this.prepareSearch(), SEARCH_KEEPALIVE_MILLIS);
     addEventListener("beforeunload", (event) => {
       if (this.saveState.value.unsavedCount > 0) event.preventDefault();
     });
@@ -140,11 +132,6 @@ export class Workspace {
     if (isSecureContext) await navigator.clipboard.writeText(link);
     const message = isSecureContext ? "Link copied. It keeps working if the section moves." : link;
     this.feedback.showNotice({ message, key: "link", isPersistent: !isSecureContext });
-  }
-
-  /** Makes the peer build or keep its search index, so that the first search is fast. */
-  prepareSearch(): void {
-    this.api.searchManual("", 1).catch(() => {});
   }
 
   private createPageHost(): PageHost {

@@ -47,4 +47,14 @@ public record MemoryNodeStore(byte[] header, Map<Long, NodeRecord> records) impl
   public Iterator<NodeRecord> scanRecords() {
     return records.values().iterator();
   }
+
+  @Override
+  public void forEachLiveRecord(RecordVisitor visitor) {
+    for (NodeRecord record : records.values()) {
+      if (!record.isArchivable()
+          && !visitor.visitRecord(record.key(), record.bytes(), 0, record.bytes().length)) {
+        return;
+      }
+    }
+  }
 }

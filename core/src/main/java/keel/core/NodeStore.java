@@ -13,6 +13,12 @@ public interface NodeStore {
     void accept(long key, int indexFlags, long indexValue, long indexTime);
   }
 
+  /** Receives the bytes of a record as a range of an array that is valid only during the call. */
+  interface RecordVisitor {
+    /** Returns false if the visitor needs no record with a higher key. */
+    boolean visitRecord(long key, byte[] bytes, int from, int to);
+  }
+
   /** Returns the header; an empty array stands for a document without edits. */
   byte[] readHeader();
 
@@ -48,4 +54,10 @@ public interface NodeStore {
    * @throws ArchiveUnavailableException if the archive is not fetched
    */
   Iterator<NodeRecord> scanRecords();
+
+  /**
+   * Reports each record that is not archivable, in any order, and never needs the archive. It may
+   * also report archivable and superseded records; the caller checks the newest one.
+   */
+  void forEachLiveRecord(RecordVisitor visitor);
 }

@@ -1,6 +1,8 @@
 package keel.storage;
 
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import keel.core.ByteReader;
 import keel.core.NodeRecord;
+import keel.core.NodeStore;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,10 @@ final class LiveTable extends RecordTable {
   private static final int INDEX_BYTES = 17;
   private static final int ARCHIVABLE = 1;
   private static final int INDEXED = 2;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The record count of each block whose checksum has passed, else 0. Races only repeat work. */
   private final int[] recordCounts;
@@ -106,6 +113,40 @@ final class LiveTable extends RecordTable {
       }
     }
     return null;
+  }
+
+  /** Reports the records in ascending order of key, without a copy of each or resident pages. */
+  void forEachRecord(NodeStore.RecordVisitor visitor) {
+    byte[] bytes = {};
+    long releasedBytes = 0;
+    boolean isNeeded = true;
+    for (int blockIndex = 0; isNeeded && blockIndex < firstKeys.length; blockIndex++) {
+      int length = file.getLength(blockIndex);
+      bytes = length <= bytes.length ? bytes : new byte[length + BLOCK_BYTES];
+      mapping.get((int) file.getOffset(blockIndex), bytes, 0, length);
+      file.checkBlock(blockIndex, ByteBuffer.wrap(bytes, 0, length));
+      isNeeded = visitBlock(bytes, visitor);
+      long end = file.getOffset(blockIndex + 1);
+      if (end - releasedBytes >= RELEASE_INTERVAL_BYTES
+          || !isNeeded
+          || blockIndex == firstKeys.length - 1) {
+        releasePages(releasedBytes, end);
+        releasedBytes = end;
+      }
+    }
+  }
+
+  private static boolean visitBlock(byte[] bytes, NodeStore.RecordVisitor visitor) {
+    int slotEnd = Integer.BYTES + (int) INTS.get(bytes, 0) * SLOT_BYTES;
+    int bodyStart = slotEnd;
+    for (int slot = Integer.BYTES; slot < slotEnd; slot += SLOT_BYTES) {
+      int from = bodyStart + ((bytes[bodyStart] & INDEXED) == 0 ? 1 : 1 + INDEX_BYTES);
+      bodyStart = (int) INTS.get(bytes, slot + Long.BYTES);
+      if (!visitor.visitRecord((long) LONGS.get(bytes, slot), bytes, from, bodyStart)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

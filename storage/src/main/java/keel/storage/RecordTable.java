@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   /** A scan drops the pages behind it at this interval, so that it adds no resident memory. */
-  private static final int RELEASE_INTERVAL_BYTES = 1 << 20;
+  static final int RELEASE_INTERVAL_BYTES = 1 << 20;
 
   private static final int FAULT_AROUND_BYTES = 64 << 10;
 

@@ -80,6 +80,14 @@ record TableStore(
     return scanRecords(true);
   }
 
+  @Override
+  public void forEachLiveRecord(RecordVisitor visitor) {
+    // The oldest table has most of the low keys, which may let the visitor skip most others.
+    for (RecordTable table : liveTables.reversed()) {
+      ((LiveTable) table).forEachRecord(visitor);
+    }
+  }
+
   List<RecordTable> listTables() {
     return concatenate(liveTables, memorySegments);
   }

@@ -38,6 +38,11 @@ public final class NodeDecoder extends EntryDecoder {
     return (record[0] & NodeEncoder.STATE_MASK) == NodeState.LIVE.ordinal();
   }
 
+  /** Returns whether a record that starts with {@code firstByte} is that of a split-off node. */
+  public static boolean isMember(byte firstByte) {
+    return (firstByte & NodeEncoder.IS_MEMBER) != 0;
+  }
+
   /** Returns a copy of {@code record} that has {@code state}. */
   public static byte[] replaceState(byte[] record, OverlayState state) {
     byte[] copy = Arrays.copyOf(record, record.length); // C1 compiles clone() as a native call.

@@ -235,6 +235,29 @@ final class NodeRecords implements NodeBacking {
   }
 
   /**
+   * Reports at least the newest record of each visible node and of its text family, in any order.
+   * The state in a record may be outdated.
+   */
+  void forEachLiveRecord(NodeStore.RecordVisitor visitor) {
+    applyDeferredEdits();
+    store.forEachLiveRecord(visitor);
+    changes
+        .long2ObjectEntrySet()
+        .fastForEach(
+            change ->
+                visitor.visitRecord(
+                    change.getLongKey(), change.getValue(), 0, change.getValue().length));
+    states.forEachId(
+        id -> {
+          // The record of a restored node may still be in the archive.
+          if (states.get(id) == OverlayState.LIVE) {
+            byte[] record = Objects.requireNonNull(findRecord(id));
+            visitor.visitRecord(id, record, 0, record.length);
+          }
+        });
+  }
+
+  /**
    * Switches to {@code newStore}, which holds the nodes of {@code saved}. No node that was loaded
    * before may be saved afterwards.
    */

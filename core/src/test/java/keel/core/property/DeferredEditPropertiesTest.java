@@ -86,6 +86,7 @@ class DeferredEditPropertiesTest {
             }
             pair.integrate(batch);
             deferringBatchCount.addAndGet(Math.min(1, pair.deferring.getDeferredNodeCount()));
+            SearchPropertiesTest.checkSearch(pair.deferring, new Random(start));
             assertThat(Dumps.listAllNodes(pair.deferring))
                 .isEqualTo(Dumps.listAllNodes(pair.eager));
           }

@@ -145,6 +145,7 @@ class LargeDocumentPropertiesTest {
       default -> {}
     }
     operations.pickElement(peers).receiveEdits(source);
+    SearchPropertiesTest.checkSearch(peer.document, new Random(peer.log.size()));
   }
 
   /** Makes concurrent moves with at least one cycle. A later local move would retire rejections. */

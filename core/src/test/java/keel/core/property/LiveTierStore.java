@@ -36,4 +36,9 @@ record LiveTierStore(MemoryNodeStore complete) implements NodeStore {
   public Iterator<NodeRecord> scanRecords() {
     throw new ArchiveUnavailableException("a scan needs the memory area");
   }
+
+  @Override
+  public void forEachLiveRecord(RecordVisitor visitor) {
+    complete.forEachLiveRecord(visitor);
+  }
 }

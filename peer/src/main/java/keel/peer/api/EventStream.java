@@ -3,7 +3,6 @@ package keel.peer.api;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -35,14 +34,6 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   private static final byte[] SUFFIX = "\n\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] RESET = "{\"reset\":true}".getBytes(StandardCharsets.US_ASCII);
 
-  /** A subscriber within the process. It must not edit the document or take a snapshot. */
-  public interface Observer {
-    void onChanges(List<TreeChange> changes);
-
-    /** Changes were left out, or may be until the next call. */
-    void onReset();
-  }
-
   private static final class Subscriber {
     final Exchange exchange;
     boolean needsReset;
@@ -71,7 +62,6 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   private final EventLoop eventLoop;
   private final Replica replica;
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
-  private final List<Observer> observers = new ArrayList<>();
   private long sequence;
   private boolean isSuspended;
   private boolean isFlushScheduled;
@@ -98,21 +88,10 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
     exchange.beginStream("text/event-stream; charset=utf-8");
   }
 
-  public void addObserver(Observer observer) {
-    observers.add(observer);
-    updateChangeListener();
-  }
-
-  public void removeObserver(Observer observer) {
-    observers.remove(observer);
-    updateChangeListener();
-  }
-
   /** Lets the document merge without executed forms for a short time; a reset follows. */
   public void suspendEvents() {
-    if (!isSuspended && isObserved()) {
+    if (!isSuspended && !subscribers.isEmpty()) {
       isSuspended = true;
-      observers.forEach(Observer::onReset);
       updateChangeListener();
       eventLoop.schedule(this::resumeEvents, SUSPENSION_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -135,12 +114,8 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
     resetSubscribers();
   }
 
-  private boolean isObserved() {
-    return !subscribers.isEmpty() || !observers.isEmpty();
-  }
-
   private void updateChangeListener() {
-    replica.getDocument().setChangeListener(!isObserved() || isSuspended ? null : this);
+    replica.getDocument().setChangeListener(subscribers.isEmpty() || isSuspended ? null : this);
   }
 
   @Override
@@ -161,9 +136,6 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
       return;
     }
     long editSequence = ++sequence;
-    for (Observer observer : observers) {
-      observer.onChanges(changes);
-    }
     byte[] event =
         JsonFields.encodeObject(json -> EventJson.writeEvent(json, editSequence, edit, changes));
     for (Subscriber subscriber : subscribers) {
@@ -173,7 +145,6 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   }
 
   private void resetSubscribers() {
-    observers.forEach(Observer::onReset);
     for (Subscriber subscriber : subscribers) {
       subscriber.needsReset = true;
     }

@@ -1,4 +1,4 @@
-package keel.peer.editor;
+package keel.benchmarks.search;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

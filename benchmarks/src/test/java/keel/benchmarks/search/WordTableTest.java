@@ -1,4 +1,4 @@
-package keel.peer.editor;
+package keel.benchmarks.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import keel.core.Id;
+import keel.core.search.SearchText;
 import org.junit.jupiter.api.Test;
 
 class WordTableTest {

@@ -1,4 +1,4 @@
-package keel.peer.editor;
+package keel.core.search;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -8,13 +8,13 @@ import java.util.List;
  * Matching for search: a term matches anywhere in a text, ignoring case and accents. Folding maps
  * one code unit to one, so an index in a folded text is valid in the original.
  */
-final class SearchText {
+public final class SearchText {
   /** Latin, Greek and Cyrillic. */
   private static final char[] FOLDED = createFoldingTable(0x530);
 
   private SearchText() {}
 
-  static char foldCharacter(char character) {
+  public static char foldCharacter(char character) {
     return character < FOLDED.length ? FOLDED[character] : Character.toLowerCase(character);
   }
 
@@ -27,7 +27,7 @@ final class SearchText {
   }
 
   /** Returns the first index from {@code start} on at which the folded {@code term} is, or -1. */
-  static int findTerm(String text, String term, int start) {
+  public static int findTerm(String text, String term, int start) {
     char first = term.charAt(0);
     for (int index = start; index <= text.length() - term.length(); index++) {
       if (foldCharacter(text.charAt(index)) != first) {
@@ -45,8 +45,18 @@ final class SearchText {
     return -1;
   }
 
+  /** Returns whether each of the folded {@code terms} is in {@code label} or in {@code text}. */
+  public static boolean containsTerms(String label, String text, List<String> terms) {
+    for (String term : terms) {
+      if (findTerm(text, term, 0) < 0 && findTerm(label, term, 0) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Splits {@code query} into folded words. Text in double quotes is one term. */
-  static List<String> parseTerms(String query) {
+  public static List<String> parseTerms(String query) {
     List<String> terms = new ArrayList<>();
     String[] parts = foldText(query).split("[\"“”]", -1);
     for (int index = 0; index < parts.length; index++) {

@@ -1,21 +1,19 @@
-package keel.peer.editor;
+package keel.benchmarks.search;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import keel.core.DocumentView;
 import keel.core.Id;
-import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.search.SearchText;
 
 /**
- * Finds the visible nodes whose label and text contain all terms. Every candidate is checked
- * against the snapshot, so an outdated entry costs time but gives no wrong hit. Invariant, which
- * the caller keeps with {@link #addNodes}: each visible node has an entry with its current text.
- * Used by one thread at a time.
+ * A word index of one snapshot, the alternative to the peer's scan. It answers most queries faster,
+ * but needs a second to build and 10 MB; see journal/editor-search.md. Used by one thread at a
+ * time.
  */
 final class SearchIndex {
   /** Searched first, so that a common word finds the sections about it. */
@@ -32,22 +30,13 @@ final class SearchIndex {
         });
   }
 
-  void addNodes(DocumentView snapshot, Collection<Id> ids) {
-    for (Id id : ids) {
-      NodeView node = Locator.findNode(snapshot, id);
-      if (node != null) {
-        addNode(node);
-      }
-    }
-  }
-
   /** Returns the first {@code limit} hits: the labelled nodes, then the others. */
   List<NodeView> findNodes(DocumentView snapshot, List<String> terms, int limit) {
     Map<Id, NodeView> hits = new LinkedHashMap<>();
     Predicate<Id> visitor =
         id -> {
-          NodeView node = Locator.findNode(snapshot, id);
-          if (node != null && node.state() != NodeState.DELETED && containsTerms(node, terms)) {
+          NodeView node = snapshot.getNode(id);
+          if (SearchText.containsTerms(node.label(), node.text(), terms)) {
             hits.put(id, node);
           }
           return hits.size() < limit;
@@ -65,15 +54,5 @@ final class SearchIndex {
     } else if (!node.text().isEmpty()) {
       otherNodes.addNode(node.id(), "", node.text());
     }
-  }
-
-  private static boolean containsTerms(NodeView node, List<String> terms) {
-    for (String term : terms) {
-      if (SearchText.findTerm(node.text(), term, 0) < 0
-          && SearchText.findTerm(node.label(), term, 0) < 0) {
-        return false;
-      }
-    }
-    return true;
   }
 }

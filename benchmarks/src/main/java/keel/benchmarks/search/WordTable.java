@@ -1,6 +1,6 @@
-package keel.peer.editor;
+package keel.benchmarks.search;
 
-import static keel.peer.editor.Vocabulary.SEPARATOR;
+import static keel.benchmarks.search.Vocabulary.SEPARATOR;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Id;
+import keel.core.search.SearchText;
 
 /**
  * An append-only filter for substring search: an inverted index from words to blocks of nodes. Each

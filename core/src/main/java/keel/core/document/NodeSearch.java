@@ -1,0 +1,158 @@
+package keel.core.document;
+
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.ByteReader;
+import keel.core.NodeView;
+import keel.core.codec.NodeDecoder;
+import keel.core.search.AnchorFilter;
+import keel.core.search.SearchText;
+import keel.core.search.TermFilter;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.tree.NodeViews;
+import keel.core.tree.TextSlice;
+
+/**
+ * One search of the visible manual, by a scan of the stored records; journal/editor-search.md
+ * compares that with an index. The scan only selects candidates. Each is then read from the
+ * snapshot, so a superseded record costs time but gives no wrong hit. Used by one thread.
+ */
+public final class NodeSearch {
+  /** The lowest ids of one kind of hit. They do not depend on the order of the scan. */
+  private static final class Hits {
+    final LongSortedSet ids = new LongAVLTreeSet();
+    final int limit;
+
+    /** No higher id can be among the lowest. */
+    long maxId = Long.MAX_VALUE;
+
+    Hits(int limit) {
+      this.limit = limit;
+    }
+
+    void addId(long id) {
+      ids.add(id);
+      if (ids.size() > limit) {
+        ids.remove(ids.lastLong());
+      }
+      if (ids.size() == limit) {
+        maxId = ids.lastLong();
+      }
+    }
+  }
+
+  private final NodeSource nodes;
+  private final List<String> terms;
+  private final AnchorFilter anchorFilter;
+  private final TermFilter filter;
+
+  private final Hits labelHits;
+
+  /** Each id stands for the result of {@link #listTextHits}. */
+  private final Hits textHits;
+
+  private NodeSearch(NodeSource nodes, List<String> terms, int limit) {
+    this.nodes = nodes;
+    this.terms = terms;
+    anchorFilter = new AnchorFilter(terms);
+    filter = new TermFilter(terms);
+    labelHits = new Hits(limit);
+    textHits = new Hits(limit);
+  }
+
+  /**
+   * Returns the first {@code limit} visible nodes in whose label or text each of {@code terms}
+   * occurs. Those whose label has all terms come first. Each kind is in the order of the records,
+   * which for an imported manual is document order. {@code limit} is at least 1.
+   */
+  public static List<NodeView> findNodes(DocumentSnapshot snapshot, List<String> terms, int limit) {
+    List<NodeView> views = new ArrayList<>();
+    if (terms.isEmpty()) {
+      return views;
+    }
+    NodeSearch search = new NodeSearch(snapshot.getNodes(), terms, limit);
+    snapshot.records.forEachLiveRecord(search::filterRecord);
+    for (long id : search.labelHits.ids.toLongArray()) {
+      views.add(snapshot.createView(search.nodes.getNode(id)));
+    }
+    for (long id : search.textHits.ids.toLongArray()) {
+      Node node = search.nodes.getNode(id);
+      for (Node hit : search.listTextHits(node)) {
+        if (views.size() < limit) {
+          views.add(snapshot.createView(hit));
+        }
+      }
+      if (views.size() == limit) {
+        break;
+      }
+    }
+    return views;
+  }
+
+  /** Returns false once no record with a higher id can change the result. */
+  private boolean filterRecord(long id, byte[] bytes, int from, int to) {
+    if (id > labelHits.maxId) {
+      return false;
+    }
+    // A split-off node may have the anchor in its text, which is in another record.
+    if (anchorFilter.mayHaveTerms(bytes, from, to) || NodeDecoder.isMember(bytes[from])) {
+      checkRecord(id, bytes, from, to);
+    }
+    return true;
+  }
+
+  private void checkRecord(long id, byte[] bytes, int from, int to) {
+    ByteReader reader = new ByteReader(bytes, from + 1, to);
+    int textStart = reader.advance(reader.readCount());
+    int textEnd = reader.getPosition();
+    // The label is among the fields after the text.
+    long labelBits = filter.findTerms(bytes, textEnd, to);
+    if (filter.hasAllTerms(labelBits)) {
+      Node node = nodes.findVisibleNode(id);
+      if (node != null && containsTerms(NodeViews.getLabel(node), "")) {
+        labelHits.addId(id);
+      }
+    }
+    if (id <= textHits.maxId
+        && (filter.hasAllTerms(labelBits | filter.findTerms(bytes, textStart, textEnd))
+            || (labelBits != 0 && NodeDecoder.isMember(bytes[from])))
+        && !listTextHits(nodes.getNode(id)).isEmpty()) {
+      textHits.addId(id);
+    }
+  }
+
+  /**
+   * Returns the hits other than by label that are found through the record of {@code source}. A
+   * node that was split off has its text in the record of its family. It is found there if the text
+   * has all terms, and otherwise through its own record, which has its label.
+   */
+  private List<Node> listTextHits(Node source) {
+    List<Node> hits = new ArrayList<>();
+    Node family = source;
+    if (source.textFamily != source.id) {
+      if (!source.state.isVisible()) {
+        return hits;
+      }
+      family = nodes.getTextFamily(source);
+    }
+    for (long id : TextSlice.listMembers(source).toLongArray()) {
+      String text = TextSlice.of(family, id, nodes.sites).getCharacters();
+      Node node = id == source.id ? source : nodes.findVisibleNode(id);
+      if (node != null && node.state.isVisible()) {
+        String label = NodeViews.getLabel(node);
+        long sourceId = containsTerms("", text) ? family.id : id;
+        if (sourceId == source.id && containsTerms(label, text) && !containsTerms(label, "")) {
+          hits.add(node);
+        }
+      }
+    }
+    return hits;
+  }
+
+  private boolean containsTerms(String label, String text) {
+    return SearchText.containsTerms(label, text, terms);
+  }
+}

@@ -1,0 +1,79 @@
+package keel.core.search;
+
+import java.util.List;
+
+/**
+ * Finds which terms may occur in UTF-8 bytes, ignoring case and accents, in one pass and without
+ * allocation. It is a Shift-And automaton in which the terms share the 64 bits of a word. It misses
+ * no term. It may report one that is absent, because it compares only a prefix of a long term and
+ * only a hash of each folded character. The bytes may have binary fields between their strings.
+ * Immutable.
+ */
+public final class TermFilter {
+  private static final int HASH_MASK = 0xff;
+  private static final int ASCII_COUNT = 0x80;
+
+  /** For each hash of a folded character, the bits of the term characters with that hash. */
+  private final long[] foldedMasks = new long[HASH_MASK + 1];
+
+  private final long[] asciiMasks = new long[ASCII_COUNT];
+  private final long startBits;
+  private final long endBits;
+
+  /** {@code terms} are as {@link SearchText#parseTerms} returns them, and at least one. */
+  public TermFilter(List<String> terms) {
+    int termCount = Math.min(terms.size(), Long.SIZE);
+    long starts = 0;
+    long ends = 0;
+    int bitCount = 0;
+    for (int index = 0; index < termCount; index++) {
+      String term = terms.get(index);
+      int length = Math.min(term.length(), (Long.SIZE - bitCount) / (termCount - index));
+      starts |= 1L << bitCount;
+      for (int offset = 0; offset < length; offset++) {
+        foldedMasks[term.charAt(offset) & HASH_MASK] |= 1L << bitCount++;
+      }
+      ends |= 1L << (bitCount - 1);
+    }
+    startBits = starts;
+    endBits = ends;
+    for (char character = 0; character < ASCII_COUNT; character++) {
+      asciiMasks[character] = getMask(character);
+    }
+  }
+
+  /** Returns whether {@code termBits}, a union of results of {@link #findTerms}, has each term. */
+  public boolean hasAllTerms(long termBits) {
+    return termBits == endBits;
+  }
+
+  /** Returns one bit for each term that may occur from {@code from} to {@code to}, exclusive. */
+  public long findTerms(byte[] bytes, int from, int to) {
+    long state = 0;
+    long reached = 0;
+    for (int index = from; index < to; index++) {
+      long mask = 0;
+      if (bytes[index] >= 0) {
+        mask = asciiMasks[bytes[index]];
+      } else {
+        int codePoint = Utf8.decodeSequence(bytes, index, to);
+        if (codePoint >= Character.MIN_SUPPLEMENTARY_CODE_POINT) {
+          state = (state << 1 | startBits) & getMask(Character.highSurrogate(codePoint));
+          reached |= state;
+          codePoint = Character.lowSurrogate(codePoint);
+        }
+        if (codePoint >= 0) {
+          mask = getMask((char) codePoint);
+          index += Utf8.getSequenceLength(bytes[index]) - 1;
+        }
+      }
+      state = (state << 1 | startBits) & mask;
+      reached |= state;
+    }
+    return reached & endBits;
+  }
+
+  private long getMask(char character) {
+    return foldedMasks[SearchText.foldCharacter(character) & HASH_MASK];
+  }
+}

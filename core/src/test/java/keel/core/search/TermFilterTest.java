@@ -1,0 +1,52 @@
+package keel.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TermFilterTest {
+  private static final int[] ALPHABET =
+      "abAB \t\n1äÄéßЖжΣς船体\u212a\u0130\u00a0🐈".codePoints().toArray();
+
+  @Test
+  void findsEveryTermOfStringBetweenBinaryFields() {
+    Random random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      StringBuilder text = new StringBuilder("a");
+      random
+          .ints(random.nextInt(120), 0, ALPHABET.length)
+          .forEach(index -> text.appendCodePoint(ALPHABET[index]));
+      text.reverse();
+      StringBuilder query = new StringBuilder("a");
+      for (int count = random.nextInt(round % 2 == 0 ? 3 : 80); count > 0; count--) {
+        int from = random.nextInt(text.length());
+        query.append('"').append(text, from, random.nextInt(from, text.length()) + 1).append('"');
+      }
+      byte[] encoded = text.toString().getBytes(StandardCharsets.UTF_8);
+      byte[] record = new byte[encoded.length + 24];
+      random.nextBytes(record);
+      System.arraycopy(encoded, 0, record, 3, encoded.length);
+      List<String> terms = SearchText.parseTerms(query.toString());
+      assertThat(
+              new AnchorFilter(terms).mayHaveTerms(record, random.nextInt(4), encoded.length + 3))
+          .as("anchor of query %s in text %s", query, text)
+          .isTrue();
+      TermFilter filter = new TermFilter(terms);
+      assertThat(filter.hasAllTerms(filter.findTerms(record, 0, record.length)))
+          .as("query %s in text %s", query, text)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void rejectsTextThatLacksOneTerm() {
+    TermFilter filter = new TermFilter(List.of("wartsila", "bilge pump", "船体"));
+    for (String text : List.of("Wärtsilä bilge pump 船", "Wärtsilä pump bilge 船体", "")) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      assertThat(filter.hasAllTerms(filter.findTerms(bytes, 0, bytes.length))).as(text).isFalse();
+    }
+  }
+}
