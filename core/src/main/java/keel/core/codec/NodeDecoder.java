@@ -22,6 +22,9 @@ import keel.core.state.WordChanges;
 public final class NodeDecoder extends EntryDecoder {
   private static final NodeState[] STATES = NodeState.values();
 
+  /** How {@link NodeEncoder#writeId} writes the previous id again. */
+  private static final int SAME_ID_CODE = 1;
+
   private final SiteTable sites;
   private final SymbolTable symbols;
   private final RunDecoder runDecoder = new RunDecoder(this);
@@ -38,9 +41,19 @@ public final class NodeDecoder extends EntryDecoder {
     return (record[0] & NodeEncoder.STATE_MASK) == NodeState.LIVE.ordinal();
   }
 
-  /** Returns whether a record that starts with {@code firstByte} is that of a split-off node. */
+  /** Returns whether the record with {@code firstByte} has {@link NodeEncoder#IS_MEMBER}. */
   public static boolean isMember(byte firstByte) {
     return (firstByte & NodeEncoder.IS_MEMBER) != 0;
+  }
+
+  /**
+   * Returns false if a record of which {@link #isMember} holds certainly has no join entry, because
+   * another node is its text family. {@code fields} is positioned after the record's text.
+   */
+  public static boolean mayHaveJoin(ByteReader fields) {
+    fields.readVarint(); // The type.
+    boolean isChildFamily = fields.readVarint() == SAME_ID_CODE;
+    return !isChildFamily || fields.readVarint() == SAME_ID_CODE;
   }
 
   /** Returns a copy of {@code record} that has {@code state}. */

@@ -25,7 +25,10 @@ public final class NodeEncoder extends EntryEncoder {
 
   static final int IS_LISTED = 4;
   static final int MAY_HAVE_LATE_EDIT = 8;
+
+  /** The node was split off or has a join entry, so the text that it shows may be elsewhere. */
   static final int IS_MEMBER = 16;
+
   static final int HAS_CHILDREN = 32;
   static final int HAS_RUNS = 64;
 
@@ -69,7 +72,8 @@ public final class NodeEncoder extends EntryEncoder {
     latestId = node.id;
     otherId = PackedIds.NONE;
     Entry[] entries = node.getEntries();
-    boolean isMember = node.childFamily != node.id || node.textFamily != node.id;
+    boolean isMember =
+        node.childFamily != node.id || node.textFamily != node.id || node.hasKind(EntryKind.JOIN);
     boolean isUnmoved = node.getKind(0) == EntryKind.INITIAL;
     boolean hasRuns = !node.text.isInitial() || node.wordChanges.size() > 0;
     output.writeByte(

@@ -97,7 +97,7 @@ public final class NodeSearch {
     if (id > labelHits.maxId) {
       return false;
     }
-    // A split-off node may have the anchor in its text, which is in another record.
+    // A split-off or joined node may show the anchor from another record.
     if (anchorFilter.mayHaveTerms(bytes, from, to) || NodeDecoder.isMember(bytes[from])) {
       checkRecord(id, bytes, from, to);
     }
@@ -118,7 +118,8 @@ public final class NodeSearch {
     }
     if (id <= textHits.maxId
         && (filter.hasAllTerms(labelBits | filter.findTerms(bytes, textStart, textEnd))
-            || (labelBits != 0 && NodeDecoder.isMember(bytes[from])))
+            || (NodeDecoder.isMember(bytes[from])
+                && (labelBits != 0 || NodeDecoder.mayHaveJoin(reader))))
         && !listTextHits(nodes.getNode(id)).isEmpty()) {
       textHits.addId(id);
     }

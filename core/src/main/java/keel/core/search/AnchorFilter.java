@@ -20,7 +20,7 @@ public final class AnchorFilter {
   private static final int OVERREAD_BYTES = 2 * Long.BYTES;
 
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-  private static final long HIGH_BITS = 0x80 * LOW_BITS;
+  private static final long HIGH_BITS = LOW_BITS << 7;
   private static final long CASE_BITS = 0x20 * LOW_BITS;
 
   /** In descending order of frequency in English. A wrong guess costs only time. */
