@@ -133,7 +133,7 @@ public final class NodeTable extends NodeSource {
 
       @Override
       public boolean isVisible(long id) {
-        return !cache.containsKey(id) && backing.readOutline(id, outline, false)
+        return (!cache.containsKey(id) && backing.readOutline(id, outline, false))
             ? outline.state.isVisible()
             : super.isVisible(id);
       }
