@@ -4,8 +4,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -84,10 +86,12 @@ public final class TablePlanner {
     operations.add(
         new Operation.SetAttribute(
             grid.table().id(), TableAttributes.DELETED + column.id(), "true"));
+    Set<Id> changedEntries = new HashSet<>();
     for (Grid.Row row : grid.rows()) {
       for (Grid.Cell cell : row.cells()) {
         for (NodeView entry :
             cell.columnIndex() == columnIndex ? cell.entries() : List.<NodeView>of()) {
+          changedEntries.add(entry.id());
           operations.add(
               cell.columnSpan() > 1
                   ? new Operation.SetAttribute(
@@ -96,7 +100,7 @@ public final class TablePlanner {
         }
       }
     }
-    return new TablePlan(pinRows(0, grid.rows().size()), operations);
+    return new TablePlan(pinNeighbors(changedEntries), operations);
   }
 
   /**
@@ -234,19 +238,55 @@ public final class TablePlanner {
     }
     List<Operation> operations = new ArrayList<>();
     for (SourceRow row : source.rows.subList(from, to).reversed()) {
-      for (SourceEntry entry : row.entries().reversed()) {
-        Id id = entry.node().id();
-        if (entry.isPinned()) {
-          continue;
-        }
-        if (!entry.lastColumn().equals(entry.column())) {
-          operations.add(
-              new Operation.SetAttribute(id, TableAttributes.LAST_COLUMN, entry.lastColumn()));
-        }
-        operations.add(new Operation.SetAttribute(id, TableAttributes.COLUMN, entry.column()));
+      row.entries().reversed().forEach(entry -> pinEntry(entry, operations));
+    }
+    return operations;
+  }
+
+  /** Pins what the deletion or narrowing of {@code changedEntries} could shift. */
+  private List<Operation> pinNeighbors(Set<Id> changedEntries) {
+    List<Operation> operations = new ArrayList<>();
+    for (int index = source.rows.size() - 1; index >= 0; index--) {
+      List<SourceEntry> entries = source.rows.get(index).entries();
+      boolean hasSpan = isSpanned[index] || entries.stream().anyMatch(SourceEntry::hasSpan);
+      for (SourceEntry entry :
+          (hasSpan ? entries : selectNeighbors(entries, changedEntries)).reversed()) {
+        pinEntry(entry, operations);
       }
     }
     return operations;
+  }
+
+  /**
+   * Returns each deleted entry of a row without spans, which must find its column when it is
+   * restored, and its successors up to one in a later original column. The rest of the row counts
+   * its columns from that one, so a wide table needs no more pins than a narrow one.
+   */
+  private static List<SourceEntry> selectNeighbors(List<SourceEntry> row, Set<Id> deletedEntries) {
+    List<SourceEntry> selected = new ArrayList<>();
+    int deletedNumber = 0;
+    for (SourceEntry entry : row) {
+      int number = TableSource.getNumber(entry.column());
+      if (deletedEntries.contains(entry.node().id())) {
+        selected.add(entry);
+        deletedNumber = Math.max(deletedNumber, number);
+      } else if (deletedNumber > 0) {
+        selected.add(entry);
+        deletedNumber = number > deletedNumber ? 0 : deletedNumber;
+      }
+    }
+    return selected;
+  }
+
+  private static void pinEntry(SourceEntry entry, List<Operation> operations) {
+    if (!entry.isPinned()) {
+      Id id = entry.node().id();
+      if (!entry.lastColumn().equals(entry.column())) {
+        operations.add(
+            new Operation.SetAttribute(id, TableAttributes.LAST_COLUMN, entry.lastColumn()));
+      }
+      operations.add(new Operation.SetAttribute(id, TableAttributes.COLUMN, entry.column()));
+    }
   }
 
   /**

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
@@ -26,7 +25,7 @@ public final class TableSlicer {
   /** A child of the table or a row group; {@code rowIndex} counts the rows before it. */
   private record Part(Id id, Id parent, int rowIndex) {}
 
-  private final DocumentView snapshot;
+  private final CachingView snapshot;
   private final Id table;
   private final List<Part> rows = new ArrayList<>();
   private final List<Part> otherParts = new ArrayList<>();
@@ -36,19 +35,22 @@ public final class TableSlicer {
 
   /** Lists the rows of the plain table or CALS {@code tgroup} with the id {@code table}. */
   public TableSlicer(DocumentView snapshot, Id table) {
-    this.snapshot = snapshot;
+    // Reading a row reads its parent, whose long child list every slice would decode again.
+    this.snapshot = new CachingView(snapshot, MIN_ROW_COUNT);
     this.table = table;
-    snapshot.walkSubtree(
-        table,
-        (node, depth) -> {
-          if (depth > 0) {
-            Part part = new Part(node.id(), Objects.requireNonNull(node.parent()), rows.size());
-            (node.type().equals("row") ? rows : otherParts).add(part);
-          }
-          boolean isContainer =
-              depth == 0 || (depth == 1 && TableSource.GROUP_TYPES.contains(node.type()));
-          return isContainer && containers.add(node.id());
-        });
+    addParts(table);
+  }
+
+  private void addParts(Id container) {
+    containers.add(container);
+    for (Id child : snapshot.getChildren(container)) {
+      String type = snapshot.getType(child);
+      Part part = new Part(child, container, rows.size());
+      (type.equals("row") ? rows : otherParts).add(part);
+      if (container.equals(table) && TableSource.GROUP_TYPES.contains(type)) {
+        addParts(child);
+      }
+    }
   }
 
   /** Returns consecutive slices, which are read on demand. Each row is in exactly one. */

@@ -25,7 +25,11 @@ final class TableSource {
       String lastColumn,
       int moreRows,
       boolean isPinned,
-      boolean isEmpty) {}
+      boolean isEmpty) {
+    boolean hasSpan() {
+      return moreRows > 0 || !lastColumn.equals(column);
+    }
+  }
 
   record SourceRow(NodeView node, NodeView group, List<SourceEntry> entries) {}
 

@@ -164,6 +164,65 @@ class TableTest {
   }
 
   @Test
+  void columnDeletePinsTwoEntriesOfEachRowWhateverTheWidth() {
+    Peer peer = new Peer(Map.of(), 0);
+    NodeContent row = createRow("1", "2", "3", "4", "5", "6", "7");
+    insertRoot(peer, createNode("table", Map.of(), row, row, row));
+    TablePlanner planner = new TablePlanner(peer.document, peer.document.getRootId(), peer.random);
+    assertThat(planner.planDeleteColumn(2).pins()).hasSize(6);
+  }
+
+  /** Each value is the number of its column. One row names its first columns out of order. */
+  @Test
+  void concurrentColumnDeletesAndUndosInAnyOrderShiftNoValue() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      List<Peer> peers = IntStream.range(0, 3).mapToObj(rank -> new Peer(Map.of(), rank)).toList();
+      NodeContent namedRow =
+          createNode(
+              "row",
+              Map.of(),
+              createEntry("3", Map.of("colname", "z")),
+              createEntry("1", Map.of("colname", "x")),
+              createEntry("4", Map.of()),
+              createEntry("5", Map.of()));
+      insertRoot(
+          peers.getFirst(),
+          createNode(
+              "tgroup",
+              Map.of(),
+              createNode("colspec", Map.of("colname", "x")),
+              createNode("colspec", Map.of("colname", "y")),
+              createNode("colspec", Map.of("colname", "z")),
+              createRow("1", "2", "3", "4", "5", "6", "7", "8"),
+              namedRow));
+      Peer.synchronize(peers);
+      List<List<Id>> deletes = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      for (int step = 0; step < 12; step++) {
+        int rank = random.nextInt(3);
+        Peer peer = peers.get(rank);
+        List<Id> undoable = deletes.get(rank);
+        int columnCount = readGrid(peer).columns().size();
+        if (!undoable.isEmpty() && random.nextBoolean()) {
+          peer.undoEdit(undoable.remove(random.nextInt(undoable.size())));
+        } else if (columnCount > 0) {
+          int column = random.nextInt(columnCount);
+          undoable.add(applyPlan(peer, planner -> planner.planDeleteColumn(column)));
+        }
+        peer.receiveEdits(peers.get(random.nextInt(3)).log);
+        Grid grid = readGrid(peer);
+        for (Grid.Row row : grid.rows()) {
+          for (Grid.Cell cell : row.cells()) {
+            assertThat(joinText(cell))
+                .as("seed %d", seed)
+                .isIn("", grid.columns().get(cell.columnIndex()).id());
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void undoKeepsThePinsThatLaterCommandsRelyOn() {
     Peer peer = new Peer(Map.of(), 0);
     insertRoot(
