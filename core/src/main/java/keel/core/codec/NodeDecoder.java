@@ -59,10 +59,17 @@ public final class NodeDecoder extends EntryDecoder {
   /** Returns a copy of {@code record} that has {@code state}. */
   public static byte[] replaceState(byte[] record, OverlayState state) {
     byte[] copy = Arrays.copyOf(record, record.length); // C1 compiles clone() as a native call.
-    int code =
-        state == OverlayState.PINNED ? NodeEncoder.PINNED_STATE : state.getNodeState().ordinal();
-    copy[0] = (byte) ((copy[0] & ~NodeEncoder.STATE_MASK) | code);
+    copy[0] = (byte) ((copy[0] & ~NodeEncoder.STATE_MASK) | encodeState(state));
     return copy;
+  }
+
+  /** Returns whether {@code record} has {@code state}, and consumes its first byte. */
+  public static boolean hasState(ByteReader record, OverlayState state) {
+    return (record.readByte() & NodeEncoder.STATE_MASK) == encodeState(state);
+  }
+
+  private static int encodeState(OverlayState state) {
+    return state == OverlayState.PINNED ? NodeEncoder.PINNED_STATE : state.getNodeState().ordinal();
   }
 
   /** Fills {@code outline}. The text is decoded only for the runs, and only if it has any. */

@@ -12,6 +12,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.state.Node;
+import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
@@ -63,6 +64,11 @@ public class CachingView extends StateView {
             }
             return node;
           }
+
+          @Override
+          public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+            return uncached.readOutline(id, outline, includesRuns);
+          }
         };
   }
 
@@ -71,6 +77,11 @@ public class CachingView extends StateView {
   public List<Id> getChildren(Id id) {
     Node parent = lookUp(id);
     return parent.state == NodeState.LIVE ? new ChildList(parent) : super.getChildren(id);
+  }
+
+  /** Returns the type of {@code id}, which must be a node, at a fraction of a view's cost. */
+  public final String getType(Id id) {
+    return nodes.getType(header.sites.pack(id));
   }
 
   /** Returns the identities of the text of {@code id}, which are unique within its family. */

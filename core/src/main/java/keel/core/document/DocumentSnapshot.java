@@ -19,6 +19,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
+import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
@@ -84,6 +85,11 @@ public final class DocumentSnapshot extends StateView {
           @Override
           public @Nullable Node findNode(long id) {
             return records.loadNode(id);
+          }
+
+          @Override
+          public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+            return records.readOutline(id, outline, includesRuns);
           }
         };
     parentFinder = new ParentFinder(nodes);

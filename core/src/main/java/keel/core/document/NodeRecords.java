@@ -190,13 +190,19 @@ final class NodeRecords implements NodeBacking {
     LongArrayList changedIds = new LongArrayList(changes.keySet());
     states.forEachId(
         id -> {
-          if (!changes.containsKey(id)) {
+          if (!changes.containsKey(id) && !hasStoredState(id)) {
             changedIds.add(id);
           }
         });
     long[] ids = changedIds.toLongArray();
     Arrays.sort(ids);
     return ids;
+  }
+
+  /** Returns whether the overlay repeats the store, as after a delete and its undo. */
+  private boolean hasStoredState(long id) {
+    return NodeDecoder.hasState(
+        Objects.requireNonNull(cursor.openRecord(id)), Objects.requireNonNull(states.get(id)));
   }
 
   /** Returns the record of {@code id}, without its deferred edits. */

@@ -121,7 +121,7 @@ abstract class StateView implements DocumentView {
       for (int index = 0;
           node.state == NodeState.RETAINED && index < node.getChildCount();
           index++) {
-        if (nodes.findVisibleNode(node.getChild(index)) == null) {
+        if (!nodes.isVisible(node.getChild(index))) {
           roots.add(node.getChild(index));
         }
       }

@@ -69,7 +69,7 @@ final class InsertOperations {
 
   void splitChildren(Node node, Node at, @Nullable String label) {
     checkSplittable(node);
-    int index = ChildLists.findChild(edit.nodes, node, at);
+    int index = ChildLists.findChild(edit.nodes, node, at.id);
     if (index < 0) {
       throw Arguments.createBadRequest(
           "at="
@@ -173,7 +173,7 @@ final class InsertOperations {
         ChildGap.before(
                 edit.nodes,
                 parent,
-                ChildLists.findChild(edit.nodes, parent, node) + 1,
+                ChildLists.findChild(edit.nodes, parent, node.id) + 1,
                 PackedIds.NONE)
             .right();
     int[] nodeBoundary = KeyRange.ofMember(family, kind, node.id).lower();

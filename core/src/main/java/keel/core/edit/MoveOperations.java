@@ -24,6 +24,9 @@ final class MoveOperations {
   /** The number of earlier parents that a rejected move can fall back to. */
   private static final int MAX_ORIGIN_COUNT = 3;
 
+  /** The choice of a key considers this many siblings on each side, not all rows of a table. */
+  private static final int MAX_SIBLING_DISTANCE = 128;
+
   private final EditContext edit;
   private final NodeTable nodes;
   private final TreeResolver tree;
@@ -78,7 +81,7 @@ final class MoveOperations {
             Node sibling = edit.getNode(after.sibling());
             int siblingIndex =
                 sibling.state.isVisible() == parent.state.isVisible()
-                    ? ChildLists.findChild(nodes, parent, sibling)
+                    ? ChildLists.findChild(nodes, parent, sibling.id)
                     : -1;
             yield siblingIndex < 0 ? parent.getChildCount() : siblingIndex + 1;
           }
@@ -90,7 +93,8 @@ final class MoveOperations {
         PackedIds.getCounter(keyId),
         1,
         test -> {
-          for (int child = 0; child < parent.getChildCount(); child++) {
+          int end = Math.min(parent.getChildCount(), index + MAX_SIBLING_DISTANCE);
+          for (int child = Math.max(0, index - MAX_SIBLING_DISTANCE); child < end; child++) {
             if (test.test(KeyFactory.getId(ChildLists.getChildKey(nodes, parent, child)))) {
               return true;
             }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class NodeSource {
   public final SiteTable sites;
 
+  private final NodeOutline scratchOutline = new NodeOutline();
+
   protected NodeSource(SiteTable sites) {
     this.sites = sites;
   }
@@ -38,9 +40,23 @@ public abstract class NodeSource {
     return getNode(id);
   }
 
-  /** Returns whether {@code id}, which a visible node lists, is visible. */
-  public boolean isVisible(long id) {
-    return findVisibleNode(id) != null;
+  /**
+   * Fills {@code outline} and returns true if the record of {@code id} is all there is to the node.
+   * Otherwise the caller has to get the node.
+   */
+  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+    return false;
+  }
+
+  /** Returns whether {@code id} is visible, without creating the node if possible. */
+  public final boolean isVisible(long id) {
+    return (readOutline(id, scratchOutline, false) ? scratchOutline.state : getNode(id).state)
+        .isVisible();
+  }
+
+  /** Returns the type of {@code id}, without creating the node if possible. */
+  public final String getType(long id) {
+    return readOutline(id, scratchOutline, false) ? scratchOutline.type : getNode(id).type;
   }
 
   /** As {@link #findVisibleNode}, but also finds a pinned node. */

@@ -30,7 +30,6 @@ public final class NodeTable extends NodeSource {
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
-  private final NodeOutline outline = new NodeOutline();
   private int transactionNumber;
   private int unsavedCount;
   private int visitStamp;
@@ -65,10 +64,8 @@ public final class NodeTable extends NodeSource {
     return node;
   }
 
-  /**
-   * Fills {@code outline} and returns true if the record of {@code id} is all there is to the node.
-   * Only {@link #pendingStates} can change such a node.
-   */
+  /** Only {@link #pendingStates} can change a node for which this returns true. */
+  @Override
   public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
     if (cache.containsKey(id) || !backing.readOutline(id, outline, includesRuns)) {
       return false;
@@ -79,13 +76,18 @@ public final class NodeTable extends NodeSource {
 
   @Override
   public Node peekNode(long id) {
-    Node node = cache.get(id);
-    return node != null ? node : createUncachedSource().getNode(id);
+    return requireNode(id, findUncachedNode(id));
   }
 
-  @Override
-  public boolean isVisible(long id) {
-    return readOutline(id, outline, false) ? outline.state.isVisible() : super.isVisible(id);
+  private @Nullable Node findUncachedNode(long id) {
+    Node node = cache.get(id);
+    if (node == null) {
+      node = backing.loadNode(id);
+      if (node != null) {
+        pendingStates.applyTo(node);
+      }
+    }
+    return node;
   }
 
   @Override
@@ -110,14 +112,12 @@ public final class NodeTable extends NodeSource {
     return new NodeSource(sites) {
       @Override
       public @Nullable Node findNode(long id) {
-        Node node = cache.get(id);
-        if (node == null) {
-          node = backing.loadNode(id);
-          if (node != null) {
-            pendingStates.applyTo(node);
-          }
-        }
-        return node;
+        return findUncachedNode(id);
+      }
+
+      @Override
+      public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+        return NodeTable.this.readOutline(id, outline, includesRuns);
       }
     };
   }
@@ -132,10 +132,8 @@ public final class NodeTable extends NodeSource {
       }
 
       @Override
-      public boolean isVisible(long id) {
-        return (!cache.containsKey(id) && backing.readOutline(id, outline, false))
-            ? outline.state.isVisible()
-            : super.isVisible(id);
+      public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+        return !cache.containsKey(id) && backing.readOutline(id, outline, includesRuns);
       }
     };
   }

@@ -39,13 +39,13 @@ public final class ChildLists {
     return key;
   }
 
-  /** Returns the index of {@code node} in the child list of {@code parent}, or -1. */
-  public static int findChild(NodeSource nodes, Node parent, Node node) {
+  /** Returns the index of the node {@code id} in the child list of {@code parent}, or -1. */
+  public static int findChild(NodeSource nodes, Node parent, long id) {
     if (parent.getChildCount() <= Node.MAX_FLAT_CHILD_COUNT) {
-      return parent.findChild(node.id); // A search by key might have to read siblings.
+      return parent.findChild(id); // A search by key might have to read siblings.
     }
-    int rank = getRank(nodes, parent, node.placement.key(), node.id);
-    return rank < parent.getChildCount() && parent.getChild(rank) == node.id ? rank : -1;
+    int rank = getRank(nodes, parent, nodes.peekNode(id).placement.key(), id);
+    return rank < parent.getChildCount() && parent.getChild(rank) == id ? rank : -1;
   }
 
   /** Pushes in reverse, so that a walk reads the records in their stored order. */
@@ -81,7 +81,7 @@ public final class ChildLists {
       nodes.touch(node);
       nodes.touch(parent);
       node.isListed = false;
-      parent.removeChild(findChild(nodes, parent, node));
+      parent.removeChild(findChild(nodes, parent, node.id));
     }
   }
 

@@ -1,7 +1,6 @@
 package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,7 +14,6 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
-import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 
@@ -42,7 +40,7 @@ public final class ExecutedForm {
   private final List<TreeChange> changes = new ArrayList<>();
 
   /** The child lists that a client holds after the changes so far. */
-  private final Long2ObjectOpenHashMap<LongArrayList> clientChildren =
+  private final Long2ObjectOpenHashMap<ClientChildList> clientChildren =
       new Long2ObjectOpenHashMap<>();
 
   private ExecutedForm(NodeTable nodes, RevisionIssuer revisions) {
@@ -91,11 +89,6 @@ public final class ExecutedForm {
 
   private void addArrivals(List<Node> touchedNodes) {
     List<Arrival> arrivals = findArrivals(touchedNodes);
-    if (arrivals.size() == 1 && isOnlyChangeOfChildList(arrivals.getFirst())) {
-      Arrival arrival = arrivals.getFirst();
-      addArrival(arrival, ChildLists.findChild(after, arrival.parent(), arrival.node()));
-      return;
-    }
     arrivals.sort(
         Comparator.comparingInt(Arrival::depth)
             .thenComparingLong(arrival -> arrival.parent().id)
@@ -103,50 +96,19 @@ public final class ExecutedForm {
                 arrival -> arrival.node().placement.key(),
                 (first, second) -> OrderKeys.compare(first, second, sites))
             .thenComparing(arrival -> sites.unpack(arrival.node().id)));
-    long parentId = PackedIds.NONE;
-    LongArrayList finalChildren = new LongArrayList();
-    int finalIndex = 0;
     for (Arrival arrival : arrivals) {
       Node node = arrival.node();
-      if (arrival.parent().id != parentId) {
-        parentId = arrival.parent().id;
-        finalChildren = ChildLists.getVisibleChildren(after, arrival.parent());
-        finalIndex = 0;
-      }
-      while (finalChildren.getLong(finalIndex) != node.id) {
-        finalIndex++;
-      }
       Node old = before.findVisibleNode(node.id);
       if (old != null) {
-        getClientChildren(before.getOwner(old.placement).id).rem(node.id);
+        getClientChildren(before.getOwner(old.placement).id).removeChild(node.id);
       }
-      // The final predecessor has not moved, or it has arrived already.
-      LongArrayList siblings = getClientChildren(parentId);
-      int index =
-          finalIndex == 0 ? 0 : siblings.lastIndexOf(finalChildren.getLong(finalIndex - 1)) + 1;
-      siblings.add(index, node.id);
-      addArrival(arrival, index);
+      long parent = arrival.parent().id;
+      int index = getClientChildren(parent).addChild(node.id);
+      changes.add(
+          old == null
+              ? createInsert(node, index)
+              : new TreeChange.Move(sites.unpack(node.id), sites.unpack(parent), index));
     }
-  }
-
-  /** If so, a client's list ends up as the stored one, and a long table needs no copy of it. */
-  private boolean isOnlyChangeOfChildList(Arrival arrival) {
-    Node parent = arrival.parent();
-    Node oldParent = before.findVisibleNode(parent.id);
-    if (oldParent == null || oldParent.state != NodeState.LIVE || parent.state != NodeState.LIVE) {
-      return false;
-    }
-    Node old = before.findVisibleNode(arrival.node().id);
-    boolean wasChild = old != null && before.getOwner(old.placement).id == parent.id;
-    return parent.getChildCount() == oldParent.getChildCount() + (wasChild ? 0 : 1);
-  }
-
-  private void addArrival(Arrival arrival, int index) {
-    Node node = arrival.node();
-    changes.add(
-        before.findVisibleNode(node.id) == null
-            ? createInsert(node, index)
-            : new TreeChange.Move(sites.unpack(node.id), sites.unpack(arrival.parent().id), index));
   }
 
   private List<Arrival> findArrivals(List<Node> touchedNodes) {
@@ -181,14 +143,8 @@ public final class ExecutedForm {
         revisions.issueRevision(node.id, TextSlice.of(after, node)));
   }
 
-  private LongArrayList getClientChildren(long parent) {
-    LongArrayList children = clientChildren.get(parent);
-    if (children == null) {
-      Node old = before.findVisibleNode(parent);
-      children = old == null ? new LongArrayList() : ChildLists.getVisibleChildren(before, old);
-      clientChildren.put(parent, children);
-    }
-    return children;
+  private ClientChildList getClientChildren(long parent) {
+    return clientChildren.computeIfAbsent(parent, _ -> new ClientChildList(before, after, parent));
   }
 
   private void addValueChanges(Node old, Node node) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
@@ -60,15 +61,52 @@ class LongChildListTest {
         expected = updated;
       }
       if (step % 300 == 0) {
-        DocumentSnapshot snapshot = author.createSnapshot();
-        store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
-        author.installCheckpoint(snapshot, store);
+        installCheckpoint();
       }
       assertThat(author.getChildren(table)).isEqualTo(expected);
     }
     assertThat(expected.size()).isGreaterThan(2 * Node.MAX_FLAT_CHILD_COUNT - 100);
     assertThat(receiver.getChildren(table)).isEqualTo(expected);
     assertThat(mirror.exportSubtree(table)).isEqualTo(Dumps.exportSubtree(author, table));
+  }
+
+  /** The receiver deletes and restores the table meanwhile, so it is often retained. */
+  @Test
+  void executedFormsOfEditsWithSeveralOperationsMatchTheTree() {
+    MirrorTree mirror = new MirrorTree();
+    author.setChangeListener(mirror);
+    Id table = createTable(Node.MAX_FLAT_CHILD_COUNT + 100);
+    List<Id> rows = new ArrayList<>(author.getChildren(table));
+    for (int step = 0; step < 200; step++) {
+      List<Operation> operations = new ArrayList<>();
+      // Adjacent rows arrive and leave in one edit.
+      int first = random.nextInt(rows.size() - 6);
+      for (int count = 1 + random.nextInt(6); count > 0; count--) {
+        Id row = rows.get(first + random.nextInt(6));
+        Position position = new Position.After(rows.get(first + random.nextInt(6)));
+        operations.add(
+            switch (random.nextInt(5)) {
+              case 0 -> new Operation.Delete(row);
+              case 1 -> new Operation.Insert(table, position, ROW);
+              case 2 -> new Operation.Move(row, author.getRootId(), Position.FIRST);
+              default -> new Operation.Move(row, table, position);
+            });
+      }
+      List<Edit> concurrentEdits = new ArrayList<>();
+      if (step % 10 == 0) {
+        Operation operation =
+            step % 20 == 0 ? new Operation.Delete(table) : new Operation.Restore(table);
+        PendingEdit pending = receiver.prepareEdit("receiver", List.of(operation), 1);
+        pending.commit();
+        concurrentEdits.add(pending.getEdit());
+      }
+      commitEdit(author.prepareEdit("author", operations, 1));
+      installCheckpoint();
+      author.integrate(concurrentEdits);
+      Id root = author.getRootId();
+      assertThat(mirror.exportSubtree(root)).isEqualTo(Dumps.exportSubtree(author, root));
+    }
+    assertThat(receiver.getTreeHash()).isEqualTo(author.getTreeHash());
   }
 
   @Test
@@ -81,6 +119,12 @@ class LongChildListTest {
       assertThat(document.getChildren(table)).isEqualTo(inserted);
       assertThat(document.getChildren(sibling)).isEqualTo(rows);
     }
+  }
+
+  private void installCheckpoint() {
+    DocumentSnapshot snapshot = author.createSnapshot();
+    store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
+    author.installCheckpoint(snapshot, store);
   }
 
   private Id createTable(int rowCount) {

@@ -1,0 +1,61 @@
+package keel.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import keel.core.ByteReader;
+import keel.core.NodeRecord;
+import keel.core.RecordCursor;
+import keel.storage.disk.LocalDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TableCursorTest {
+  private static final int MAX_KEY = 20_000;
+
+  private final Random random = new Random(1);
+
+  @TempDir Path directory;
+
+  @Test
+  void readsTheNewestRecordInAnyOrderOfKeys() throws IOException {
+    TableStore store =
+        new TableStore(
+            new byte[0],
+            List.of(
+                writeTable(FileNames.Kind.LIVE, 3, 0.05), writeTable(FileNames.Kind.LIVE, 2, 0.7)),
+            List.of(writeTable(FileNames.Kind.MEMORY, 1, 0.5)),
+            true);
+    RecordCursor cursor = store.openCursor();
+    long key = 1;
+    for (int step = 0; step < 100_000; step++) {
+      key =
+          random.nextInt(200) == 0
+              ? 1 + random.nextInt(MAX_KEY + 100)
+              : Math.max(1, key + random.nextInt(-2, 6));
+      ByteReader record = cursor.openRecord(key);
+      byte[] actual =
+          record == null ? null : record.readBytes(record.getEnd() - record.getPosition());
+      assertThat(actual).as("key %d", key).isEqualTo(store.readRecord(key));
+    }
+  }
+
+  /** Has each key with {@code probability}. Some records are indexed, and some exceed a block. */
+  private RecordTable writeTable(FileNames.Kind kind, int number, double probability)
+      throws IOException {
+    try (TableWriter writer = new TableWriter(new LocalDisk(directory), kind, number)) {
+      for (long key = 1; key <= MAX_KEY; key++) {
+        if (random.nextDouble() < probability) {
+          ByteBuffer bytes = ByteBuffer.allocate(random.nextInt(500) == 0 ? 20_000 : 60);
+          bytes.putShort((short) 0).putLong(key).putInt(number);
+          writer.addRecord(new NodeRecord(key, bytes.array(), false, random.nextInt(2), 0, 0));
+        }
+      }
+      return writer.finish().getFirst();
+    }
+  }
+}
