@@ -31,7 +31,6 @@ final class CheckpointServer {
     Replica.@Nullable CheckpointSource source;
     int sentCount;
     int storedCount;
-    boolean isCatchUp;
     boolean awaitsWitnesses;
 
     /** Whether the receiver may commit the live part alone. */
@@ -47,7 +46,6 @@ final class CheckpointServer {
 
   private final Context context;
   private final Map<Connection, Upload> uploads = new HashMap<>();
-  private final SharedChunks sharedChunks = new SharedChunks();
 
   CheckpointServer(Context context) {
     this.context = context;
@@ -63,10 +61,9 @@ final class CheckpointServer {
     }
     Upload upload = new Upload(connection, number);
     uploads.put(connection, upload);
-    upload.isCatchUp = connection.hasMemoryArea && connection.outbox.isCheckpointAdvisedForSpeed();
     context.awaitResult(
-        upload.isCatchUp && resumedId == 0
-            ? replica.openRecentCheckpointSource()
+        connection.hasMemoryArea
+            ? replica.openCatchUpSource(resumedId, connection.outbox.isCheckpointAdvisedForSpeed())
             : replica.openCheckpointSource(resumedId),
         source -> {
           if (isActive(upload)) {
@@ -128,9 +125,6 @@ final class CheckpointServer {
 
   void closeUpload(Connection connection) {
     uploads.remove(connection);
-    if (uploads.isEmpty()) {
-      sharedChunks.clear();
-    }
   }
 
   private boolean isActive(Upload upload) {
@@ -153,8 +147,7 @@ final class CheckpointServer {
             && index - upload.storedCount < WINDOW_CHUNK_COUNT
             && upload.reads.size() < MAX_READ_COUNT;
         index++) {
-      CompletableFuture<byte[]> read =
-          upload.isCatchUp ? sharedChunks.readChunk(source, index) : source.readChunk(index);
+      CompletableFuture<byte[]> read = source.readChunk(index);
       upload.reads.add(read);
       context.awaitResult(read, _ -> sendChunks(upload), failure -> failUpload(upload, failure));
     }

@@ -31,8 +31,14 @@ final class Outbox {
   private static final int EDIT_OVERHEAD_BYTES = 64;
   private static final int READ_BYTES = 256 << 10;
 
-  /** Below this difference, the fixed cost of installing a checkpoint is not repaid. */
-  private static final long MIN_CHECKPOINT_GAIN_BYTES = 16 << 20;
+  /** A smaller difference is merged in a few seconds, and then leaves no history gap. */
+  private static final long MIN_CHECKPOINT_GAIN_BYTES = 32 << 20;
+
+  /**
+   * How many bytes of tables count as one byte of edits. By CPU time alone it would be about 6, but
+   * the tables also take more bandwidth; see journal/heal-time.md.
+   */
+  private static final int TABLE_BYTES_PER_EDIT_BYTE = 3;
 
   /** After this many advices, a difference of any size is streamed. */
   private static final int MAX_SIZE_ADVICE_COUNT = 30;
@@ -247,7 +253,7 @@ final class Outbox {
 
   /**
    * Compares merging the difference with installing a checkpoint and reapplying the edits that only
-   * the neighbour has. A byte of either takes about the same time; see journal/heal-time.md.
+   * the neighbour has.
    */
   private boolean isCheckpointFaster(Counters from, Counters to) {
     long differenceBytes =
@@ -259,7 +265,10 @@ final class Outbox {
     long sharedIdCount = context.version.getIdCount() - lackingIdCount;
     long reappliedIdCount = Math.max(0, connection.member.idCount - sharedIdCount);
     double savedBytes = differenceBytes * (1 - reappliedIdCount / (double) lackingIdCount);
-    return savedBytes > Math.max(MIN_CHECKPOINT_GAIN_BYTES, context.replica.getCheckpointBytes());
+    return savedBytes
+        > Math.max(
+            MIN_CHECKPOINT_GAIN_BYTES,
+            context.replica.getCheckpointBytes() / TABLE_BYTES_PER_EDIT_BYTE);
   }
 
   private void readDifference(Replica.EditReader source) {

@@ -44,7 +44,6 @@ final class FakeReplica implements Replica {
   int installedCheckpointCount;
   int servedCheckpointCount;
   int storedChunkCount;
-  int readChunkCount;
   int historyPartCount;
   int flushCount;
   long estimatedEditBytes;
@@ -256,12 +255,17 @@ final class FakeReplica implements Replica {
 
           @Override
           public CompletableFuture<byte[]> readChunk(int index) {
-            readChunkCount++;
             byte kind = (byte) (index == getChunkCount() - 1 ? 2 : 1);
             byte[] bytes = index < chunks.size() ? chunks.get(index) : new byte[] {kind};
             return CompletableFuture.supplyAsync(() -> bytes, getWorker());
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<CheckpointSource> openCatchUpSource(
+      long resumedId, boolean mayOmitEdits) {
+    return openCheckpointSource(resumedId);
   }
 
   @Override

@@ -2,7 +2,9 @@ package keel.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import keel.core.codec.TokenDictionary;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,8 @@ final class CheckpointServer {
 
   private static final long IMAGE_LIFETIME_MILLIS = 600_000;
 
-  /** Well below the difference for which replication advises a checkpoint again. */
-  private static final long MAX_OMITTED_BYTES = 8 << 20;
+  /** Half of the least difference for which replication advises a checkpoint again. */
+  private static final long MAX_OMITTED_BYTES = 16 << 20;
 
   private record OpenedImage(TransferImage image, long openedMillis) {}
 
@@ -37,12 +39,45 @@ final class CheckpointServer {
   }
 
   /** Implements {@link Replica#openCheckpointSource}. */
-  CompletableFuture<CheckpointSource> openSource(long resumedId) {
-    for (OpenedImage opened : images) {
-      if (opened.image().getId() == resumedId) {
-        return CompletableFuture.completedFuture(keepImage(opened.image()));
-      }
+  CompletableFuture<CheckpointSource> openJoinSource(long resumedId) {
+    return findImage(resumedId)
+        .orElseGet(
+            () ->
+                enqueueImageJob(
+                    () -> {
+                      var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
+                      return checkpointer
+                          .checkpointIfChanged()
+                          .thenCompose(_ -> getDictionary())
+                          .thenApply(this::createImage);
+                    }));
+  }
+
+  /** Implements {@link Replica#openCatchUpSource}. */
+  CompletableFuture<CheckpointSource> openCatchUpSource(long resumedId, boolean mayOmitEdits) {
+    return findImage(resumedId).orElseGet(() -> openCopiedImage(mayOmitEdits));
+  }
+
+  private CompletableFuture<CheckpointSource> openCopiedImage(boolean mayOmitEdits) {
+    if (mayOmitEdits
+        && checkpointer.getCheckpoint().store().hasMemoryArea()
+        && checkpointer.getLogBytes() <= MAX_OMITTED_BYTES) {
+      return CompletableFuture.completedFuture(createImage(null));
     }
+    return enqueueImageJob(
+        () -> checkpointer.checkpointIfChanged().thenApply(_ -> createImage(null)));
+  }
+
+  private Optional<CompletableFuture<CheckpointSource>> findImage(long id) {
+    return images.stream()
+        .map(OpenedImage::image)
+        .filter(image -> image.getId() == id)
+        .findFirst()
+        .map(image -> CompletableFuture.completedFuture(keepImage(image)));
+  }
+
+  private CompletableFuture<CheckpointSource> enqueueImageJob(
+      Supplier<CompletableFuture<CheckpointSource>> job) {
     return checkpointer.enqueueJob(
         () -> {
           if (!checkpointer.getCheckpoint().store().hasMemoryArea()) {
@@ -50,23 +85,8 @@ final class CheckpointServer {
                 StorageException.Code.HISTORY_UNAVAILABLE,
                 "this peer is still fetching the memory area");
           }
-          var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
-          return checkpointer
-              .checkpointIfChanged()
-              .thenCompose(_ -> getDictionary())
-              .thenApply(dictionary -> keepImage(createImage(dictionary)));
+          return job.get();
         });
-  }
-
-  /** Implements {@link Replica#openRecentCheckpointSource}. */
-  CompletableFuture<CheckpointSource> openRecentSource() {
-    TableStore store = checkpointer.getCheckpoint().store();
-    if (!store.hasMemoryArea() || checkpointer.getLogBytes() > MAX_OMITTED_BYTES) {
-      return openSource(0);
-    }
-    return getDictionary()
-        .thenApply(
-            dictionary -> keepImage(new TransferImage(environment, manifest, store, dictionary)));
   }
 
   void expireImages() {
@@ -93,9 +113,9 @@ final class CheckpointServer {
     return sampledTable.dictionary();
   }
 
-  private TransferImage createImage(TokenDictionary dictionary) {
-    return new TransferImage(
-        environment, manifest, checkpointer.getCheckpoint().store(), dictionary);
+  private CheckpointSource createImage(@Nullable TokenDictionary dictionary) {
+    return keepImage(
+        new TransferImage(environment, manifest, checkpointer.getCheckpoint().store(), dictionary));
   }
 
   private CheckpointSource keepImage(TransferImage image) {

@@ -27,9 +27,9 @@ final class ChunkDecoder implements AutoCloseable {
   private final TableWriter liveWriter;
   private final TableWriter deletedWriter;
   private final List<RecordTable> memorySegments = new ArrayList<>();
-  private @Nullable SegmentCopier segment;
+  private final List<RecordTable> liveTables = new ArrayList<>();
+  private @Nullable TableCopier copier;
   private byte[] header = new byte[0];
-  private List<RecordTable> liveTables = List.of();
   private int liveChunkCount = Integer.MAX_VALUE;
   private int chunkCount = Integer.MAX_VALUE;
   private int nextIndex;
@@ -45,7 +45,7 @@ final class ChunkDecoder implements AutoCloseable {
 
   /** Returns the parts that are complete. */
   TableStore getStore() {
-    return new TableStore(header, liveTables, List.copyOf(memorySegments), isComplete);
+    return new TableStore(header, List.copyOf(liveTables), List.copyOf(memorySegments), isComplete);
   }
 
   double getProgress() {
@@ -61,8 +61,8 @@ final class ChunkDecoder implements AutoCloseable {
   public void close() {
     liveWriter.close();
     deletedWriter.close();
-    if (segment != null) {
-      segment.close();
+    if (copier != null) {
+      copier.close();
     }
   }
 
@@ -86,10 +86,13 @@ final class ChunkDecoder implements AutoCloseable {
           deletedWriter.addRecord(record);
         }
       }
-      case SEGMENT_BYTES, SEGMENT_END -> copySegment(chunk.body(), kind == Kind.SEGMENT_END);
+      case LIVE_TABLE_BYTES -> copyBytes(FileNames.Kind.LIVE, chunk);
+      case LIVE_TABLE_END -> liveTables.add(finishCopy(FileNames.Kind.LIVE, chunk));
+      case SEGMENT_BYTES -> copyBytes(FileNames.Kind.MEMORY, chunk);
+      case SEGMENT_END -> memorySegments.add(finishCopy(FileNames.Kind.MEMORY, chunk));
     }
     if (nextIndex == liveChunkCount) {
-      liveTables = liveWriter.finish();
+      liveTables.addAll(liveWriter.finish());
       return Result.LIVE_PART;
     }
     if (nextIndex == chunkCount) {
@@ -103,23 +106,28 @@ final class ChunkDecoder implements AutoCloseable {
   private boolean isExpected(Kind kind) {
     return switch (kind) {
       case DESCRIPTOR -> nextIndex == 0;
-      case LIVE_RECORDS -> nextIndex > 0 && nextIndex < liveChunkCount;
+      case LIVE_RECORDS -> nextIndex > 0 && nextIndex < liveChunkCount && copier == null;
+      case LIVE_TABLE_BYTES -> nextIndex > 0 && nextIndex < liveChunkCount - 1;
+      case LIVE_TABLE_END -> nextIndex > 0 && nextIndex < liveChunkCount;
       case DELETED_RECORDS ->
-          nextIndex >= liveChunkCount && nextIndex < chunkCount && segment == null;
+          nextIndex >= liveChunkCount && nextIndex < chunkCount && copier == null;
       case SEGMENT_BYTES -> nextIndex >= liveChunkCount && nextIndex < chunkCount - 1;
       case SEGMENT_END -> nextIndex >= liveChunkCount && nextIndex < chunkCount;
     };
   }
 
-  private void copySegment(byte[] body, boolean isEnd) throws IOException {
-    if (segment == null) {
-      segment = new SegmentCopier(disk, fileNumbers.incrementAndGet());
+  private TableCopier copyBytes(FileNames.Kind kind, TransferChunk chunk) throws IOException {
+    if (copier == null) {
+      copier = new TableCopier(disk, kind, fileNumbers.incrementAndGet());
     }
-    segment.appendBytes(body);
-    if (isEnd) {
-      memorySegments.add(segment.finish());
-      segment = null;
-    }
+    copier.appendBytes(chunk.body());
+    return copier;
+  }
+
+  private RecordTable finishCopy(FileNames.Kind kind, TransferChunk chunk) throws IOException {
+    RecordTable table = copyBytes(kind, chunk).finish();
+    copier = null;
+    return table;
   }
 
   private void acceptDescriptor(TransferChunk.Descriptor descriptor) {

@@ -27,10 +27,7 @@ final class Compression {
     return Zstd.compress(content, LEVEL);
   }
 
-  /**
-   * Returns the frame of the first {@code length} bytes of {@code content}, which has so few
-   * repetitions that a longer search for them gains nothing.
-   */
+  /** Returns the frame of the first {@code length} bytes of {@code content}, at level 1. */
   static byte[] compressFast(byte[] content, int length) {
     byte[] frame = new byte[(int) Zstd.compressBound(length)];
     return Arrays.copyOf(

@@ -224,12 +224,13 @@ final class DurableReplica implements Replica {
 
   @Override
   public CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId) {
-    return server.openSource(resumedId);
+    return server.openJoinSource(resumedId);
   }
 
   @Override
-  public CompletableFuture<CheckpointSource> openRecentCheckpointSource() {
-    return server.openRecentSource();
+  public CompletableFuture<CheckpointSource> openCatchUpSource(
+      long resumedId, boolean mayOmitEdits) {
+    return server.openCatchUpSource(resumedId, mayOmitEdits);
   }
 
   @Override

@@ -110,10 +110,13 @@ public interface Replica {
   CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId);
 
   /**
-   * As {@link #openCheckpointSource}, but may omit a few megabytes of the latest edits, which are
-   * still readable as edits. That saves writing a checkpoint first.
+   * As {@link #openCheckpointSource}, for a peer that holds the manual already. The chunks are
+   * larger, and take far less CPU time on both peers.
+   *
+   * @param mayOmitEdits whether the checkpoint may lack some megabytes of the latest edits, which
+   *     are still readable as edits; that saves writing one first
    */
-  CompletableFuture<CheckpointSource> openRecentCheckpointSource();
+  CompletableFuture<CheckpointSource> openCatchUpSource(long resumedId, boolean mayOmitEdits);
 
   /**
    * Starts to replace the stored state by another peer's checkpoint plus the edits that it lacks.

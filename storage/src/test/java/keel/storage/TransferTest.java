@@ -50,7 +50,7 @@ class TransferTest {
     runtime.await(origin.writeCheckpoint());
     saveInserts(runtime, origin, 2);
 
-    CheckpointSource source = runtime.await(origin.openRecentCheckpointSource());
+    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, true));
     runtime.await(origin.writeCheckpoint()); // The image outlives its checkpoint.
     try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
       for (int index = 0; index < source.getChunkCount(); index++) {
@@ -61,6 +61,29 @@ class TransferTest {
     assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).hasSize(2);
     sendEdits(runtime, origin, laptop);
     sendEdits(runtime, laptop, origin);
+    runtime.await(laptop.close());
+    assertVerifies(laptopDisk);
+    assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
+  }
+
+  @Test
+  void catchUpCopiesEveryTableAndResumesItsOwnImage() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = Fixtures.join(runtime, origin, laptopDisk);
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    runtime.await(origin.writeCheckpoint());
+    saveInserts(runtime, origin, 2);
+
+    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
+    assertThat(runtime.await(origin.openCheckpointSource(0)).getId()).isNotEqualTo(source.getId());
+    assertThat(runtime.await(origin.openCatchUpSource(source.getId(), false))).isSameAs(source);
+    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
+      for (int index = 0; index < source.getChunkCount(); index++) {
+        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
+      }
+    }
+
+    assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).isEmpty();
     runtime.await(laptop.close());
     assertVerifies(laptopDisk);
     assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));

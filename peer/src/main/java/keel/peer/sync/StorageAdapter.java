@@ -129,8 +129,9 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public CompletableFuture<CheckpointSource> openRecentCheckpointSource() {
-    return getReplica().openRecentCheckpointSource().thenApply(Source::new);
+  public CompletableFuture<CheckpointSource> openCatchUpSource(
+      long resumedId, boolean mayOmitEdits) {
+    return getReplica().openCatchUpSource(resumedId, mayOmitEdits).thenApply(Source::new);
   }
 
   @Override

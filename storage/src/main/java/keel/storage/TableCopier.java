@@ -5,10 +5,10 @@ import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 
 /**
- * Writes the received bytes of a memory-area segment to a file. Used by one thread at a time.
- * Closing an unfinished copy deletes the file.
+ * Writes the received bytes of a table to a file. Used by one thread at a time. Closing an
+ * unfinished copy deletes the file.
  */
-final class SegmentCopier implements AutoCloseable {
+final class TableCopier implements AutoCloseable {
   private final Disk disk;
   private final String name;
   private final DiskFile file;
@@ -16,9 +16,9 @@ final class SegmentCopier implements AutoCloseable {
   private long syncedBytes;
   private boolean isFinished;
 
-  SegmentCopier(Disk disk, long number) throws IOException {
+  TableCopier(Disk disk, FileNames.Kind kind, long number) throws IOException {
     this.disk = disk;
-    name = FileNames.format(FileNames.Kind.MEMORY, number);
+    name = FileNames.format(kind, number);
     file = disk.createFile(name);
   }
 
