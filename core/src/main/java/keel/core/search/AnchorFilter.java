@@ -89,7 +89,7 @@ public final class AnchorFilter {
               | ((third ^ thirdPattern) & thirdMask);
       long leadBits = first & first << 1 & second;
       // The first term marks the bytes in which differences is 0.
-      if ((((differences - LOW_BITS) & ~differences | leadBits) & HIGH_BITS) != 0) {
+      if (((((differences - LOW_BITS) & ~differences) | leadBits) & HIGH_BITS) != 0) {
         break;
       }
     }
