@@ -20,8 +20,6 @@ public final class Node {
 
   private static final long[] NO_CHILDREN = {};
   private static final int[][] NO_KEYS = {};
-  private static final int KIND_SHIFT = 56;
-  private static final long ID_MASK = (1L << KIND_SHIFT) - 1;
 
   public final long id;
   public final String type;
@@ -81,9 +79,6 @@ public final class Node {
 
   private Entry[] entries;
 
-  /** The kind and id of each entry, so that a search reads one array and not every entry. */
-  private long[] entryTags;
-
   private int kindMask;
   private long[] children = NO_CHILDREN;
 
@@ -108,9 +103,7 @@ public final class Node {
     this.childFamily = childFamily;
     this.textFamily = textFamily;
     this.entries = entries;
-    entryTags = new long[entries.length];
     for (int index = 0; index < entries.length; index++) {
-      entryTags[index] = createTag(entries[index]);
       kindMask |= 1 << getKindAt(index);
     }
     this.placement = placement;
@@ -123,7 +116,6 @@ public final class Node {
     childFamily = source.childFamily;
     textFamily = source.textFamily;
     entries = source.entries;
-    entryTags = source.entryTags;
     placement = source.placement;
     text = source.text;
     assignFrom(source);
@@ -136,7 +128,6 @@ public final class Node {
 
   void assignFrom(Node source) {
     entries = source.entries;
-    entryTags = source.entryTags;
     kindMask = source.kindMask;
     text = source.text;
     wordChanges = source.wordChanges;
@@ -218,12 +209,7 @@ public final class Node {
     System.arraycopy(entries, 0, result, 0, index);
     result[index] = entry;
     System.arraycopy(entries, index, result, index + 1, entries.length - index);
-    long[] tags = new long[result.length];
-    System.arraycopy(entryTags, 0, tags, 0, index);
-    tags[index] = createTag(entry);
-    System.arraycopy(entryTags, index, tags, index + 1, entries.length - index);
     entries = result;
-    entryTags = tags;
     kindMask |= 1 << getKindAt(index);
   }
 
@@ -233,11 +219,7 @@ public final class Node {
     Entry[] result = new Entry[entries.length - 1];
     System.arraycopy(entries, 0, result, 0, index);
     System.arraycopy(entries, index + 1, result, index, result.length - index);
-    long[] tags = new long[result.length];
-    System.arraycopy(entryTags, 0, tags, 0, index);
-    System.arraycopy(entryTags, index + 1, tags, index, result.length - index);
     entries = result;
-    entryTags = tags;
     if ((index == 0 || getKindAt(index - 1) != kind)
         && (index == result.length || getKindAt(index) != kind)) {
       kindMask &= ~(1 << kind);
@@ -247,11 +229,12 @@ public final class Node {
 
   /** Returns the index of the entry {@code entryId}, or -1. */
   public int findEntry(long entryId) {
-    int index = entryTags.length - 1;
-    while (index >= 0 && (entryTags[index] & ID_MASK) != entryId) {
-      index--;
+    for (int index = 0; index < entries.length; index++) {
+      if (entries[index].id() == entryId) {
+        return index;
+      }
     }
-    return index;
+    return -1;
   }
 
   public void setPlacement(Entry.Placement candidate) {
@@ -363,10 +346,6 @@ public final class Node {
   }
 
   private int getKindAt(int index) {
-    return (int) (entryTags[index] >>> KIND_SHIFT);
-  }
-
-  private static long createTag(Entry entry) {
-    return (long) entry.kind().ordinal() << KIND_SHIFT | entry.id();
+    return entries[index].kind().ordinal();
   }
 }

@@ -16,17 +16,20 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality")
 public final class NodeTable extends NodeSource {
   // journal/merge-speed.md has the measurements behind both capacities.
-  private static final int PROBATION_CAPACITY = 512;
+  private static final int PROBATION_CAPACITY = 64;
   private static final int PROTECTED_CAPACITY = 8192;
+
+  // Decoding a node up to these sizes again costs less than the collector's copying of its objects.
+  private static final int MAX_SMALL_ELEMENT_COUNT = 8;
+  private static final int MAX_SMALL_TEXT_LENGTH = 512;
 
   public final PendingStates pendingStates;
 
   private final NodeBacking backing;
-  private final Long2ObjectOpenHashMap<Node> cache =
-      new Long2ObjectOpenHashMap<>(4 * PROBATION_CAPACITY);
+  private final Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
   private ArrayDeque<Node> probationQueue = new ArrayDeque<>();
 
-  /** Ancestors, and the nodes that were needed again soon after their eviction. */
+  /** Ancestors, and the large nodes that were needed again soon after their eviction. */
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
@@ -55,7 +58,10 @@ public final class NodeTable extends NodeSource {
     if (node != null) {
       cache.put(id, node);
       enqueueNode(
-          node, isAncestor || backing.wasSavedRecently(id) ? protectedQueue : probationQueue);
+          node,
+          isAncestor || (isCostlyToLoad(node) && backing.wasSavedRecently(id))
+              ? protectedQueue
+              : probationQueue);
       if (pendingStates.contains(id)) {
         touch(node);
         pendingStates.moveTo(node);
@@ -219,6 +225,12 @@ public final class NodeTable extends NodeSource {
     }
     probationQueue.removeIf(node -> node.isEvicted);
     endTransaction();
+  }
+
+  private static boolean isCostlyToLoad(Node node) {
+    return node.getChildCount() + node.getEntries().length + node.wordChanges.size()
+            > MAX_SMALL_ELEMENT_COUNT
+        || node.text.length() > MAX_SMALL_TEXT_LENGTH;
   }
 
   private void endTransaction() {
