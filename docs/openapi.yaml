@@ -432,7 +432,7 @@ components:
     ConflictKind:
       enum:
         [concurrent_move, rejected_move, concurrent_label, concurrent_attribute, concurrent_text,
-         concurrent_split, moved_while_deleted, edited_while_deleted]
+         concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted]
     Operation:
       description: Offsets count UTF-16 code units. A null `after` means first, and an absent one last.
       oneOf:
@@ -443,6 +443,7 @@ components:
         - { $ref: "#/components/schemas/RelabelOperation" }
         - { $ref: "#/components/schemas/SplitOperation" }
         - { $ref: "#/components/schemas/SplitTextOperation" }
+        - { $ref: "#/components/schemas/JoinTextOperation" }
         - { $ref: "#/components/schemas/TextOperation" }
         - { $ref: "#/components/schemas/SetAttributeOperation" }
         - { $ref: "#/components/schemas/AddMarkOperation" }
@@ -505,6 +506,13 @@ components:
         node: { type: string }
         offset: { type: integer }
         revision: { type: string }
+    JoinTextOperation:
+      type: object
+      required: [op, node, target]
+      properties:
+        op: { const: joinText }
+        node: { type: string }
+        target: { type: string, description: "The previous sibling, or the parent of a first child" }
     TextOperation:
       type: object
       required: [op, node, offset]
@@ -807,7 +815,7 @@ components:
       type: object
       required: [action, entry, value, target]
       properties:
-        action: { enum: [move, delete, split, edit] }
+        action: { enum: [move, delete, split, edit, join, insert] }
         entry: { type: string }
         value: { type: [string, "null"] }
         target: { type: [string, "null"] }
@@ -865,7 +873,7 @@ components:
       properties:
         revision: { type: string }
         children: { type: array, items: { type: string } }
-        family: { type: string }
+        joined: { type: array, items: { type: string } }
         runs: { type: array, items: { $ref: "#/components/schemas/Run" } }
         isSection: { type: boolean }
         isCollapsed: { type: boolean }

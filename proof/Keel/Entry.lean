@@ -31,14 +31,15 @@ structure Entry where
   id : Id
   timestamp : Nat := 0
   key : Key := []
-  /-- The family that a placement names; `none` for the root. -/
+  /-- The family that a placement names, or `none` for the root. For a join, the next member. -/
   family : Option Id := none
-  /-- The child family of an initial placement's node, the member of a boundary, the placement that
-  a skip marker retires, or the copy of a character. -/
+  /-- The child family of an initial placement's node, the member of a boundary or join, the
+  placement that a skip marker retires, or the copy of a character. -/
   reference : Id := default
-  /-- The text family of an initial placement's node. -/
+  /-- The text family of an initial placement's node, or of a join's target. -/
   textFamily : Id := default
   moveTimestamp : Nat := 0
+  /-- For a join, its delete marker. -/
   moveId : Id := default
   /-- The name of an attribute, or the last key of a mark. -/
   name : List Int := []

@@ -5,9 +5,10 @@ import Keel.TreeResolver
 # Local operations
 
 Mirrors what `keel.core.edit` emits. Each client operation is a sequence of these: a move is
-`skipRejected` and `place`, an inserted subtree is `create` and `editContent` for each node, and an
-undo is a sequence of other operations. Order keys and delete contexts are arguments, so the
-theorems hold however they are chosen. `IsAllowed` demands less than the Java code checks.
+`skipRejected` and `place`, an inserted subtree is `create` and `editContent` for each node, a join
+is `delete` and `editContent`, and an undo is a sequence of other operations. Order keys and delete
+contexts are arguments, so the theorems hold however they are chosen. `IsAllowed` demands less than
+the Java code checks.
 -/
 
 namespace Keel
@@ -15,8 +16,9 @@ namespace Keel
 inductive Operation
   /-- `InsertOperations.createNode`. -/
   | create (id : Id) (family : Option Id) (key : Key)
-  /-- `InsertOperations.createSibling`, for the node with these two placements. -/
-  | split (id : Id) (initial placement : Entry) (dividesChildren : Bool)
+  /-- `InsertOperations.createSibling`, for the node with these two placements. A text boundary goes
+  into `textFamily`, which is not the node's own if it divides joined text. -/
+  | split (id : Id) (initial placement : Entry) (dividesChildren : Bool) (textFamily : Id)
       (initialKey boundaryKey targetKey : Key)
   /-- `MoveOperations.placeNode`: a move or a restore. -/
   | place (id node family : Id) (key : Key)
@@ -24,7 +26,7 @@ inductive Operation
   | delete (id node : Id) (context : List Id)
   /-- `MoveOperations.skipRejectedCandidates`, which visits the nodes in the given order. -/
   | skipRejected (id : Id) (nodes : List Id)
-  /-- Relabel, set attribute, splice, marks and dismissals: any change of entries of those kinds. -/
+  /-- Relabel, set attribute, splice, marks, joins and dismissals: any change of such entries. -/
   | editContent (removals insertions : List Entry)
 
 structure EditContext where
@@ -89,10 +91,10 @@ def getRemovals (s : State) : Operation → List Entry
 
 def getInsertions (edit : EditContext) (s : State) : Operation → List Entry
   | create id family key => [createInitial id family key id id]
-  | split id initial placement dividesChildren initialKey boundaryKey targetKey =>
+  | split id initial placement dividesChildren textFamily initialKey boundaryKey targetKey =>
     [createInitial id initial.family initialKey (if dividesChildren then initial.reference else id)
-        (if dividesChildren then id else initial.textFamily),
-      { node := if dividesChildren then initial.reference else initial.textFamily
+        (if dividesChildren then id else textFamily),
+      { node := if dividesChildren then initial.reference else textFamily
         kind := if dividesChildren then .childBoundary else .textBoundary
         id := id.add 1, key := boundaryKey, reference := id },
       createTarget (id.add 2) id edit.timestamp placement.family targetKey]

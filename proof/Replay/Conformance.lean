@@ -30,7 +30,7 @@ def guessOperation (s : State) (changes : List Change) : Option Operation := do
     let node := (← findInsertion changes .split).node
     return .split first.id (← (listKind s .initial).find? (·.node = node))
       (← (resolveForest s).findPlacement node) (boundary.kind = .childBoundary)
-        first.key boundary.key
+        boundary.node first.key boundary.key
       (← findInsertion changes .target).key
   | _, _ =>
     let target ← findInsertion changes .target

@@ -52,6 +52,7 @@ export type Operation =
   | { op: "move"; node: NodeId; parent: NodeId; after?: NodeId | null }
   | { op: "relabel"; node: NodeId; label: string }
   | { op: "split"; node: NodeId; at: NodeId; label?: string }
+  | { op: "joinText"; node: NodeId; target: NodeId }
   | { op: "splitText"; node: NodeId; offset: number; revision?: string }
   | {
       op: "text";
@@ -124,11 +125,12 @@ export type ConflictKind =
   | "concurrent_attribute"
   | "concurrent_text"
   | "concurrent_split"
+  | "concurrent_join"
   | "moved_while_deleted"
   | "edited_while_deleted";
 
 export interface ConflictSide {
-  action: "move" | "delete" | "split" | "edit";
+  action: "move" | "delete" | "split" | "edit" | "join" | "insert";
   entry: string;
   value: string | null;
   target: NodeId | null;

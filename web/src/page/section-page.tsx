@@ -58,7 +58,11 @@ export class SectionPage implements Page {
         return selection ? [selection.head.node, selection.anchor.node] : [];
       },
       onBeforeRead: () => this.editor.flushInput(),
-      onRead: (aliases, saved, reply) => this.showRead(aliases, saved, reply),
+      onRead: (aliases, saved, reply) => {
+        this.showRead(aliases, saved, reply);
+        this.editor.deferredInput.runReadyInput();
+      },
+      onStall: () => this.editor.deferredInput.runReadyInput(),
       onQueueChange: () => reporter.reportState(),
       onRefusal: (intents, error) => {
         const first = intents[0]!;
@@ -171,14 +175,16 @@ export class SectionPage implements Page {
       if (data?.action === "restore") this.restoreNode(data.target!);
     });
     const pasteClipboard = (event: ClipboardEvent) => {
-      const data = event.clipboardData!;
+      // The event's data is readable only now, and the command may run later.
+      const text = cleanText(event.clipboardData!.getData("text/plain"));
+      const nodes = parseClipboard(event.clipboardData!);
       event.preventDefault();
       event.stopPropagation(); // ProseMirror would parse the HTML once more.
       editor.flushInput();
       editor.runCommand((draft) =>
         draft.from.field === "text" && getRole(draft.node) === "listing"
-          ? insertText(draft, cleanText(data.getData("text/plain")))
-          : pasteNodes(draft, parseClipboard(data)),
+          ? insertText(draft, text)
+          : pasteNodes(draft, nodes),
       );
     };
     sheet.addEventListener("paste", pasteClipboard, { capture: true });
@@ -187,7 +193,8 @@ export class SectionPage implements Page {
       let nodes = "";
       const readNodes = (event: Event) => {
         editor.flushInput();
-        editor.runCommand((draft) => {
+        editor.deferredInput.runAll();
+        editor.runCommandOnShownText((draft) => {
           if (crossesWindowEdge(draft)) {
             event.preventDefault();
             event.stopPropagation();
@@ -254,7 +261,7 @@ export class SectionPage implements Page {
     const { editor, session } = this;
     const { model } = session;
     // An undo that is still on its way may bring back the characters that the anchors name.
-    if (session.queue.intents.some(({ kind }) => kind === "undo")) return;
+    if (session.isUndoPending) return;
     const node = model.nodes.get(editor.caret?.node ?? "");
     if (editor.selection && (!node || (isAfterUndo && node.state === "deleted"))) {
       return editor.setCaret(this.findFallbackCaret());

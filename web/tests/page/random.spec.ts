@@ -12,9 +12,8 @@ const [FIRST_SEED = 1, LAST_SEED = FIRST_SEED] = (process.env.KEEL_SEEDS ?? "1-2
   .map(Number);
 
 interface Observations {
-  /** Characters that a key or paste took off the page, or out of their field. */
+  /** Characters that a key or paste took off the page. */
   removed: string[];
-  moved: string[];
   inTitles: string[];
   notices: string[];
 }
@@ -22,7 +21,7 @@ interface Observations {
 /** Compares the page before each input event and directly after it, before any reply arrives. */
 function observePage(page: Page) {
   return page.evaluateHandle(() => {
-    const observations: Observations = { removed: [], moved: [], inTitles: [], notices: [] };
+    const observations: Observations = { removed: [], inTitles: [], notices: [] };
     const locateCharacters = () => {
       const fields = document.querySelectorAll<HTMLElement>("[data-text], [data-label]");
       return new Map(
@@ -37,28 +36,17 @@ function observePage(page: Page) {
       );
     };
     let before = locateCharacters();
-    const comparePages = (event: Event) => {
+    const comparePages = () => {
       const after = locateCharacters();
       for (const [character, node] of after) {
         if (node === undefined && !before.has(character)) observations.inTitles.push(character);
       }
-      const isDeletion = !(event instanceof KeyboardEvent) || event.key !== "Enter";
-      for (const [character, node] of before) {
+      for (const character of before.keys()) {
         if (!after.has(character)) observations.removed.push(character);
-        else if (after.get(character) !== node && (isDeletion || hadSelection))
-          observations.moved.push(character);
       }
     };
-    let hadSelection = false;
     for (const type of ["keydown", "beforeinput", "paste"]) {
-      addEventListener(
-        type,
-        () => {
-          before = locateCharacters();
-          hadSelection = !getSelection()!.isCollapsed;
-        },
-        { capture: true },
-      );
+      addEventListener(type, () => (before = locateCharacters()), { capture: true });
     }
     for (const type of ["keydown", "keypress", "beforeinput", "input"])
       addEventListener(type, comparePages);
@@ -123,11 +111,7 @@ for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
       expect(await describePage(page), user.actions.slice(-12).join(" ")).toEqual(predicted);
     }
     abilities.canRunTableCommands = abilities.canUndo = true;
-    for (let step = 0; step < 70; step++) {
-      await user.runAction();
-      // The page cannot predict an undo, and no person acts before its result is shown.
-      if (/^Control\+[yz]$/.test(user.actions.at(-1)!)) await waitUntilSaved(page);
-    }
+    for (let step = 0; step < 70; step++) await user.runAction();
     const revertAll = async (name: string) => {
       const button = page.getByRole("button", { name, exact: true });
       await waitUntilSaved(page);
@@ -190,12 +174,8 @@ for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
       const index = actions.findIndex((action) => action.includes(lost!));
       expect(lost, actions.slice(Math.max(0, index - 8), index + 6).join(" ")).toBeUndefined();
     }
-    // Joining two paragraphs copies text, so two concurrent joins can double it.
-    const moved = new Set(observed.flatMap((observations) => observations.moved));
     const visible = (await peers[0].exportNodes()).map(({ text }) => text).join("");
     const typed = users.flatMap((user) => user.typedCharacters);
-    expect(
-      typed.filter((character) => !moved.has(character) && visible.split(character).length > 2),
-    ).toEqual([]);
+    expect(typed.filter((character) => visible.split(character).length > 2)).toEqual([]);
   });
 }

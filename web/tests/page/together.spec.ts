@@ -245,3 +245,67 @@ test("an unanswered edit is not repeated once its key may have expired", async (
   await expect(page.getByTestId("notices")).toContainText("Your text: “ twice”");
   await expectTexts(page, ["Intro", TEXT]);
 });
+
+test("two people who join the same paragraphs while apart get the text once", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const peers = await startPeers(MANUAL);
+  const [section, node] = [await peers[0].findNodeId("Pumps"), await peers[0].findNodeId(TEXT)];
+  const pages = [await openEditor(peers[0], "Ann", node), await openEditor(peers[1], "Bo", node)];
+  await peers[1].api.setOnline(false);
+  for (const page of pages) {
+    await placeCaret(page, node, 0);
+    await page.keyboard.press("Backspace");
+    await expectTexts(page, [`Intro${TEXT}`]);
+  }
+  await pages[0]!.keyboard.type(": ");
+  await pages[1]!.keyboard.press("End");
+  await pressKey(pages[1]!, "Backspace", 5);
+  await pages[1]!.keyboard.type("nuts");
+  await peers[1].api.setOnline(true);
+  for (const page of pages) await expectTexts(page, ["Intro: Torque the nuts"]);
+  expect(await describeExport(peers[0], section)).toEqual(["para:Intro: Torque the nuts"]);
+  await expect(pages[0]!.locator("[data-action=review]")).toHaveCount(0);
+});
+
+for (const offset of [0, 11]) {
+  test(`the caret at offset ${offset} follows a paragraph that someone joins`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [first, second] = await startPeers(MANUAL);
+    const [target, node] = [await first.findNodeId("Intro"), await first.findNodeId(TEXT)];
+    const page = await openEditor(first, "Ann", node);
+    await placeCaret(page, node, offset);
+    await second.submitEdit("Bo", { op: "joinText", node, target });
+    await expectTexts(page, [`Intro${TEXT}`]);
+    await page.keyboard.type("M8 ");
+    await expectTexts(page, [`Intro${TEXT.slice(0, offset)}M8 ${TEXT.slice(offset)}`]);
+    await expect(page.getByTestId("page-banner")).toHaveCount(0);
+  });
+}
+
+test("a warning inserted between paragraphs that someone joins is a conflict", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(MANUAL);
+  const [target, node] = [await first.findNodeId("Intro"), await first.findNodeId(TEXT)];
+  const parent = await first.findNodeId("Pumps");
+  const page = await openEditor(first, "Ann", node);
+  await second.api.setOnline(false);
+  await first.submitEdit("Ann", { op: "joinText", node, target });
+  await second.submitEdit("Bo", {
+    op: "insert",
+    parent,
+    after: target,
+    node: createParagraph("Hot"),
+  });
+  await second.api.setOnline(true);
+  await expectTexts(page, [`Intro${TEXT}`, "Hot"]);
+  await page.locator("[data-action=review]").click();
+  await page.getByRole("button", { name: "Separate them again" }).click();
+  await expectTexts(page, ["Intro", "Hot", TEXT]);
+  await expect(page.locator("[data-action=review]")).toHaveCount(0);
+});

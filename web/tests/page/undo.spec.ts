@@ -2,7 +2,7 @@ import { LOST_UNDO_MESSAGE } from "../../src/page-contract";
 import { expect, test, waitUntilSaved } from "../support/fixtures";
 import { expectRows, getRow, SMALL_MANUAL } from "../support/shell";
 import { clickAction, createManual, createParagraph, createTable } from "./support";
-import { describeExport, expectTexts, placeCaret } from "./support";
+import { describeExport, expectTexts, placeCaret, pressKey, readTexts } from "./support";
 
 test("after a restart, undo reverts the later steps and then says that it ends", async ({
   startPeers,
@@ -62,4 +62,42 @@ test("one undo restores a column that took several edits to delete", async ({
     expect(await describeExport(peer, section)).toEqual(expected);
     await page.keyboard.press(expected === initial ? "Control+y" : "Control+z");
   }
+});
+
+test("keys that are pressed before the result of an undo arrives act on that result", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(createManual(createParagraph("Set 50 Nm")), 1);
+  const node = await peer.findNodeId("Set 50 Nm");
+  const page = await openEditor(peer, "Ann", node);
+  await placeCaret(page, node, 4);
+  await pressKey(page, "Shift+ArrowRight", 2);
+  await page.keyboard.press("Delete");
+  await expectTexts(page, ["Set  Nm"]);
+  // The page's timers stand still, so the wait for the result cannot time out on a slow machine.
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 60_000);
+  // The undo selects "50" again, and each key depends on the result of the one before.
+  const keys = "Control+z ArrowRight Backspace 5 Home Control+Delete U s e Enter Control+z !";
+  for (const key of keys.split(" ")) await page.keyboard.press(key);
+  expect(await readTexts(page)).toEqual(["Set  Nm"]);
+  await page.clock.resume();
+  await expectTexts(page, ["Use! 55 Nm"]);
+});
+
+test("keys do not wait for an undo while the peer is stopped", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(createManual(createParagraph("Drain")), 1);
+  const node = await peer.findNodeId("Drain");
+  const page = await openEditor(peer, "Ann", node);
+  await placeCaret(page, node);
+  await page.keyboard.insertText(" it");
+  await expectTexts(page, ["Drain it"]);
+  await peer.kill();
+  await page.keyboard.press("Control+z");
+  await page.keyboard.type(" now");
+  await expect.poll(() => readTexts(page)).toEqual(["Drain now it"]);
 });

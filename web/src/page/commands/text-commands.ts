@@ -1,6 +1,6 @@
 /** Typing, deleting, splitting and joining text. */
 import type { Mark, NodeId } from "../../api/types";
-import { createTextPosition, isSameField, type Field } from "../model/anchors";
+import { createAnchor, createTextPosition, isSameField, type Field } from "../model/anchors";
 import { getParent, getSiblingId, listPath, type PageNode } from "../model/page-model";
 import { getRole, isAdmonition, type Role } from "../model/vocabulary";
 import { insertBlock, PARAGRAPH } from "./block-commands";
@@ -130,12 +130,13 @@ function joinText(draft: Draft, first: Field, second: Field): void {
     return draft.setCaret({ ...second, offset: 0 });
   }
   const end = draft.getEnd(first);
-  draft.replaceText({ ...first, from: end.offset, to: end.offset }, source.text);
-  for (const node of source.children) draft.applyOperation({ op: "move", node, parent: target.id });
-  draft.applyOperation({ op: "delete", node: source.id });
-  // The marks come last, so that the copy and the deletion are one edit.
-  for (const mark of source.marks) {
-    draft.addMark(target.id, end.offset + mark.from, end.offset + mark.to, mark);
+  if (isEmpty(draft, source)) {
+    draft.applyOperation({ op: "delete", node: source.id });
+  } else if (source.state === "live" && target.state === "live") {
+    draft.addChange({ kind: "joinText", anchor: createAnchor(draft.model, end), node: source.id });
+  } else {
+    draft.refusal = "Restore this text before you join it.";
+    return;
   }
   draft.setCaret(end);
 }

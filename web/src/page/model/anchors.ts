@@ -1,6 +1,6 @@
 /** Positions in text, and anchors: positions that stay valid while others edit. */
 import type { NodeId } from "../../api/types";
-import type { PageModel, PageNode } from "./page-model";
+import { findTextHost, type PageModel, type PageNode } from "./page-model";
 import { findRanges, sliceRuns, type Run, type TextRange } from "./runs";
 
 export interface Field {
@@ -40,7 +40,7 @@ export function createAnchor(model: PageModel, { node, field, offset }: Position
 
 /** Returns where `anchor` is now, or null if `model` lacks its node. */
 export function resolveAnchor(model: PageModel, anchor: Anchor): Position | null {
-  const node = model.nodes.get(anchor.node);
+  const node = findTextHost(model, anchor.node);
   if (!node) return null;
   if (anchor.field === "label") {
     return { node: node.id, field: "label", offset: clampOffset(node.label, anchor.offset) };
@@ -50,23 +50,28 @@ export function resolveAnchor(model: PageModel, anchor: Anchor): Position | null
     const character = sliceRuns([last], last.length - 1);
     const [own] = findRanges(node.runs, character);
     if (own) return createTextPosition(node.id, own.to);
-    const members = listMembers(model, node);
-    const [previous] = findInMembers(members, character);
+    const [previous] = findCharacters(model, character);
     if (previous) return createTextPosition(previous.node.id, previous.to);
-    const [next] = findInMembers(members, anchor.right);
+    const [next] = findCharacters(model, anchor.right);
     if (next) return createTextPosition(next.node.id, next.from);
     for (const run of anchor.left.toReversed()) {
-      const range = findInMembers(members, [run]).at(-1);
+      const range = findCharacters(model, [run]).at(-1);
       if (range) return createTextPosition(range.node.id, range.to);
     }
   }
-  return createTextPosition(node.id, 0);
+  if (node.id === anchor.node) return createTextPosition(node.id, 0);
+  // The start of a joined node's text is now inside its host's.
+  const [first] = findRanges(node.runs, anchor.right);
+  return createTextPosition(node.id, first?.from ?? node.text.length);
 }
 
-/** Returns where the characters `runs`, once in the node `id`, are now. */
-export function findCharacters(model: PageModel, id: NodeId, runs: readonly Run[]): NodeRange[] {
-  const node = model.nodes.get(id);
-  return node && runs.length > 0 ? findInMembers(listMembers(model, node), runs) : [];
+/** Returns where the characters `runs` are now; splits and joins move them between nodes. */
+export function findCharacters(model: PageModel, runs: readonly Run[]): NodeRange[] {
+  const ranges: NodeRange[] = [];
+  for (const node of runs.length > 0 ? model.nodes.values() : []) {
+    for (const range of findRanges(node.runs, runs)) ranges.push({ node, ...range });
+  }
+  return ranges;
 }
 
 export function createTextPosition(node: NodeId, offset: number): Position {
@@ -81,16 +86,4 @@ export function isSameField(first: Field, second: Field): boolean {
 export function clampOffset(text: string, offset: number): number {
   const clamped = Math.min(offset, text.length);
   return (text.codePointAt(clamped - 1) ?? 0) > 0xffff ? clamped - 1 : clamped;
-}
-
-function listMembers(model: PageModel, node: PageNode): PageNode[] {
-  const members: PageNode[] = [];
-  for (const other of model.nodes.values()) if (other.family === node.family) members.push(other);
-  return members;
-}
-
-function findInMembers(members: PageNode[], runs: readonly Run[]): NodeRange[] {
-  return members.flatMap((node) =>
-    findRanges(node.runs, runs).map((range) => ({ node, ...range })),
-  );
 }

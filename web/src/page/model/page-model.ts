@@ -38,8 +38,8 @@ export interface PageNode extends NodeContent {
   marks: Mark[];
   children: NodeId[];
   revision: string;
-  /** Shared by the nodes whose text was split from one node. */
-  family: NodeId;
+  /** The nodes whose text this one shows after its own. A model does not hold them. */
+  joined?: NodeId[];
   runs: Run[];
   isSection?: boolean;
   isCollapsed?: boolean;
@@ -92,7 +92,7 @@ export function createEmptyNode(
   attributes: Attributes,
 ): PageNode {
   const content = { label: "", text: "", marks: [], children: [], runs: [], revision: "" };
-  return { ...content, id, parent, type, attributes, state: "live", family: id };
+  return { ...content, id, parent, type, attributes, state: "live" };
 }
 
 /** A placeholder stands for a table cell without an entry. The first edit in it creates one. */
@@ -103,6 +103,11 @@ export function isPlaceholder(id: NodeId): boolean {
 /** Returns `id`, or the row of a placeholder. */
 export function getStoredId(id: NodeId): NodeId {
   return id.split(PLACEHOLDER_SEPARATOR)[0]!;
+}
+
+/** Returns the node `id`, or the node that it has been joined to. */
+export function findTextHost(model: PageModel, id: NodeId): PageNode | undefined {
+  return model.nodes.get(id) ?? [...model.nodes.values()].find((node) => node.joined?.includes(id));
 }
 
 export function getParent(model: PageModel, node: PageNode): PageNode | undefined {

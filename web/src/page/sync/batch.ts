@@ -2,7 +2,7 @@
 import { createRandomKey } from "../../api/client";
 import type { EditReply, NewNode, NodeId, Operation } from "../../api/types";
 import { resolveAnchor } from "../model/anchors";
-import type { PageModel, PageReply } from "../model/page-model";
+import { findTextHost, type PageModel, type PageReply } from "../model/page-model";
 import { findRanges } from "../model/runs";
 import { getTextNode, mentionsAny, type Aliases, type Intent, type LocalNode } from "./intents";
 import { findMarkRanges, locateSplice } from "./preview";
@@ -79,8 +79,11 @@ function canJoinBatch(model: PageModel, intent: Intent, first: Intent, localIds:
   return (
     intent.group === first.group &&
     intent.kind !== "table" &&
+    // The peer refuses a join if others have separated its nodes, and nothing else may be lost then.
+    intent.kind !== "joinText" &&
+    first.kind !== "joinText" &&
     !(intent.kind === "splice" && intent.text !== "") &&
-    (textNode === undefined || model.nodes.has(textNode)) &&
+    (textNode === undefined || findTextHost(model, textNode) !== undefined) &&
     !mentionsAny(intent, localIds)
   );
 }
@@ -111,8 +114,12 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
       // Only a live node can be split, but what is typed next still needs its node.
       return [{ op: "insert", parent: parent!, after: id, node: { type } }];
     }
+    case "joinText":
+      return [
+        { op: "joinText", node: intent.node, target: resolveAnchor(model, intent.anchor)!.node },
+      ];
     case "mark":
-      return findMarkRanges(model, intent.node, intent.runs).map(({ node, from, to }) => {
+      return findMarkRanges(model, intent.runs).map(({ node, from, to }) => {
         const range = { node: node.id, from, to, type: intent.type, revision: node.revision };
         const { attributes } = intent;
         return attributes

@@ -26,6 +26,8 @@ export type Change =
   /** The inserted characters are numbered from 0 in the local source `source`. */
   | { kind: "splice"; anchor: Anchor; removed: Run[]; text: string; source: string }
   | { kind: "splitText"; anchor: Anchor; id: NodeId }
+  /** `anchor` is at the end of the text that `node` is appended to. */
+  | { kind: "joinText"; anchor: Anchor; node: NodeId }
   /** Null `attributes` remove the marks of `type`. */
   | { kind: "mark"; node: NodeId; runs: Run[]; type: string; attributes: Attributes | null }
   | { kind: "insert"; parent: NodeId; after?: NodeId | null; content: LocalNode }
@@ -58,7 +60,7 @@ export function assignLocalIds(node: NewNode): LocalNode {
 
 /** Returns the node whose current text `intent` needs in order to be sent. */
 export function getTextNode(intent: Intent): NodeId | undefined {
-  if (intent.kind === "splice" || intent.kind === "splitText") return intent.anchor.node;
+  if ("anchor" in intent) return intent.anchor.node;
   return intent.kind === "mark" ? intent.node : undefined;
 }
 

@@ -5,9 +5,9 @@
 import type { Mark, NodeId } from "../../api/types";
 import { findCharacters, resolveAnchor, createTextPosition } from "../model/anchors";
 import type { NodeRange, Position } from "../model/anchors";
-import { createEmptyNode, findTable, isPlaceholder } from "../model/page-model";
+import { createEmptyNode, findTable, getSiblingId, isPlaceholder } from "../model/page-model";
 import type { PageModel, PageNode } from "../model/page-model";
-import { sliceRuns, type Run } from "../model/runs";
+import { sliceRuns, type Run, type TextRange } from "../model/runs";
 import { getRole } from "../model/vocabulary";
 import type { Intent, LocalNode, NodeOperation } from "./intents";
 
@@ -35,8 +35,12 @@ export function applyIntent(model: PageModel, intent: Intent): void {
       const position = resolveAnchor(model, intent.anchor);
       return position ? splitText(model, position, intent.id) : undefined;
     }
+    case "joinText": {
+      const target = resolveAnchor(model, intent.anchor)?.node;
+      return target === undefined ? undefined : joinText(model, intent.node, target);
+    }
     case "mark":
-      for (const { node, from, to } of findMarkRanges(model, intent.node, intent.runs)) {
+      for (const { node, from, to } of findMarkRanges(model, intent.runs)) {
         const { type, attributes } = intent;
         const marks = attributes
           ? [...node.marks, { from, to, type, attributes }]
@@ -63,7 +67,7 @@ export function locateSplice(
   model: PageModel,
   splice: Splice,
 ): { position: Position | null; removed: NodeRange[] } {
-  const removed = findCharacters(model, splice.anchor.node, splice.removed);
+  const removed = findCharacters(model, splice.removed);
   const first = removed[0];
   const position = first
     ? createTextPosition(first.node.id, first.from)
@@ -72,9 +76,9 @@ export function locateSplice(
 }
 
 /** Returns one range for each node that holds some of `runs`, with what others typed between. */
-export function findMarkRanges(model: PageModel, id: NodeId, runs: Run[]): NodeRange[] {
+export function findMarkRanges(model: PageModel, runs: Run[]): NodeRange[] {
   const ranges = new Map<NodeId, NodeRange>();
-  for (const range of findCharacters(model, id, runs)) {
+  for (const range of findCharacters(model, runs)) {
     ranges.set(range.node.id, { ...range, from: ranges.get(range.node.id)?.from ?? range.from });
   }
   return [...ranges.values()];
@@ -125,7 +129,6 @@ function splitText(model: PageModel, { node: id, offset }: Position, siblingId: 
   const node = model.nodes.get(id)!;
   model.nodes.set(siblingId, {
     ...createEmptyNode(siblingId, node.parent, node.type, node.attributes),
-    family: node.family,
     section: node.section,
     text: node.text.slice(offset),
     runs: sliceRuns(node.runs, offset),
@@ -133,6 +136,29 @@ function splitText(model: PageModel, { node: id, offset }: Position, siblingId: 
   });
   replaceText(model, id, offset, node.text.length, "", []);
   if (node.parent !== null) attachNode(model, siblingId, node.parent, id);
+}
+
+function joinText(model: PageModel, id: NodeId, targetId: NodeId): void {
+  const [node, target] = [model.nodes.get(id), model.nodes.get(targetId)!];
+  if (!node || (getSiblingId(model, node, -1) ?? node.parent) !== targetId) return;
+  const { length } = target.text;
+  const shiftRange = <Range extends TextRange>(range: Range): Range => ({
+    ...range,
+    from: length + range.from,
+    to: length + range.to,
+  });
+  updateNode(model, targetId, {
+    text: target.text + node.text,
+    runs: [...target.runs, ...node.runs],
+    marks: [...target.marks, ...node.marks.map(shiftRange)],
+    joined: [...(target.joined ?? []), id, ...(node.joined ?? [])],
+  });
+  const after = node.parent === targetId ? id : undefined;
+  node.children.forEach((child, index) => {
+    attachNode(model, child, targetId, node.children[index - 1] ?? after);
+  });
+  detachNode(model, id);
+  model.nodes.delete(id);
 }
 
 function addSubtree(model: PageModel, content: LocalNode, parent: NodeId): void {

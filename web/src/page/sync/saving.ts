@@ -82,6 +82,9 @@ function describeRefusal(intent: Intent, { code, message }: ApiError): string {
   if (intent.kind === "table" && code === "bad_range") {
     return "The table has changed meanwhile, so that command was not applied.";
   }
+  if (intent.kind === "joinText" && (code === "bad_range" || code === "not_live")) {
+    return "Someone rearranged those paragraphs meanwhile, so they were not joined.";
+  }
   if (code === "cycle")
     return "Someone moved that content meanwhile, so your move was not applied.";
   return `A change could not be saved: ${message}`;

@@ -8,7 +8,8 @@
 import { ApiError, type ApiClient } from "../../api/client";
 import type { EditEvent, EditReply, NodeId } from "../../api/types";
 import { waitForTypingGap } from "../../typing";
-import { createModel, getStoredId, type PageModel, type PageReply } from "../model/page-model";
+import { createModel, findTextHost, getStoredId } from "../model/page-model";
+import type { PageModel, PageReply } from "../model/page-model";
 import { addTextAlias, createBatch, createNodeAliases, type Batch } from "./batch";
 import type { DurableQueue } from "./durable-queue";
 import { applyAliases, getTextNode, isLocalId, type Aliases, type Intent } from "./intents";
@@ -22,6 +23,8 @@ export interface SessionListener {
   onBeforeRead?(): void;
   /** `model` changed. `saved` are the intents that it now holds as confirmed. */
   onRead?(aliases: Aliases, saved: Intent[], reply: EditReply | null): void;
+  /** A request has failed, and is being repeated. */
+  onStall?(): void;
   /** Absent for an abandoned queue, which keeps its stored author. */
   getAuthor?(): string;
   getWindowSize?(): number;
@@ -114,6 +117,11 @@ export class PageSession {
     return this.startLoop();
   }
 
+  /** Whether `model` still lacks the result of an undo. */
+  get isUndoPending(): boolean {
+    return this.queue.intents.some(({ kind }) => kind === "undo");
+  }
+
   hasSentGroup(group: string): boolean {
     const isInFlight = this.queue.batch !== null && this.queue.intents[0]?.group === group;
     return isInFlight || this.savedEdits.hasGroup(group);
@@ -194,7 +202,7 @@ export class PageSession {
   private prepareBatch(): void {
     const { intents } = this.queue;
     const node = getTextNode(intents[0]!);
-    if (node === undefined || this.confirmed.nodes.has(node)) {
+    if (node === undefined || findTextHost(this.confirmed, node)) {
       const listEdits = (group: string) => this.savedEdits.getLastPart(group);
       this.queue.batch = createBatch(this.confirmed, intents, listEdits);
     } else if (isLocalId(node) || this.includedNodes.has(node)) {
@@ -243,7 +251,8 @@ export class PageSession {
   }
 
   private isLostRace(error: ApiError, first: Intent): boolean {
-    return error.code === "stale_revision" || (error.code === "not_live" && first.kind !== "undo");
+    const hasOtherForm = first.kind !== "undo" && first.kind !== "joinText";
+    return error.code === "stale_revision" || (error.code === "not_live" && hasOtherForm);
   }
 
   private async sendBatch({
@@ -334,6 +343,7 @@ export class PageSession {
   private setStallReason(reason: string | undefined): void {
     if (reason === this.stallReason) return;
     this.stallReason = reason;
+    if (reason !== undefined) this.listener.onStall?.();
     this.listener.onQueueChange();
   }
 

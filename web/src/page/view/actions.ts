@@ -11,6 +11,7 @@ import { findTable, getStoredId, OBJECT_CHARACTER } from "../model/page-model";
 import type { Format } from "../model/vocabulary";
 import type { PageSession } from "../sync/session";
 import type { Editor } from "./editor";
+import { applyKeyDefault, hasKeyDefault } from "./key-defaults";
 
 export interface ActionContext {
   editor: Editor;
@@ -171,5 +172,11 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
   for (const action of ACTION_GROUPS.flat()) {
     if (action.key) bindings[action.key] = () => (action.run(getContext()), true);
   }
-  return keydownHandler(bindings);
+  const runBinding = keydownHandler(bindings);
+  return (view: EditorView, event: KeyboardEvent): boolean => {
+    const { editor } = getContext();
+    const runKey = () => runBinding(view, event) || applyKeyDefault(editor, event);
+    const isDeferred = hasKeyDefault(event) && editor.deferredInput.deferInput(runKey);
+    return isDeferred || runBinding(view, event);
+  };
 }

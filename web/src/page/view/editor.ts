@@ -17,6 +17,7 @@ import type { Format } from "../model/vocabulary";
 import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
 import { createDecorations } from "./decorations";
+import { DeferredInput } from "./deferred-input";
 import { FieldIndex } from "./field-index";
 import { PageRenderer, type ReferenceSource } from "./render";
 import { RenderCache } from "./render-cache";
@@ -36,6 +37,7 @@ const TYPING_STEP_MILLIS = 1000;
 export class Editor {
   readonly view: EditorView;
   readonly history: UndoHistory;
+  readonly deferredInput: DeferredInput;
   index: FieldIndex;
   /** Null until the user has put the caret in the text. */
   selection: AnchoredSelection | null = null;
@@ -57,6 +59,7 @@ export class Editor {
     props: Omit<DirectEditorProps, "state">,
   ) {
     this.history = new UndoHistory(session);
+    this.deferredInput = new DeferredInput(session);
     this.index = new FieldIndex(this.renderDocument());
     this.view = new EditorView(parent, {
       ...props,
@@ -69,10 +72,18 @@ export class Editor {
     dom.addEventListener("keydown", () => this.flushInput(), { capture: true });
     // Text from an emoji picker or dictation has no key event.
     dom.addEventListener("beforeinput", (event) => {
-      if (event.inputType !== "insertText" || event.data === null) return;
+      const { inputType, data } = event;
+      if (inputType.startsWith("history")) return;
+      if (inputType !== "insertText" || data === null) return this.deferredInput.runAll();
       this.flushInput();
-      if (this.typeAcrossFields(event.data)) event.preventDefault();
+      if (this.deferredInput.deferInput(() => this.typeText(data)) || this.typeAcrossFields(data)) {
+        event.preventDefault();
+      }
     });
+    // The browser applies these to the text as it is shown, so earlier input must come first.
+    for (const type of ["mousedown", "compositionstart", "blur"]) {
+      dom.addEventListener(type, () => this.deferredInput.runAll(), { capture: true });
+    }
     dom.addEventListener("focus", () => setTimeout(() => this.adoptFirstSelection()));
     dom.addEventListener("compositionstart", () => this.beginComposition());
     // The browser's last change of the text may follow the event.
@@ -128,7 +139,13 @@ export class Editor {
     this.adoptFirstSelection();
   }
 
+  /** Returns false if `command` does not apply. After an undo, it runs on the result. */
   runCommand(command: Command): boolean {
+    const run = () => this.runCommandOnShownText(command);
+    return this.deferredInput.deferInput(run) || run();
+  }
+
+  runCommandOnShownText(command: Command): boolean {
     const draft = this.createDraft(false);
     if (!draft || command(draft) === false) return false;
     if (draft.caret) this.typing = this.chosenFormats = null;
@@ -146,6 +163,8 @@ export class Editor {
 
   revertStep(direction: "undo" | "redo"): boolean {
     if (this.composition) return true;
+    // An undo does not depend on the shown text, so it waits only behind other input.
+    if (this.deferredInput.deferIfBehindInput(() => this.revertStep(direction))) return true;
     this.typing = this.chosenFormats = null;
     this.selection = this.history.revertStep(direction, this.selection);
     void this.session.commitIntents();
@@ -232,7 +251,9 @@ export class Editor {
       this.typeText(content.textBetween(0, content.size), [from, to], transaction);
     } else {
       // The only other change that a browser makes by itself is to delete a selection.
-      this.runCommand((draft) => (draft.isCollapsed ? undefined : deleteSelection(draft)));
+      this.runCommandOnShownText((draft) =>
+        draft.isCollapsed ? undefined : deleteSelection(draft),
+      );
     }
   }
 
@@ -244,7 +265,7 @@ export class Editor {
     return true;
   }
 
-  private typeText(text: string, range?: [Position, Position], base?: Transaction): void {
+  typeText(text: string, range?: [Position, Position], base?: Transaction): void {
     const formats = this.listActiveFormats();
     const draft = this.createDraft(true, range);
     if (!draft) return;

@@ -34,6 +34,8 @@ export function explainConflict(
       delete: target === node ? "deleted it" : `deleted ${quoteTitle(target)}`,
       split: `split off ${quoteTitle(target)}`,
       edit: "edited it",
+      join: `joined ${quoteTitle(target)} to the text before it`,
+      insert: `put ${quoteTitle(target)} before the joined text`,
     }[action],
   });
   const offerVersions = (
@@ -113,6 +115,21 @@ export function explainConflict(
         outcome: "Check that both halves are where they belong.",
         sides: sides.map(describeDeed),
         resolutions: [{ label: "Keep as it is", operations: [] }, ...restoration],
+      };
+    case "concurrent_join":
+      return {
+        headline: "Joined and rearranged at the same time",
+        outcome: "Check that the joined text is where it belongs.",
+        sides: sides.map(describeDeed),
+        resolutions: [
+          { label: "Keep as it is", operations: [] },
+          {
+            label: "Separate them again",
+            operations: sides.flatMap(({ action, target }) =>
+              action === "join" ? [{ op: "restore" as const, node: target! }] : [],
+            ),
+          },
+        ],
       };
     case "moved_while_deleted":
       return {

@@ -23,7 +23,8 @@ public record Conflict(
     CONCURRENT_TEXT,
     CONCURRENT_SPLIT,
     MOVED_WHILE_DELETED,
-    EDITED_WHILE_DELETED
+    EDITED_WHILE_DELETED,
+    CONCURRENT_JOIN
   }
 
   /** What one party did; the lower-case name is the name in the HTTP interface. */
@@ -31,7 +32,9 @@ public record Conflict(
     MOVE,
     DELETE,
     SPLIT,
-    EDIT
+    EDIT,
+    JOIN,
+    INSERT
   }
 
   /**
@@ -39,8 +42,8 @@ public record Conflict(
    *
    * @param entry an id within the counter range of the party's edit
    * @param value the label, attribute value or word that the party wrote
-   * @param target the parent that it chose, the node that it deleted, or the sibling that it split
-   *     off
+   * @param target the parent that it chose, the node that it deleted, the sibling that it split
+   *     off, or the node that it joined or put between
    */
   public record Side(Action action, Id entry, @Nullable String value, @Nullable Id target) {}
 }

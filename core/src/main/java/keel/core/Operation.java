@@ -30,6 +30,12 @@ public sealed interface Operation {
   /** Gives the text from {@code offset} on to a new next sibling. The children stay. */
   record SplitText(Id node, int offset, @Nullable String revision) implements Operation {}
 
+  /**
+   * Appends the text and the children of {@code node} to {@code target}, which is its previous
+   * sibling or, for a first child, its parent. The node is then deleted; a restore separates it.
+   */
+  record JoinText(Id node, Id target) implements Operation {}
+
   /** Removes {@code deleteCount} code units at {@code offset} and inserts {@code insert} there. */
   record Splice(Id node, int offset, int deleteCount, String insert, @Nullable String revision)
       implements Operation {}

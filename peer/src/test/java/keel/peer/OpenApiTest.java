@@ -154,6 +154,10 @@ class OpenApiTest {
             {'op':'move','node':'%3$s','parent':'%1$s','after':null},
             {'op':'split','node':'%1$s','at':'%2$s'}"""
                 .formatted(ids.toArray()));
+    submitEdit(
+        client,
+        "{'op':'joinText','node':'%s','target':'%s'}"
+            .formatted(receipt.at("/created/0").asText(), ids.get(1)));
     submitEdit(client, "{'op':'undo','edit':'%s'}".formatted(receipt.get("edit").asText()));
     Files.writeString(
         data.resolve("import-1.jsonl"),

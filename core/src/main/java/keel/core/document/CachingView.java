@@ -17,6 +17,8 @@ import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +31,11 @@ public class CachingView extends StateView {
   /**
    * The identities of consecutive characters, equal on every peer and after any edit or restart.
    *
-   * @param site the site that typed them, or 0 for the text that the family was created with
+   * @param site the site that typed them, or 0 for the text that {@code family} was created with
    * @param start the number of the first character; the others follow in steps of 1. A typed
    *     character's number is its counter, or the negated counter if its run grows backwards
    */
-  public record CharacterRun(long site, int start, int length) {}
+  public record CharacterRun(Id family, long site, int start, int length) {}
 
   private final StateView source;
   private final NodeSource nodes;
@@ -84,32 +86,46 @@ public class CachingView extends StateView {
     return nodes.getType(header.sites.pack(id));
   }
 
-  /** Returns the identities of the text of {@code id}, which are unique within its family. */
+  /** Returns the identities of the text of {@code id}. */
   public final List<CharacterRun> listCharacterRuns(Id id) {
     List<CharacterRun> runs = new ArrayList<>();
-    for (Run run : TextSlice.of(nodes, lookUp(id)).getText().getRuns()) {
-      int siteIndex = run.getSiteIndex();
-      runs.add(
-          new CharacterRun(
-              siteIndex == SiteTable.INITIAL_SITE ? 0 : header.sites.getSite(siteIndex),
-              run.getOffset() / OrderKeys.OFFSET_STEP,
-              run.length()));
+    for (TextSlice slice : NodeText.of(nodes, lookUp(id)).listSlices()) {
+      for (Run run : slice.getText().getRuns()) {
+        int siteIndex = run.getSiteIndex();
+        runs.add(
+            new CharacterRun(
+                header.sites.unpack(slice.family().id),
+                siteIndex == SiteTable.INITIAL_SITE ? 0 : header.sites.getSite(siteIndex),
+                run.getOffset() / OrderKeys.OFFSET_STEP,
+                run.length()));
+      }
     }
     return runs;
   }
 
-  /** Returns the node that the text of {@code id} was first split from, or else {@code id}. */
-  public final Id getTextFamily(Id id) {
-    return header.sites.unpack(lookUp(id).textFamily);
+  /** Returns the node that shows the text of {@code id}: itself, unless it is joined. */
+  public final Id findTextHost(Id id) {
+    return header.sites.unpack(Joins.findHost(nodes, lookUp(id).id));
   }
 
-  /** Returns all nodes of the text family of {@code id}. */
-  public final List<Id> listTextMembers(Id id) {
-    List<Id> members = new ArrayList<>();
-    for (long member : TextSlice.listMembers(nodes.getTextFamily(lookUp(id))).toLongArray()) {
-      members.add(header.sites.unpack(member));
+  /** Returns the nodes whose text {@code id} shows after its own. */
+  public final List<Id> listJoinedNodes(Id id) {
+    return NodeText.of(nodes, lookUp(id)).listJoinedSegments().stream()
+        .map(segment -> header.sites.unpack(segment.member().id))
+        .toList();
+  }
+
+  /** Returns at least the nodes that show a character which {@code id} has ever shown. */
+  public final List<Id> listRelatedTextNodes(Id id) {
+    List<Id> related = new ArrayList<>();
+    for (Node family : Joins.listConnectedFamilies(nodes, lookUp(id))) {
+      for (long member : TextSlice.listMembers(family).toLongArray()) {
+        if (Joins.findHost(nodes, member) == member) {
+          related.add(header.sites.unpack(member));
+        }
+      }
     }
-    return members;
+    return related;
   }
 
   @Override

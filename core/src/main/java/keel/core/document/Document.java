@@ -26,7 +26,7 @@ import keel.core.state.SiteTable;
 import keel.core.state.VersionVector;
 import keel.core.tree.ExecutedForm;
 import keel.core.tree.NodeHashes;
-import keel.core.tree.TextSlice;
+import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
 import org.jspecify.annotations.Nullable;
@@ -245,7 +245,7 @@ public final class Document extends StateView {
   /** Returns the revision of a node's text, and remembers that text for later operations. */
   public String getRevision(Id id) {
     Node node = lookUp(id);
-    return workspace.revisions().issueRevision(node.id, TextSlice.of(uncachedNodes, node));
+    return workspace.revisions().issueRevision(NodeText.of(uncachedNodes, node));
   }
 
   /** Returns about how many nodes differ from the store; 0 only if none does. */

@@ -23,6 +23,7 @@ import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
 import org.jspecify.annotations.Nullable;
 
@@ -231,9 +232,12 @@ public final class DocumentSnapshot extends StateView {
         node.isListed ? 0 : MemoryArea.getDeletionMillis(node));
   }
 
-  /** A deleted node stays in the live tier while it holds the boundaries of a member there. */
+  /**
+   * A deleted node stays in the live tier while it holds the boundaries of a member there, and for
+   * good once a join names it.
+   */
   private boolean isArchivable(Node node) {
-    if (node.isVisibleOrPinned()) {
+    if (node.isVisibleOrPinned() || node.hasKind(EntryKind.JOIN) || Joins.wasJoined(nodes, node)) {
       return false;
     }
     for (Entry entry : node.getEntries()) {

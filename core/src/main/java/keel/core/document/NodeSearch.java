@@ -12,6 +12,7 @@ import keel.core.search.SearchText;
 import keel.core.search.TermFilter;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
 
@@ -140,9 +141,9 @@ public final class NodeSearch {
       family = nodes.getTextFamily(source);
     }
     for (long id : TextSlice.listMembers(source).toLongArray()) {
-      String text = TextSlice.of(family, id, nodes.sites).getCharacters();
       Node node = id == source.id ? source : nodes.findVisibleNode(id);
       if (node != null && node.state.isVisible()) {
+        String text = NodeText.of(nodes, node, family).getCharacters();
         String label = NodeViews.getLabel(node);
         long sourceId = containsTerms("", text) ? family.id : id;
         if (sourceId == source.id && containsTerms(label, text) && !containsTerms(label, "")) {

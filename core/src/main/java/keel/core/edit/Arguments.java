@@ -1,9 +1,13 @@
 package keel.core.edit;
 
 import java.util.Collections;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import keel.core.InvalidOperationException;
+import keel.core.NodeState;
+import keel.core.state.Node;
+import keel.core.state.SiteTable;
 
 /** Checks the arguments of an operation; a failure throws {@link InvalidOperationException}. */
 final class Arguments {
@@ -60,6 +64,18 @@ final class Arguments {
       throw new InvalidOperationException(
           InvalidOperationException.Code.BAD_RANGE,
           "the range of a mark is empty at offset " + from);
+    }
+  }
+
+  static void checkLive(Node node, SiteTable sites) {
+    if (node.state != NodeState.LIVE) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.NOT_LIVE,
+          "node "
+              + sites.unpack(node.id)
+              + " is "
+              + node.state.name().toLowerCase(Locale.ROOT)
+              + ", expected live");
     }
   }
 

@@ -25,6 +25,7 @@ public final class EditBuilder {
       UndoHistory undoHistory) {}
 
   final MoveOperations moves;
+  final JoinOperations joins;
   final InsertOperations inserts;
   final ValueOperations values;
   final MarkOperations marks;
@@ -39,10 +40,11 @@ public final class EditBuilder {
             workspace.nodes(), workspace.version(), workspace.integrator(), siteIndex, timestamp);
     undoHistory = workspace.undoHistory();
     moves = new MoveOperations(edit, workspace.tree(), workspace.summary());
-    inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves);
+    joins = new JoinOperations(edit, moves);
+    inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins);
     values = new ValueOperations(edit);
-    marks = new MarkOperations(edit, workspace.revisions(), undoHistory);
-    texts = new TextOperations(edit, workspace.revisions(), marks, undoHistory);
+    marks = new MarkOperations(edit, workspace.revisions());
+    texts = new TextOperations(edit, workspace.revisions(), marks);
   }
 
   /** Applies {@code operation}. After an exception, the caller rolls the transaction back. */
@@ -84,6 +86,8 @@ public final class EditBuilder {
       case Operation.SplitText split ->
           inserts.splitText(
               texts.findCursor(edit.getNode(split.node()), split.offset(), split.revision()));
+      case Operation.JoinText join ->
+          joins.joinText(edit.getNode(join.node()), edit.getNode(join.target()));
       case Operation.AddMark add ->
           marks.addMark(edit.getNode(add.node()), add.mark(), add.revision());
       case Operation.RemoveMark remove ->
@@ -113,10 +117,6 @@ public final class EditBuilder {
 
   List<UndoHistory.Inverse> getInverses() {
     return edit.inverses;
-  }
-
-  List<TextJoin> getJoins() {
-    return edit.joins;
   }
 
   Node getNode(long id) {

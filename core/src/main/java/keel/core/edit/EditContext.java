@@ -28,8 +28,6 @@ final class EditContext implements StepSink {
   /** What reverts each operation so far, in the order of the operations. */
   final List<UndoHistory.Inverse> inverses = new ArrayList<>();
 
-  final List<TextJoin> joins = new ArrayList<>();
-
   private final VersionVector version;
   private final IndexedIntegrator integrator;
   private final EditEncoder encoder;

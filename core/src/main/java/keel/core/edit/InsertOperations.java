@@ -2,12 +2,10 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeState;
@@ -19,6 +17,8 @@ import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -35,8 +35,15 @@ final class InsertOperations {
   private final TreeResolver tree;
   private final TreeSummary summary;
   private final MoveOperations moves;
+  private final JoinOperations joins;
 
-  InsertOperations(EditContext edit, TreeResolver tree, TreeSummary summary, MoveOperations moves) {
+  InsertOperations(
+      EditContext edit,
+      TreeResolver tree,
+      TreeSummary summary,
+      MoveOperations moves,
+      JoinOperations joins) {
+    this.joins = joins;
     this.edit = edit;
     this.tree = tree;
     this.summary = summary;
@@ -80,21 +87,37 @@ final class InsertOperations {
     String siblingLabel =
         label == null ? NodeViews.getLabel(node) : Arguments.checkText("label", label);
     ChildGap gap = ChildGap.before(edit.nodes, node, index, PackedIds.NONE);
+    NodeText text = NodeText.of(edit.nodes, node);
     long sibling =
-        createSibling(node, EntryKind.CHILD_BOUNDARY, gap.left(), gap.right(), siblingLabel);
+        createSibling(
+            text,
+            text.segments().size(),
+            EntryKind.CHILD_BOUNDARY,
+            gap.left(),
+            gap.right(),
+            siblingLabel);
     long id = node.id;
     edit.inverses.add(undo -> undo.inserts.joinChildren(undo.getNode(id), undo.getNode(sibling)));
   }
 
-  /** Splits the member that holds {@code cursor}. */
+  /** Splits the node that shows the text at {@code cursor}. */
   void splitText(TextCursor cursor) {
-    Node node = edit.nodes.getNode(cursor.member());
+    Node node = edit.nodes.getNode(Joins.findHost(edit.nodes, cursor.member()));
     checkSplittable(node);
+    NodeText text = NodeText.of(edit.nodes, node);
+    int headCount = text.findSegment(cursor.member()) + 1;
     long sibling =
-        createSibling(node, EntryKind.TEXT_BOUNDARY, cursor.getLeftKey(), cursor.getRightKey(), "");
-    long id = node.id;
-    edit.inverses.add(
-        undo -> undo.texts.joinText(undo.getNode(id), undo.getNode(sibling), undo.moves));
+        createSibling(
+            text,
+            headCount,
+            EntryKind.TEXT_BOUNDARY,
+            cursor.getLeftKey(),
+            cursor.getRightKey(),
+            "");
+    joins.moveTail(
+        edit.nodes.getNode(sibling), text.segments().subList(headCount, text.segments().size()));
+    long family = cursor.slice().family().id;
+    edit.inverses.add(undo -> undo.joins.rejoinText(undo.getNode(sibling), family));
   }
 
   private void createSubtree(PendingNode root, long rootId) {
@@ -149,25 +172,29 @@ final class InsertOperations {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be split");
     }
-    if (node.state != NodeState.LIVE) {
-      throw new InvalidOperationException(
-          InvalidOperationException.Code.NOT_LIVE,
-          "node "
-              + edit.sites.unpack(node.id)
-              + " is "
-              + node.state.name().toLowerCase(Locale.ROOT)
-              + ", expected live");
-    }
+    Arguments.checkLive(node, edit.sites);
   }
 
   /**
    * Inserts a boundary of {@code kind} between two keys, and the sibling that it gives the rest.
+   *
+   * @param headCount the number of segments of {@code text} that its node keeps; a text boundary
+   *     divides the last of them
    */
   private long createSibling(
-      Node node, EntryKind kind, int @Nullable [] left, int @Nullable [] right, String label) {
+      NodeText text,
+      int headCount,
+      EntryKind kind,
+      int @Nullable [] left,
+      int @Nullable [] right,
+      String label) {
     moves.skipRejectedCandidates();
+    Node node = text.getNode();
     boolean dividesChildren = kind == EntryKind.CHILD_BOUNDARY;
-    Node family = edit.nodes.getNode(dividesChildren ? node.childFamily : node.textFamily);
+    Node family =
+        dividesChildren
+            ? edit.nodes.getNode(node.childFamily)
+            : text.segments().get(headCount - 1).slice().family();
     Node parent = Objects.requireNonNull(edit.nodes.getParent(node));
     int[] nextKey =
         ChildGap.before(
@@ -176,12 +203,15 @@ final class InsertOperations {
                 ChildLists.findChild(edit.nodes, parent, node.id) + 1,
                 PackedIds.NONE)
             .right();
-    int[] nodeBoundary = KeyRange.ofMember(family, kind, node.id).lower();
+    Node previous = text.findLastAdjacentMember(headCount, nextKey, edit.sites);
+    boolean isMember = (dividesChildren ? previous.childFamily : previous.textFamily) == family.id;
+    int[] previousBoundary = isMember ? KeyRange.ofMember(family, kind, previous.id).lower() : null;
 
     // The initial placement is beside the node's own, and so in a family older than both.
     long sibling = edit.createId();
     Entry.Placement initial = node.getInitialPlacement();
-    int prefixLength = initial.key().length - (family.id == node.id ? 0 : OrderKeys.SEGMENT_LENGTH);
+    boolean isSplitOff = (dividesChildren ? node.childFamily : node.textFamily) != node.id;
+    int prefixLength = initial.key().length - (isSplitOff ? OrderKeys.SEGMENT_LENGTH : 0);
     edit.createNode(
         Entry.Placement.createInitial(
             sibling,
@@ -198,7 +228,11 @@ final class InsertOperations {
     long targetId = edit.createId();
     int[] key =
         edit.keys.createSiblingKey(
-            node.placement.key(), nodeBoundary, boundary, nextKey, PackedIds.getCounter(targetId));
+            previous.placement.key(),
+            previousBoundary,
+            boundary,
+            nextKey,
+            PackedIds.getCounter(targetId));
     edit.insertEntry(
         sibling,
         Entry.Placement.createTarget(targetId, edit.timestamp, node.placement.family(), key));

@@ -13,11 +13,15 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import org.jspecify.annotations.Nullable;
 
 /** Move, restore and delete. */
 final class MoveOperations {
@@ -53,20 +57,23 @@ final class MoveOperations {
 
   void restoreNode(Node node) {
     if (node.state != NodeState.LIVE) {
-      placeNode(node, node.placement.family(), node.placement.key());
+      returnNode(node, node.placement);
     }
   }
 
-  void deleteNode(Node node) {
+  /** Returns the id of the delete marker. */
+  long deleteNode(Node node) {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
     skipRejectedCandidates();
     long[] context = tree.prepareDelete(node);
-    edit.insertEntry(node.id, new Entry.DeleteMarker(edit.createId(), edit.timestamp, context));
+    long markerId = edit.createId();
+    edit.insertEntry(node.id, new Entry.DeleteMarker(markerId, edit.timestamp, context));
     tree.resolve();
     long id = node.id;
     edit.inverses.add(undo -> undo.moves.restoreNode(undo.getNode(id)));
+    return markerId;
   }
 
   /**
@@ -78,7 +85,7 @@ final class MoveOperations {
           case Position.First _ -> 0;
           case Position.Last _ -> parent.getChildCount();
           case Position.After after -> {
-            Node sibling = edit.getNode(after.sibling());
+            Node sibling = nodes.getNode(Joins.findHost(nodes, edit.getNode(after.sibling()).id));
             int siblingIndex =
                 sibling.state.isVisible() == parent.state.isVisible()
                     ? ChildLists.findChild(nodes, parent, sibling.id)
@@ -88,7 +95,7 @@ final class MoveOperations {
         };
     ChildGap gap = ChildGap.before(nodes, parent, index, node);
     return edit.keys.createKey(
-        gap.left(),
+        skipJoinedMembers(parent, index, node, gap),
         gap.right(),
         PackedIds.getCounter(keyId),
         1,
@@ -103,12 +110,27 @@ final class MoveOperations {
         });
   }
 
+  /** Returns the left key of {@code gap}, which is before the child at {@code index}. */
+  private int @Nullable [] skipJoinedMembers(Node parent, int index, long excluded, ChildGap gap) {
+    int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
+    Node left = leftIndex < 0 ? null : nodes.findVisibleNode(parent.getChild(leftIndex));
+    if (left == null || !Joins.hasJoinInFamily(nodes, left)) {
+      return gap.left();
+    }
+    NodeText text = NodeText.of(nodes, left);
+    return text.findLastAdjacentMember(text.segments().size(), gap.right(), edit.sites)
+        .placement
+        .key();
+  }
+
   /** Replaces all that this peer has seen of the node's moves and deletions by one target. */
   void placeNode(Node node, long family, int[] key) {
     skipRejectedCandidates();
     Entry.Placement previous = node.placement;
     boolean wasDeleted = node.state != NodeState.LIVE && node.hasKind(EntryKind.DELETE);
+    Entry.Join join = Joins.findJoin(nodes, node);
     List<Entry.Placement> origins = findOrigins(node, findOwner(family, key));
+    edit.removeEntries(node, EntryKind.JOIN_MARKER);
     edit.removeEntries(node, EntryKind.TARGET);
     edit.removeEntries(node, EntryKind.ORIGIN);
     edit.removeEntries(node, EntryKind.DELETE);
@@ -130,7 +152,18 @@ final class MoveOperations {
     }
     tree.resolve();
     long id = node.id;
-    edit.inverses.add(undo -> undo.moves.revertMove(undo.getNode(id), key, previous, wasDeleted));
+    edit.inverses.add(
+        undo -> {
+          Node moved = undo.getNode(id);
+          if (!undo.moves.revertMove(moved, key, previous)) {
+            return;
+          }
+          if (join != null) {
+            undo.joins.rejoinText(moved, join.family());
+          } else if (wasDeleted) {
+            undo.moves.deleteNode(moved);
+          }
+        });
   }
 
   /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
@@ -146,18 +179,46 @@ final class MoveOperations {
     tree.resolve();
   }
 
-  /** Does nothing if another engineer has moved the node since, or if it would form a cycle. */
-  private void revertMove(Node node, int[] key, Entry.Placement previous, boolean wasDeleted) {
-    if (node.state == NodeState.LIVE
-        && Arrays.equals(node.placement.key(), key)
-        && !isAncestorOrSelf(node, nodes.getOwner(previous))) {
-      if (!Arrays.equals(key, previous.key())) {
-        placeNode(node, previous.family(), previous.key());
-      }
-      if (wasDeleted) {
-        deleteNode(node);
+  /**
+   * Gives {@code node} an earlier position again. If that lies between two nodes that have been
+   * joined since, the author has seen the join, so the markers that would report a conflict go.
+   */
+  private void returnNode(Node node, Entry.Placement earlier) {
+    placeNode(node, earlier.family(), earlier.key());
+    Node previous = findPreviousSibling(node);
+    if (previous == null) {
+      return;
+    }
+    for (Entry.JoinMarker marker : previous.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
+      int[] memberKey = nodes.getNode(marker.member()).placement.key();
+      if (OrderKeys.compare(earlier.key(), memberKey, edit.sites) < 0) {
+        edit.removeEntry(previous.id, marker.id());
       }
     }
+  }
+
+  /** Returns the visible node before the listed {@code node} in its parent, or null. */
+  @Nullable Node findPreviousSibling(Node node) {
+    Node parent = nodes.getOwner(node.placement);
+    Node sibling = null;
+    for (int index = ChildLists.findChild(nodes, parent, node.id) - 1;
+        index >= 0 && sibling == null;
+        index--) {
+      sibling = nodes.findVisibleNode(parent.getChild(index));
+    }
+    return sibling;
+  }
+
+  /** Returns false if another engineer has moved the node since, or if it would form a cycle. */
+  private boolean revertMove(Node node, int[] key, Entry.Placement previous) {
+    boolean isRevertible =
+        node.state == NodeState.LIVE
+            && Arrays.equals(node.placement.key(), key)
+            && !isAncestorOrSelf(node, nodes.getOwner(previous));
+    if (isRevertible && !Arrays.equals(key, previous.key())) {
+      returnNode(node, previous);
+    }
+    return isRevertible;
   }
 
   /** Returns the node's candidates under distinct parents other than {@code newParent}. */

@@ -3,13 +3,11 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.LinkedHashMap;
 import keel.core.InvalidOperationException;
-import keel.core.state.KeyRange;
+import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
-import keel.core.state.WordChanges;
 import keel.core.tree.ExecutedForm;
-import keel.core.tree.NodeHashes;
-import keel.core.tree.TextSlice;
+import keel.core.tree.NodeText;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,46 +15,9 @@ import org.jspecify.annotations.Nullable;
  * against one of them can be transformed. A revision is a hash, so the current text needs no entry.
  */
 public final class RevisionCache implements ExecutedForm.RevisionIssuer {
-  /**
-   * The text of a member at one revision: the indexes from start to end of its family's text.
-   *
-   * @param wordChanges the family's word changes at that time
-   */
-  record Revision(
-      long member, Text familyText, WordChanges wordChanges, KeyRange range, int start, int end)
-      implements CharSequence {
-    static Revision of(long member, TextSlice slice) {
-      return new Revision(
-          member,
-          slice.family().text,
-          slice.family().wordChanges,
-          slice.range(),
-          slice.start(),
-          slice.end());
-    }
-
-    @Override
-    public int length() {
-      return end - start;
-    }
-
-    @Override
-    public char charAt(int index) {
-      return familyText.charAt(start + index);
-    }
-
-    @Override
-    public String subSequence(int from, int to) {
-      return familyText.substring(start + from, start + to);
-    }
-
-    @Override
-    public String toString() {
-      return subSequence(0, length());
-    }
-  }
-
   private static final long MAX_BYTES = 4 << 20;
+
+  private static final long PART_BYTES = 100;
 
   /** The tree nodes that one edit of a long text replaces. */
   private static final long TREE_VERSION_BYTES = 2000;
@@ -74,9 +35,9 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
   }
 
   @Override
-  public String issueRevision(long member, TextSlice slice) {
-    String name = NodeHashes.getRevision(member, slice.getText(), sites);
-    Revision revision = Revision.of(member, slice);
+  public String issueRevision(NodeText text) {
+    String name = text.getRevision(sites);
+    Revision revision = Revision.of(text);
     Revision replaced = revisions.put(name, revision);
     addBytes(revision, 1);
     if (replaced != null) {
@@ -88,22 +49,23 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
     return name;
   }
 
-  /** Returns the revision {@code name} of {@code member}, or its current text if that is null. */
-  Revision getRevision(long member, TextSlice current, @Nullable String name) {
+  /** Returns the revision {@code name} of a node, or its {@code current} text if that is null. */
+  Revision getRevision(NodeText current, @Nullable String name) {
     if (name == null) {
-      return Revision.of(member, current);
+      return Revision.of(current);
     }
-    if (name.equals(NodeHashes.getRevision(member, current.getText(), sites))) {
-      issueRevision(member, current); // A later operation of the edit may name it too.
+    if (name.equals(current.getRevision(sites))) {
+      issueRevision(current); // A later operation of the edit may name it too.
     }
+    long node = current.getNode().id;
     Revision revision = revisions.get(name);
-    if (revision == null || revision.member() != member) {
+    if (revision == null || revision.node() != node) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.STALE_REVISION,
           "this peer no longer has revision '"
               + name
               + "' of node "
-              + sites.unpack(member)
+              + sites.unpack(node)
               + "; read the node again");
     }
     return revision;
@@ -111,10 +73,21 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
 
   /** Adds the estimated size of {@code revision} if {@code sign} is 1, and subtracts it if -1. */
   private void addBytes(Revision revision, int sign) {
-    Text text = revision.familyText();
+    long previousFamily = PackedIds.NONE;
+    for (Revision.Part part : revision.parts()) {
+      byteCount += sign * PART_BYTES;
+      if (part.family() != previousFamily) {
+        addFamilyBytes(part, sign);
+      }
+      previousFamily = part.family();
+    }
+  }
+
+  private void addFamilyBytes(Revision.Part part, int sign) {
+    Text text = part.familyText();
     Text.Lineage lineage = text.getLineage();
     if (lineage == null) {
-      byteCount += sign * (300L + text.length() + 16L * revision.wordChanges().size());
+      byteCount += sign * (300L + text.length() + 16L * part.wordChanges().size());
       return;
     }
     byteCount += sign * TREE_VERSION_BYTES;

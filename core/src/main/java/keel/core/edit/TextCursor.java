@@ -20,25 +20,21 @@ import org.jspecify.annotations.Nullable;
 /** A position in the current text of a family, and the member that it lies in. */
 record TextCursor(long member, TextSlice slice, int index) {
   /**
-   * Transforms an offset of {@code revision} against what has happened to the text since, by
-   * pairwise transformation of a step that would insert there.
+   * Transforms an offset of a revision, which lies in {@code part}, against what has happened to
+   * the text since, by pairwise transformation of a step that would insert there.
    *
    * @param bindsRight whether the position stays with the next character, not the previous one
    */
   @SuppressWarnings("ReferenceEquality")
   static TextCursor transformOffset(
-      Node family,
-      RevisionCache.Revision revision,
-      int offset,
-      boolean bindsRight,
-      SiteTable sites) {
-    Text base = revision.familyText();
-    int baseIndex = revision.start() + offset;
+      Node family, Revision.Part part, int offset, boolean bindsRight, SiteTable sites) {
+    Text base = part.familyText();
+    int baseIndex = part.getIndex(offset);
     int[] key;
     if (bindsRight) {
       key = OrderKeys.getBoundBefore(base.getKey(baseIndex));
     } else {
-      int[] left = offset > 0 ? base.getKey(baseIndex - 1) : revision.range().lower();
+      int[] left = baseIndex > part.start() ? base.getKey(baseIndex - 1) : part.range().lower();
       key = OrderKeys.getBoundAfter(left == null ? new int[0] : left);
     }
     Step step = new Step(true, family.id, baseIndex, new Entry.CodeUnit(Run.ORIGINAL, key, ' '));

@@ -1,7 +1,5 @@
 package keel.core.edit;
 
-import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import keel.core.Id;
@@ -15,11 +13,9 @@ public final class UndoHistory {
   }
 
   private static final int MAX_EDIT_COUNT = 2000;
-  private static final int MAX_JOIN_COUNT = 2000;
   private static final int MAX_INVERSE_COUNT = 100_000;
 
   private final LinkedHashMap<Id, List<Inverse>> edits = new LinkedHashMap<>();
-  private final ArrayDeque<TextJoin> joins = new ArrayDeque<>();
   private int inverseCount;
 
   /** Records the edit that {@code builder} built, once it is committed. */
@@ -27,18 +23,10 @@ public final class UndoHistory {
     List<Inverse> inverses = List.copyOf(builder.getInverses());
     edits.put(id, inverses);
     inverseCount += inverses.size();
-    joins.addAll(builder.getJoins());
-    while (joins.size() > MAX_JOIN_COUNT) {
-      joins.removeFirst();
-    }
     while (edits.size() > MAX_EDIT_COUNT
         || (inverseCount > MAX_INVERSE_COUNT && edits.size() > 1)) {
       inverseCount -= edits.pollFirstEntry().getValue().size();
     }
-  }
-
-  Collection<TextJoin> getJoins() {
-    return joins;
   }
 
   List<Inverse> getInverses(Id id) {

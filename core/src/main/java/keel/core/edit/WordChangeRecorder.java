@@ -17,6 +17,7 @@ import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.state.WordChanges;
 import keel.core.tree.ConflictFinder;
+import keel.core.tree.Joins;
 import keel.core.tree.TextDifference;
 import keel.core.tree.TextSlice;
 import keel.core.tree.WordConflicts;
@@ -187,9 +188,9 @@ final class WordChangeRecorder {
   }
 
   private boolean isDismissed(WordConflicts.Collision collision) {
-    Node owner = edit.nodes.getNode(member);
-    return owner.hasKind(EntryKind.DISMISSAL)
-        && ConflictFinder.isDismissed(owner, collision, sites);
+    return ConflictFinder.isDismissed(edit.nodes.getNode(member), collision, sites)
+        || ConflictFinder.isDismissed(
+            edit.nodes.getNode(Joins.findHost(edit.nodes, member)), collision, sites);
   }
 
   private boolean removesDisputedCharacter(WordConflicts.Collision collision, String shown) {

@@ -10,15 +10,19 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.ByteReader;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeState;
+import keel.core.codec.NodeDecoder;
 import keel.core.history.DeletedSubtree.SortKey;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
@@ -121,8 +125,8 @@ public final class MemoryArea {
         root,
         (node, _) -> {
           if (match[0] == PackedIds.NONE
-              && (foldCase(node.text()).contains(folded)
-                  || foldCase(node.label()).contains(folded))) {
+              && (foldCase(node.text()).contains(folded) || foldCase(node.label()).contains(folded))
+              && !Joins.isJoined(nodes, nodes.getNode(nodes.sites.pack(node.id())))) {
             match[0] = nodes.sites.pack(node.id());
           }
           return match[0] == PackedIds.NONE;
@@ -134,12 +138,14 @@ public final class MemoryArea {
     Selection selection = new Selection(cursor, limit);
     Long2LongOpenHashMap rootsByFamily = new Long2LongOpenHashMap();
     scanner.forEachNode(
-        new RecordFilter(folded),
+        new RecordFilter(folded).or(MemoryArea::mayHaveJoin),
         family -> {
           LongArrayList members = TextSlice.listMembers(family);
           for (int index = 0; index < members.size(); index++) {
             Node node = index == 0 ? family : nodes.getNode(members.getLong(index));
-            if (node.state == NodeState.DELETED && containsText(node, family, folded)) {
+            if (node.state == NodeState.DELETED
+                && containsText(node, family, folded)
+                && !Joins.isJoined(nodes, node)) {
               selection.add(createKey(findRoot(node, rootsByFamily)), node.id);
             }
           }
@@ -150,6 +156,16 @@ public final class MemoryArea {
       subtrees.add(describeSubtree(root, entry.getValue()));
     }
     return subtrees;
+  }
+
+  /** A match in joined text can span records, so no byte filter finds it. */
+  private static boolean mayHaveJoin(byte[] record) {
+    if (!NodeDecoder.isMember(record[0])) {
+      return false;
+    }
+    ByteReader fields = new ByteReader(record, 1, record.length);
+    fields.advance(fields.readCount());
+    return NodeDecoder.mayHaveJoin(fields);
   }
 
   private Selection selectCandidates(@Nullable SortKey cursor, int capacity) {
@@ -175,16 +191,28 @@ public final class MemoryArea {
   }
 
   private boolean containsText(Node node, Node loaded, String folded) {
-    TextSlice slice =
-        node.textFamily == loaded.id
-            ? TextSlice.of(loaded, node.id, nodes.sites)
-            : TextSlice.of(nodes, node);
-    return foldCase(slice.getCharacters()).contains(folded)
+    Node family = node.textFamily == loaded.id ? loaded : nodes.getTextFamily(node);
+    return foldCase(NodeText.of(nodes, node, family).getCharacters()).contains(folded)
         || foldCase(NodeViews.getLabel(node)).contains(folded);
   }
 
+  /** A joined node without children has nothing that its host does not show. */
   private boolean isRoot(Node node) {
-    return node.state == NodeState.DELETED && getParent(node).state.isVisible();
+    return node.state == NodeState.DELETED
+        && getParent(node).state.isVisible()
+        && (!Joins.isJoined(nodes, node) || hasChildren(node));
+  }
+
+  /** Also finds unlisted children. */
+  private boolean hasChildren(Node parent) {
+    boolean[] hasChild = {false};
+    scanner.walkSubtree(
+        nodes.sites.unpack(parent.id),
+        (_, depth) -> {
+          hasChild[0] |= depth > 0;
+          return depth == 0;
+        });
+    return hasChild[0];
   }
 
   /** The cache maps an unsplit family to its root, or to none if the family is visible. */

@@ -1,5 +1,9 @@
 package keel.core.history;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -24,22 +28,24 @@ import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.tree.Candidates;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
-import keel.core.tree.TextSlice;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the versions of one node from the edits that name it. A step changes the lists of one
- * node and depends on no other, so the replay holds only the node and the holder of its text. Used
- * by one thread at a time.
+ * node and depends on no other, so the replay holds only the node, the holder of its text, and the
+ * nodes that joins connect them to. Used by one thread at a time.
  */
 public final class NodeHistory {
   private final NodeSource current;
   private final Node currentNode;
   private final Version version;
   private final SiteTable sites;
+  private final LongSet sourceIds = new LongLinkedOpenHashSet();
   private final NodeTable replayed;
   private final StepSink sink;
   private @Nullable NodeVersion latest;
@@ -50,15 +56,18 @@ public final class NodeHistory {
     this.currentNode = node;
     this.version = version;
     sites = current.sites;
-    replayed = new NodeTable(sites, new EmptyBacking());
+    replayed = new NodeTable(sites, new HeapBacking());
     sink = new Replay();
+    sourceIds.add(node.id);
+    for (Node family : Joins.listConnectedFamilies(current, node)) {
+      sourceIds.add(family.id);
+      family.<Entry.Join>getList(EntryKind.JOIN).forEach(join -> sourceIds.add(join.member()));
+    }
   }
 
   /** Returns the nodes whose edits {@link #applyEdit} needs. */
   public List<Id> listSourceNodes() {
-    return currentNode.textFamily == currentNode.id
-        ? List.of(sites.unpack(currentNode.id))
-        : List.of(sites.unpack(currentNode.id), sites.unpack(currentNode.textFamily));
+    return sourceIds.longStream().mapToObj(sites::unpack).toList();
   }
 
   /**
@@ -73,17 +82,20 @@ public final class NodeHistory {
     if (replayed.getTouchedNodes().isEmpty()) {
       return null;
     }
+    for (Node touched : replayed.getTouchedNodes()) {
+      touched.setPlacement(Candidates.getFirst(touched));
+    }
     replayed.commit();
     Node node = replayed.findNode(currentNode.id);
     Node family = replayed.findNode(currentNode.textFamily);
     if (node == null || family == null) {
       return null;
     }
-    TextSlice slice = TextSlice.of(family, node.id, sites);
+    NodeText shown = NodeText.of(replayed, node);
     String label = NodeViews.getLabel(node);
-    String text = slice.getCharacters();
+    String text = shown.getCharacters();
     Map<String, String> attributes = NodeViews.getAttributes(node);
-    List<Mark> marks = slice.getMarks(sites);
+    List<Mark> marks = shown.getMarks(sites);
     Entry.Placement placement = Candidates.getFirst(node);
     boolean isDeleted = node.hasKind(EntryKind.DELETE);
     Set<Change> changes = EnumSet.noneOf(Change.class);
@@ -139,7 +151,7 @@ public final class NodeHistory {
     }
   }
 
-  /** Applies the steps that name the two nodes, without resolving the tree. */
+  /** Applies the steps that name the source nodes, without resolving the tree. */
   private final class Replay implements StepSink {
     private final EntryOrder order = new EntryOrder(sites);
     private final StepSink texts =
@@ -149,7 +161,7 @@ public final class NodeHistory {
     public void createNode(
         Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
       long id = initial.id();
-      if (id == currentNode.id || id == currentNode.textFamily) {
+      if (sourceIds.contains(id)) {
         Entry[] entries = {initial};
         replayed.addNode(
             new Node(
@@ -196,16 +208,19 @@ public final class NodeHistory {
     }
   }
 
-  /** The replay has at most two nodes, which its table never evicts. */
-  private static final class EmptyBacking implements NodeBacking {
+  /** Keeps the nodes that the table evicts. */
+  private static final class HeapBacking implements NodeBacking {
+    private final Long2ObjectMap<Node> nodes = new Long2ObjectOpenHashMap<>();
+
     @Override
     public @Nullable Node loadNode(long id) {
-      return null;
+      Node node = nodes.get(id);
+      return node == null ? null : node.copy();
     }
 
     @Override
     public void saveNode(Node node) {
-      throw new IllegalStateException("a replayed node was evicted");
+      nodes.put(node.id, node);
     }
 
     @Override

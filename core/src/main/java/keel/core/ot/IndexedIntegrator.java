@@ -84,6 +84,8 @@ public final class IndexedIntegrator implements StepSink {
       prepareBoundary(node, boundary);
     } else if (entry instanceof Entry.Placement placement && kind == EntryKind.TARGET) {
       checkFamily(placement);
+    } else if (entry instanceof Entry.Join join) {
+      prepareJoin(node, join);
     }
     entries.insertEntry(node, entry);
     tree.onEntryInserted(node, kind, entry.id());
@@ -134,6 +136,16 @@ public final class IndexedIntegrator implements StepSink {
     }
     if (dividesChildren) {
       tree.splitChildren(family, boundary, member);
+    }
+  }
+
+  /** Touches the member, whose record is not archived from now on. */
+  private void prepareJoin(Node holder, Entry.Join join) {
+    Node member = touchNode(join.member());
+    if (nodes.getNode(join.family()).textFamily != join.family()
+        || (holder.id != join.family() && holder.id != member.textFamily)) {
+      throw new MalformedDataException(
+          "join " + sites.unpack(join.id()) + " is not in one of the text families that it names");
     }
   }
 

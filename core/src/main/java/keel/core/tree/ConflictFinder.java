@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.SiteTable;
+import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the conflicts that name one node, from the state alone. */
@@ -28,12 +30,19 @@ public final class ConflictFinder {
   private final NodeSource nodes;
   private final SiteTable sites;
   private final Node node;
+  private final NodeText text;
+
+  /** If so, its host has the conflicts of its text, and its deletion hides no text. */
+  private final boolean isJoined;
+
   private final List<Conflict> conflicts = new ArrayList<>();
 
   private ConflictFinder(NodeSource nodes, Node node) {
     this.nodes = nodes;
     this.sites = nodes.sites;
     this.node = node;
+    text = NodeText.of(nodes, node);
+    isJoined = Joins.isJoined(nodes, node);
   }
 
   /** Returns the conflicts of {@code node}, with the dismissed ones. */
@@ -42,8 +51,11 @@ public final class ConflictFinder {
     finder.addMoveConflicts();
     finder.addValueConflicts(EntryKind.LABEL);
     finder.addValueConflicts(EntryKind.ATTRIBUTE);
-    finder.addTextConflicts();
-    finder.addSplitConflict();
+    if (!finder.isJoined) {
+      finder.addTextConflicts();
+      finder.addSplitConflict();
+      finder.addJoinConflict();
+    }
     if (node.state == NodeState.DELETED) {
       finder.addLateEditConflict();
     } else if (node.hasKind(EntryKind.TARGET)) {
@@ -70,6 +82,7 @@ public final class ConflictFinder {
         || node.mayHaveLateEdit
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
+        || node.hasKind(EntryKind.JOIN)
         || (node.hasKind(EntryKind.DELETE) && node.state.isVisible())) {
       return true;
     }
@@ -96,6 +109,9 @@ public final class ConflictFinder {
   /** Returns whether someone has dismissed {@code collision} in the text of {@code member}. */
   public static boolean isDismissed(
       Node member, WordConflicts.Collision collision, SiteTable sites) {
+    if (!member.hasKind(EntryKind.DISMISSAL)) {
+      return false;
+    }
     long fingerprint =
         computeFingerprint(Conflict.Kind.CONCURRENT_TEXT, createWordSides(collision, sites));
     for (Entry.Dismissal dismissal : member.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
@@ -144,14 +160,32 @@ public final class ConflictFinder {
   }
 
   private void addTextConflicts() {
-    TextSlice slice = TextSlice.of(nodes, node);
-    for (WordConflicts.Collision collision : WordConflicts.findCollisions(slice, sites)) {
-      addConflict(
-          Conflict.Kind.CONCURRENT_TEXT,
-          null,
-          collision.from() - slice.start(),
-          collision.to() - slice.start(),
-          createWordSides(collision, sites));
+    int offset = 0;
+    List<Conflict.Side> previousSides = List.of();
+    for (NodeText.Segment segment : text.segments()) {
+      TextSlice slice = segment.slice();
+      for (WordConflicts.Collision collision : WordConflicts.findCollisions(slice, sites)) {
+        if (segment.member().id != node.id && isDismissed(segment.member(), collision, sites)) {
+          continue;
+        }
+        List<Conflict.Side> sides = createWordSides(collision, sites);
+        // A word that was split and joined again collides in both segments.
+        int from =
+            sides.equals(previousSides)
+                ? conflicts.removeLast().from()
+                : offset + collision.from() - slice.start();
+        int to = offset + collision.to() - slice.start();
+        addConflict(Conflict.Kind.CONCURRENT_TEXT, null, from, to, sides);
+        previousSides = sides;
+      }
+      offset += slice.length();
+    }
+  }
+
+  private void addJoinConflict() {
+    List<Conflict.Side> sides = JoinConflicts.findSides(nodes, text);
+    if (!sides.isEmpty()) {
+      addConflict(Conflict.Kind.CONCURRENT_JOIN, sides);
     }
   }
 
@@ -224,6 +258,7 @@ public final class ConflictFinder {
   private void addLateEditConflict() {
     if (!node.mayHaveLateEdit
         && node.textFamily == node.id
+        && !node.hasKind(EntryKind.JOIN)
         && !node.hasKind(EntryKind.TEXT_BOUNDARY)) {
       return;
     }
@@ -235,9 +270,7 @@ public final class ConflictFinder {
       return; // The root of a subtree that was inserted late stands for all of it.
     }
     Map<Long, Conflict.Side> newestBySite = new TreeMap<>();
-    for (long id :
-        Deletions.findLateEdits(node, TextSlice.of(nodes, node).getText(), deletion)
-            .toLongArray()) {
+    for (long id : findLateEdits(deletion).toLongArray()) {
       if (isLayoutAttribute(id)) {
         continue;
       }
@@ -252,6 +285,24 @@ public final class ConflictFinder {
       sides.addAll(newestBySite.values());
       addConflict(Conflict.Kind.EDITED_WHILE_DELETED, sides);
     }
+  }
+
+  private LongArrayList findLateEdits(Node deletion) {
+    if (isJoined) { // The host shows the text and its marks.
+      LongArrayList ids = Deletions.findLateEdits(node, Text.EMPTY, deletion);
+      node.getList(EntryKind.MARK).forEach(mark -> ids.rem(mark.id()));
+      return ids;
+    }
+    LongArrayList ids =
+        Deletions.findLateEdits(node, text.segments().getFirst().slice().getText(), deletion);
+    for (NodeText.Segment segment : text.listJoinedSegments()) {
+      Deletions.addLateText(segment.slice().getText(), deletion, ids);
+      List<Entry> markers = segment.member().getList(EntryKind.DELETE);
+      if (markers.stream().noneMatch(marker -> Deletions.covers(deletion, marker.id()))) {
+        markers.forEach(marker -> ids.add(marker.id()));
+      }
+    }
+    return ids;
   }
 
   private boolean isLayoutAttribute(long entryId) {

@@ -21,7 +21,14 @@ final class DeleteContext {
   /** The highest of the latest ids that have one site; {@link #counters} may lack it. */
   private long latestId = PackedIds.NONE;
 
-  void addNode(Node node, Text text) {
+  /** Also covers the nodes that are joined to the node of {@code text}. */
+  void addNode(NodeText text) {
+    for (NodeText.Segment segment : text.segments()) {
+      addMember(segment.member(), segment.slice().family().text);
+    }
+  }
+
+  private void addMember(Node node, Text text) {
     for (Entry entry : node.getEntries()) {
       addId(entry.id());
     }

@@ -150,6 +150,12 @@ final class Deletions {
         ids.add(entry.id());
       }
     }
+    addLateText(text, deletion, ids);
+    return ids;
+  }
+
+  /** Adds to {@code ids} an id of each run of {@code text} that the deleter did not see. */
+  static void addLateText(Text text, Node deletion, LongArrayList ids) {
     if (!text.isInitial()) {
       for (Run run : text.getRuns()) {
         if (run.getSiteIndex() != SiteTable.INITIAL_SITE && !covers(deletion, run.getNewestId())) {
@@ -157,7 +163,6 @@ final class Deletions {
         }
       }
     }
-    return ids;
   }
 
   private static boolean isUnmoved(Node node) {
@@ -165,7 +170,7 @@ final class Deletions {
   }
 
   /** The deleter saw all moves of the node, and saw the node under the placement now in effect. */
-  private static boolean isObserved(Node node, Node deletion) {
+  static boolean isObserved(Node node, Node deletion) {
     Entry seen = null;
     for (Entry entry : node.getEntries()) {
       if (entry.kind() == EntryKind.INITIAL) {

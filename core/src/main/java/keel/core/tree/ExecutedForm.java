@@ -1,6 +1,9 @@
 package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,7 +18,6 @@ import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
 
 /**
  * Turns the open transaction into plain operations on the visible tree, at this peer's indexes. An
@@ -26,9 +28,9 @@ import keel.core.state.Text;
  * deleted last, after their survivors have left.
  */
 public final class ExecutedForm {
-  /** Names the current text of a member, so that a client can edit against it. */
+  /** Names the current text of a node, so that a client can edit against it. */
   public interface RevisionIssuer {
-    String issueRevision(long member, TextSlice slice);
+    String issueRevision(NodeText text);
   }
 
   private record Arrival(Node node, Node parent, int depth) {}
@@ -42,6 +44,9 @@ public final class ExecutedForm {
   /** The child lists that a client holds after the changes so far. */
   private final Long2ObjectOpenHashMap<ClientChildList> clientChildren =
       new Long2ObjectOpenHashMap<>();
+
+  /** The nodes that have been compared because a join may have changed their text. */
+  private final LongSet comparedHosts = new LongOpenHashSet(0);
 
   private ExecutedForm(NodeTable nodes, RevisionIssuer revisions) {
     this.after = nodes;
@@ -140,7 +145,7 @@ public final class ExecutedForm {
     return new TreeChange.Insert(
         NodeViews.createView(after, node),
         index,
-        revisions.issueRevision(node.id, TextSlice.of(after, node)));
+        revisions.issueRevision(NodeText.of(after, node)));
   }
 
   private ClientChildList getClientChildren(long parent) {
@@ -171,35 +176,48 @@ public final class ExecutedForm {
         });
   }
 
-  private void addTextChanges(Node oldFamily, Node family) {
-    if (family.textFamily != family.id
-        || (oldFamily.text.length() == 0 && family.text.length() == 0)) {
+  private void addTextChanges(Node old, Node node) {
+    if (Joins.hasJoinInFamily(after, node)) {
+      LongArrayList members = TextMembers.listChanged(old, node, sites);
+      members.add(node.id); // Its state decides whether it is joined.
+      for (long member : members.toLongArray()) {
+        addHostChanges(Joins.findHost(before, member));
+        addHostChanges(Joins.findHost(after, member));
+      }
+    } else if (node.textFamily == node.id && (old.text.length() > 0 || node.text.length() > 0)) {
+      TextMembers.listChanged(old, node, sites).forEach(this::addShownTextChanges);
+    }
+  }
+
+  private void addHostChanges(long host) {
+    if (comparedHosts.add(host)) {
+      addShownTextChanges(host);
+    }
+  }
+
+  private void addShownTextChanges(long id) {
+    Node old = before.findVisibleNode(id);
+    Node node = after.findVisibleNode(id);
+    if (old == null || node == null) {
       return;
     }
-    for (long member : TextMembers.listChanged(oldFamily, family, sites).toLongArray()) {
-      if (before.findVisibleNode(member) == null || after.findVisibleNode(member) == null) {
-        continue;
-      }
-      TextSlice oldSlice = TextSlice.of(oldFamily, member, sites);
-      TextSlice slice = TextSlice.of(family, member, sites);
-      Text text = slice.getText();
-      List<TextDifference> splices = TextDifference.compute(oldSlice.getText(), text, sites);
-      String revision = "";
-      if (!splices.isEmpty()) {
-        revisions.issueRevision(member, oldSlice); // A client may be typing against it.
-        revision = revisions.issueRevision(member, slice);
-      }
-      for (TextDifference splice : splices) {
-        String inserted =
-            text.substring(splice.newIndex(), splice.newIndex() + splice.insertCount());
-        changes.add(
-            new TreeChange.Splice(
-                sites.unpack(member), splice.newIndex(), splice.deleteCount(), inserted, revision));
-      }
-      List<Mark> marks = slice.getMarks(sites);
-      if (!marks.equals(oldSlice.getMarks(sites))) {
-        changes.add(new TreeChange.SetMarks(sites.unpack(member), marks));
-      }
+    NodeText oldText = NodeText.of(before, old);
+    NodeText text = NodeText.of(after, node);
+    List<TextDifference> splices = oldText.computeSplices(text, sites);
+    String revision = "";
+    if (!splices.isEmpty()) {
+      revisions.issueRevision(oldText); // A client may be typing against it.
+      revision = revisions.issueRevision(text);
+    }
+    for (TextDifference splice : splices) {
+      String inserted = text.substring(splice.newIndex(), splice.newIndex() + splice.insertCount());
+      changes.add(
+          new TreeChange.Splice(
+              sites.unpack(id), splice.newIndex(), splice.deleteCount(), inserted, revision));
+    }
+    List<Mark> marks = text.getMarks(sites);
+    if (!marks.equals(oldText.getMarks(sites))) {
+      changes.add(new TreeChange.SetMarks(sites.unpack(id), marks));
     }
   }
 }

@@ -80,7 +80,7 @@ final class LivenessResolver {
         if (isParentPrepared) {
           pendingNodeSink.accept(node);
         }
-        context.addNode(node, nodes.getTextFamily(node).text);
+        context.addNode(NodeText.of(nodes, node));
         ChildLists.pushChildren(node, ids);
       }
     }

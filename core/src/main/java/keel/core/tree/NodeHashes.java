@@ -3,7 +3,6 @@ package keel.core.tree;
 import keel.core.Hashes;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes that are the same on all peers that hold the same edits. */
@@ -25,12 +24,6 @@ public final class NodeHashes {
       change += hashText(node, sites) - (before == null ? 0 : hashText(before, sites));
     }
     return change;
-  }
-
-  /** Returns the revision of {@code text} in {@code node}: a hash of its characters' identities. */
-  public static String getRevision(long node, Text text, SiteTable sites) {
-    long hash = Hashes.combine(sites.hashId(node), text.hashIdentities(sites));
-    return Long.toString(hash >>> 1, Character.MAX_RADIX);
   }
 
   private static long hashPosition(Node node, SiteTable sites) {

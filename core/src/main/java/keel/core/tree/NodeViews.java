@@ -20,15 +20,15 @@ public final class NodeViews {
   }
 
   public static NodeView createView(NodeSource nodes, Node node, @Nullable Id parent) {
-    TextSlice slice = TextSlice.of(nodes, node);
+    NodeText text = NodeText.of(nodes, node);
     return new NodeView(
         nodes.sites.unpack(node.id),
         parent,
         node.type,
         getLabel(node),
-        slice.getCharacters(),
+        text.getCharacters(),
         getAttributes(node),
-        slice.getMarks(nodes.sites),
+        text.getMarks(nodes.sites),
         node.state);
   }
 

@@ -44,18 +44,15 @@ public record TextDifference(int oldIndex, int deleteCount, int newIndex, int in
     }
   }
 
-  /**
-   * Returns the slices of {@code parallel} at the indexes where {@code text} has a character of
-   * {@code other}.
-   */
-  public static List<Text> findCommonParts(Text text, Text other, Text parallel, SiteTable sites) {
+  /** Returns the slices of {@code text} whose characters {@code other} has too. */
+  public static List<Text> findCommonParts(Text text, Text other, SiteTable sites) {
     List<Text> parts = new ArrayList<>();
     int start = 0;
     for (TextDifference difference : compute(text, other, sites)) {
-      parts.add(parallel.slice(start, difference.oldIndex()));
+      parts.add(text.slice(start, difference.oldIndex()));
       start = difference.oldIndex() + difference.deleteCount();
     }
-    parts.add(parallel.slice(start, text.length()));
+    parts.add(text.slice(start, text.length()));
     parts.removeIf(part -> part.length() == 0);
     return parts;
   }

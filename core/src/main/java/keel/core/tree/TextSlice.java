@@ -37,6 +37,10 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
     return members;
   }
 
+  public int length() {
+    return end - start;
+  }
+
   public Text getText() {
     return family.text.slice(start, end);
   }

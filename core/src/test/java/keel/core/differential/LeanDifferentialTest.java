@@ -39,6 +39,7 @@ class LeanDifferentialTest {
             "insert ORIGIN",
             "insert CHILD_BOUNDARY",
             "insert TEXT_BOUNDARY",
+            "insert JOIN",
             "remove DELETE",
             "no-op",
             "retained",

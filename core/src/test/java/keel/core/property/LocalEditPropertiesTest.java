@@ -97,6 +97,12 @@ class LocalEditPropertiesTest {
     if (operation instanceof Operation.Undo) {
       return; // It names what its edit named.
     }
+    if (operation instanceof Operation.JoinText(Id node, Id target)) {
+      assertThat(document.getNode(node).state()).isEqualTo(NodeState.DELETED);
+      assertThat(document.getNode(target).text())
+          .isEqualTo(findText(before, target) + findText(before, node));
+      return;
+    }
     List<Id> unmovedOrder = new ArrayList<>();
     for (NodeView old : before) {
       NodeView current = document.getNode(old.id());

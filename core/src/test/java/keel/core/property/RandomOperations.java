@@ -87,12 +87,25 @@ public record RandomOperations(Random random) {
       return kind < 18 ? new Operation.Restore(node.id()) : null;
     }
     List<Id> children = document.getChildren(node.id());
-    if (kind < 19) {
+    if (kind == 15) {
+      return createJoin(document, node);
+    }
+    if (kind < 18) {
       return children.isEmpty()
           ? null
           : new Operation.Split(node.id(), pickElement(children), createWord());
     }
     return new Operation.SplitText(node.id(), random.nextInt(node.text().length() + 1), null);
+  }
+
+  /** Returns null unless the live {@code node} follows a live sibling or parent. */
+  static Operation createJoin(DocumentView document, NodeView node) {
+    List<Id> siblings = document.getChildren(node.parent());
+    int index = siblings.indexOf(node.id());
+    Id target = index == 0 ? node.parent() : siblings.get(index - 1);
+    return document.getNode(target).state() == NodeState.LIVE
+        ? new Operation.JoinText(node.id(), target)
+        : null;
   }
 
   /** Returns null if {@code kind}, from 20 to 29, has no valid operation on {@code node}. */

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -28,6 +29,7 @@ final class RecomputedTree {
   private final Map<Long, List<Entry.Placement>> candidates = new TreeMap<>();
   private final Map<Long, List<Long>> children = new TreeMap<>();
   private final Map<Long, StringBuilder> texts = new TreeMap<>();
+  private final Map<Long, List<Long>> joinedNodes = new TreeMap<>();
   private final Set<Long> liveNodes = new HashSet<>();
   private final Set<Long> visibleNodes = new HashSet<>();
 
@@ -66,6 +68,7 @@ final class RecomputedTree {
         visibleNodes.addAll(getPath(node));
       }
     }
+    addJoins();
   }
 
   /** Returns the lines of {@link Dumps#describeStructure} for the subtree of {@code node}. */
@@ -81,14 +84,70 @@ final class RecomputedTree {
             sites.unpack(node),
             parent == PackedIds.NONE ? null : sites.unpack(parent),
             nodeState,
-            texts.getOrDefault(node, new StringBuilder()).toString()));
+            getShownText(node, node)));
     children.getOrDefault(node, List.of()).stream()
-        .sorted(
-            (a, b) ->
-                OrderKeys.compare(
-                    candidates.get(a).getFirst().key(), candidates.get(b).getFirst().key(), sites))
+        .sorted(this::comparePositions)
         .forEach(child -> lines.addAll(describeStructure(child)));
     return lines;
+  }
+
+  /** Returns the text of {@code member}, and then that of each node joined to it but the host. */
+  private String getShownText(long member, long host) {
+    return texts.getOrDefault(member, new StringBuilder())
+        + joinedNodes.getOrDefault(member, List.of()).stream()
+            .filter(joined -> joined != host)
+            .sorted(this::comparePositions)
+            .map(joined -> getShownText(joined, host))
+            .collect(Collectors.joining());
+  }
+
+  private int comparePositions(long first, long second) {
+    return OrderKeys.compare(
+        candidates.get(first).getFirst().key(), candidates.get(second).getFirst().key(), sites);
+  }
+
+  private void addJoins() {
+    Map<Long, Long> textFamilies = new TreeMap<>();
+    Map<Long, List<Entry.Join>> joins = new TreeMap<>();
+    for (long holder : candidates.keySet()) {
+      listTextMembers(holder).stream().skip(1).forEach(member -> textFamilies.put(member, holder));
+    }
+    for (long holder : candidates.keySet()) {
+      for (Entry.Join join : getEntries(holder, Entry.Join.class)) {
+        if (textFamilies.getOrDefault(join.member(), join.member()) == holder) {
+          joins.computeIfAbsent(join.member(), _ -> new ArrayList<>()).add(join);
+        }
+      }
+    }
+    joins.forEach(
+        (member, candidateJoins) -> {
+          List<Entry.DeleteMarker> markers = getEntries(member, Entry.DeleteMarker.class);
+          Set<Long> markerIds = markers.stream().map(Entry::id).collect(Collectors.toSet());
+          candidateJoins.removeIf(join -> !markerIds.contains(join.markerId()));
+          candidateJoins.forEach(join -> markerIds.remove(join.markerId()));
+          if (!markers.isEmpty()
+              && markerIds.isEmpty()
+              && !visibleNodes.contains(member)
+              && isObserved(member, markers)) {
+            Entry.Join join = candidateJoins.getLast();
+            List<Long> members = listTextMembers(join.family());
+            members.add(PackedIds.NONE);
+            joinedNodes
+                .computeIfAbsent(
+                    members.get(members.indexOf(join.nextMember()) - 1), _ -> new ArrayList<>())
+                .add(member);
+          }
+        });
+  }
+
+  private List<Long> listTextMembers(long family) {
+    List<Long> members = new ArrayList<>(List.of(family));
+    for (Entry.Boundary boundary : getEntries(family, Entry.Boundary.class)) {
+      if (boundary.kind() == EntryKind.TEXT_BOUNDARY) {
+        members.add(boundary.member());
+      }
+    }
+    return members;
   }
 
   private void addTexts(long family, List<Entry> characters) {

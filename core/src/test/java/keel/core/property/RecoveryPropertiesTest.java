@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MemoryNodeStore;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.document.CachingView;
 import keel.core.document.Document;
 import keel.core.history.DeletedSubtree;
 import keel.core.history.EditSplitter;
@@ -32,7 +36,13 @@ class RecoveryPropertiesTest {
           Document document = history.replicas.getFirst().document;
           MemoryArea area = document.createSnapshot().getMemoryArea();
           List<Id> listed = readPages(cursor -> area.listSubtrees(cursor, 2));
-          assertThat(listed).containsExactlyInAnyOrderElementsOf(document.listMemoryRoots());
+          CachingView view = new CachingView(document);
+          Predicate<Id> isJoined = id -> !view.findTextHost(id).equals(id);
+          assertThat(listed)
+              .isSubsetOf(document.listMemoryRoots())
+              .containsAll(document.listMemoryRoots().stream().filter(isJoined.negate()).toList())
+              .doesNotHaveDuplicates()
+              .noneMatch(id -> isJoined.test(id) && document.getChildren(id).isEmpty());
           MemoryArea other = history.replicas.getLast().document.createSnapshot().getMemoryArea();
           assertThat(readPages(cursor -> other.listSubtrees(cursor, 100))).isEqualTo(listed);
 
@@ -40,6 +50,7 @@ class RecoveryPropertiesTest {
           for (Id root : listed) {
             List<NodeView> nodes = new ArrayList<>();
             document.walkSubtree(root, (node, _) -> nodes.add(node));
+            nodes.removeIf(node -> isJoined.test(node.id()));
             if (nodes.stream()
                 .anyMatch(node -> (node.label() + "|" + node.text()).contains("b c"))) {
               expected.add(root);
@@ -95,7 +106,7 @@ class RecoveryPropertiesTest {
       if (version != null) {
         versions.add(version);
       }
-      if (stepwise.getVersion().contains(id)) {
+      if (stepwise.getVersion().contains(id) && !hasOverriddenJoin(stepwise, replica, id)) {
         assertSameContent(stepwise.getNode(id), versions.getLast());
       }
     }
@@ -112,6 +123,19 @@ class RecoveryPropertiesTest {
     assertSameContent(replica.document.getNode(id), earlier);
     assertThat(Set.copyOf(replica.document.getNode(id).marks()))
         .isEqualTo(Set.copyOf(earlier.marks()));
+  }
+
+  /** A version shows a join as its author asked for it, even if the tree overrides it. */
+  private static boolean hasOverriddenJoin(Document document, Replica replica, Id id) {
+    List<Id> sources = replica.document.createSnapshot().startHistory(id).listSourceNodes();
+    return sources.size() > 1
+        && sources.stream()
+            .filter(document.getVersion()::contains)
+            .anyMatch(
+                source ->
+                    document.getNode(source).state() == NodeState.RETAINED
+                        || document.getConflicts(source).stream()
+                            .anyMatch(conflict -> conflict.kind() == Conflict.Kind.REJECTED_MOVE));
   }
 
   private static void assertSameContent(NodeView node, NodeVersion version) {

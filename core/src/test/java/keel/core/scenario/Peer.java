@@ -137,6 +137,10 @@ final class Peer {
         new Operation.SplitText(getId(node), getText(node).indexOf(tail), null), List.of(sibling));
   }
 
+  Id joinText(String node, String target) {
+    return apply(new Operation.JoinText(getId(node), getId(target)));
+  }
+
   Id spliceText(String node, int offset, int deleteCount, String insert) {
     return apply(new Operation.Splice(getId(node), offset, deleteCount, insert, null));
   }

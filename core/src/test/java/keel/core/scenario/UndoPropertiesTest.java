@@ -1,7 +1,6 @@
 package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import keel.core.Id;
-import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeView;
@@ -83,7 +81,7 @@ class UndoPropertiesTest {
   }
 
   @Test
-  void undoOutOfOrderIsRefusedIfItWouldRestoreTextBehindItsRightNeighbour() {
+  void undoOutOfOrderRestoresTextBeforeItsRightNeighbourAfterAnUndoneSplit() {
     Peer peer = createPeer();
     Id node = getParagraph(peer, 0);
     peer.apply(new Operation.Splice(node, 1, 2, "", null));
@@ -94,11 +92,8 @@ class UndoPropertiesTest {
     peer.apply(new Operation.SplitText(node, 0, null));
     peer.undoEdit(replacement);
     peer.undoEdit(split);
-    List<Object> state = peer.describeState();
-    assertThatThrownBy(() -> peer.undoEdit(deletion))
-        .isInstanceOf(InvalidOperationException.class)
-        .hasMessageContaining("cannot be restored between its neighbours");
-    assertThat(peer.describeState()).isEqualTo(state);
+    peer.undoEdit(deletion);
+    assertThat(describeParagraphs(peer)).containsExactly("[]", "aB[]");
   }
 
   @Test
@@ -153,6 +148,7 @@ class UndoPropertiesTest {
         redoStack.clear();
         log.add(describeParagraphs(peer));
       }
+      assertThat(peer.describeConflicts()).as("seed %d: %s", seed, log).isEmpty();
     }
   }
 
@@ -190,6 +186,16 @@ class UndoPropertiesTest {
     String type = random.nextBoolean() ? "x" : "y";
     Operation replacement = new Operation.Splice(node, from, to - from, text, null);
     Operation split = new Operation.SplitText(node, from, null);
+    int index = paragraphs.indexOf(node);
+    int choice = random.nextInt(10);
+    if (choice < 2 && index > 0) {
+      return new Operation[] {new Operation.JoinText(node, paragraphs.get(index - 1))};
+    } else if (choice == 2) {
+      NodeContent content = NodeContent.of("para", "", text);
+      return new Operation[] {
+        new Operation.Insert(peer.document.getRootId(), new Position.After(node), content)
+      };
+    }
     return switch (random.nextInt(from < to ? 9 : 5)) {
       case 0, 1 -> new Operation[] {split};
       case 2 -> new Operation[] {replacement, split};

@@ -25,11 +25,11 @@ final class OperationParser {
   static final int MAX_NODE_DEPTH = 1000;
 
   private static final String OPERATIONS =
-      "insert, delete, restore, move, relabel, split, splitText, text, setAttribute, addMark,"
-          + " removeMark, undo, dismiss";
+      "insert, delete, restore, move, relabel, split, splitText, joinText, text, setAttribute,"
+          + " addMark, removeMark, undo, dismiss";
   private static final String FIELDS =
-      "op, node, parent, after, at, label, offset, delete, insert, revision, name, value, from,"
-          + " to, type, attributes, edit, conflict";
+      "op, node, parent, after, at, target, label, offset, delete, insert, revision, name, value,"
+          + " from, to, type, attributes, edit, conflict";
 
   private final JsonReader reader;
   private final Id rootId;
@@ -58,7 +58,7 @@ final class OperationParser {
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       Object value =
           switch (name) {
-            case "op", "parent", "at", "name", "edit", "conflict" -> reader.readString();
+            case "op", "parent", "at", "target", "name", "edit", "conflict" -> reader.readString();
             case "after", "label", "insert", "revision", "value" -> reader.readNullableString();
             case "offset", "delete", "from", "to" -> reader.readClampedInt();
             case "type" -> NodeJson.readType(reader);
@@ -87,6 +87,7 @@ final class OperationParser {
           new Operation.Split(takeId("node"), takeId("at"), takeNullableString("label"));
       case "splitText" ->
           new Operation.SplitText(takeId("node"), takeInt("offset"), takeRevision());
+      case "joinText" -> new Operation.JoinText(takeId("node"), takeId("target"));
       case "text" -> createSplice();
       case "setAttribute" -> createSetAttribute();
       case "addMark" -> {

@@ -36,7 +36,7 @@ final class PageView extends CachingView {
     super(document);
     this.requestedStarts = requestedStarts;
     this.windowSize = windowSize;
-    for (Id id = focus; id != null; ) {
+    for (Id id = focus == null ? null : findTextHost(focus); id != null; ) {
       NodeView node = getNode(id);
       id = node.parent();
       if (id != null) {

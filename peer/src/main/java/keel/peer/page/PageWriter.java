@@ -55,9 +55,9 @@ public final class PageWriter {
             document, focus != null && isKnown(focus) ? focus : null, windowStarts, windowSize);
   }
 
-  /** Writes the section that holds {@code id}, and the text families of {@code extraNodes}. */
+  /** Writes the section that holds {@code id}, and the nodes with text of {@code extraNodes}. */
   public void writePage(JsonGenerator json, Id id, List<Id> extraNodes) throws IOException {
-    NodeView section = findSection(id);
+    NodeView section = findSection(view.findTextHost(id));
     json.writeStringField("section", section.id().toString());
     json.writeArrayFieldStart("ancestors");
     for (Id ancestor = section.parent(); ancestor != null; ) {
@@ -82,13 +82,13 @@ public final class PageWriter {
       json.writeEndObject();
     }
     for (Id extra : extraNodes) {
-      writeFamily(json, extra);
+      writeRelatedNodes(json, extra);
     }
     json.writeEndArray();
   }
 
-  private void writeFamily(JsonGenerator json, Id id) throws IOException {
-    for (Id member : isKnown(id) ? view.listTextMembers(id) : List.<Id>of()) {
+  private void writeRelatedNodes(JsonGenerator json, Id id) throws IOException {
+    for (Id member : isKnown(id) ? view.listRelatedTextNodes(id) : List.<Id>of()) {
       if (!writtenNodes.contains(member)) {
         beginNode(json, view.getNode(member));
         json.writeStringField("section", findSection(member).id().toString());
@@ -131,12 +131,15 @@ public final class PageWriter {
       json.writeBooleanField("isSection", true);
     }
     json.writeStringField("revision", document.getRevision(node.id()));
-    String family = view.getTextFamily(node.id()).toString();
-    json.writeStringField("family", family);
+    List<Id> joined = view.listJoinedNodes(node.id());
+    if (!joined.isEmpty()) {
+      NodeJson.writeIds(json, "joined", joined);
+    }
     json.writeArrayFieldStart("runs");
     for (CharacterRun run : view.listCharacterRuns(node.id())) {
       json.writeStartObject();
-      json.writeStringField("source", run.site() == 0 ? family : formatSite(run.site()));
+      json.writeStringField(
+          "source", run.site() == 0 ? run.family().toString() : formatSite(run.site()));
       json.writeNumberField("start", run.start());
       json.writeNumberField("length", run.length());
       json.writeEndObject();

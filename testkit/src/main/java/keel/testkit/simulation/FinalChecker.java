@@ -239,6 +239,7 @@ record FinalChecker(Simulation simulation) {
       case REJECTED_MOVE -> simulation.countBranch(Branch.MOVE_REJECTED_FOR_CYCLE);
       case MOVED_WHILE_DELETED -> simulation.countBranch(Branch.MOVE_SURVIVED_DELETE);
       case CONCURRENT_SPLIT -> simulation.countBranch(Branch.CONCURRENT_SPLIT);
+      case CONCURRENT_JOIN -> simulation.countBranch(Branch.CONCURRENT_JOIN);
       case CONCURRENT_TEXT -> simulation.countBranch(Branch.CONCURRENT_TEXT);
       default -> {}
     }

@@ -99,7 +99,15 @@ public record OperationGenerator(RandomGenerator random) {
     if (node.state() != NodeState.LIVE) {
       return new Operation.Restore(id);
     }
-    if (kind < 19) {
+    if (kind == 15) {
+      List<Id> siblings = document.getChildren(node.parent());
+      int index = siblings.indexOf(id);
+      Id target = index == 0 ? node.parent() : siblings.get(index - 1);
+      return document.getNode(target).state() == NodeState.LIVE
+          ? new Operation.JoinText(id, target)
+          : null;
+    }
+    if (kind < 18) {
       List<Id> children = document.getChildren(id);
       return children.isEmpty() ? null : new Operation.Split(id, pickElement(children), null);
     }

@@ -33,6 +33,7 @@ class RequestFuzzTest {
           "{'op':'restore','node':@}",
           "{'op':'relabel','node':@,'label':$}",
           "{'op':'split','node':@,'at':@}",
+          "{'op':'joinText','node':@,'target':@}",
           "{'op':'splitText','node':@,'offset':#}",
           "{'op':'text','node':@,'offset':#,'delete':#,'insert':$}",
           "{'op':'text','node':@,'offset':#,'insert':$,'revision':$}",

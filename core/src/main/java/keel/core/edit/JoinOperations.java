@@ -1,0 +1,131 @@
+package keel.core.edit;
+
+import java.util.List;
+import keel.core.InvalidOperationException;
+import keel.core.NodeState;
+import keel.core.Position;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeTable;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import keel.core.tree.NodeText.Segment;
+
+/** Joins the text of a node to the one before it; see {@link Joins}. A restore reverts that. */
+final class JoinOperations {
+  private final EditContext edit;
+  private final NodeTable nodes;
+  private final MoveOperations moves;
+
+  JoinOperations(EditContext edit, MoveOperations moves) {
+    this.edit = edit;
+    this.nodes = edit.nodes;
+    this.moves = moves;
+  }
+
+  /** Does nothing if {@code target} shows the text of {@code node} already. */
+  void joinText(Node node, Node target) {
+    Node host = nodes.getNode(Joins.findHost(nodes, target.id));
+    if (node.id != host.id && Joins.findHost(nodes, node.id) == host.id) {
+      return;
+    }
+    Arguments.checkLive(node, edit.sites);
+    Arguments.checkLive(host, edit.sites);
+    if (nodes.getParent(node) == null || findPredecessor(node).id != host.id) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_RANGE,
+          "target "
+              + edit.sites.unpack(target.id)
+              + " is neither the previous sibling of node "
+              + edit.sites.unpack(node.id)
+              + " nor the parent of which it is the first child");
+    }
+    applyJoin(node, host);
+  }
+
+  /**
+   * Reverts a split or repeats a join. Does nothing unless the node before {@code node} still shows
+   * text of {@code family}, so it keeps what others have moved or inserted between them.
+   */
+  void rejoinText(Node node, long family) {
+    if (node.state != NodeState.LIVE) {
+      return;
+    }
+    Node target = findPredecessor(node);
+    if (target.state == NodeState.LIVE
+        && NodeText.of(nodes, target).segments().stream()
+            .anyMatch(segment -> segment.member().textFamily == family)) {
+      applyJoin(node, target);
+    }
+  }
+
+  /**
+   * Makes {@code sibling} show all of {@code tail}, the segments that followed its split point. A
+   * boundary takes along only what was joined to the member that it divides, and concurrent joins
+   * can attach several nodes to an earlier member.
+   */
+  void moveTail(Node sibling, List<Segment> tail) {
+    NodeText text = NodeText.of(nodes, sibling);
+    while (text.segments().size() <= tail.size()) {
+      Node member = tail.get(text.segments().size() - 1).member();
+      Node family = nodes.getTextFamily(member);
+      for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
+        if (join.member() == member.id && member.findEntry(join.markerId()) >= 0) {
+          edit.removeEntry(family.id, join.id());
+          insertJoin(member, join.markerId(), text);
+        }
+      }
+      text = NodeText.of(nodes, sibling);
+    }
+  }
+
+  private void applyJoin(Node node, Node target) {
+    if (node.hasKind(EntryKind.DELETE)) { // The marker that a move overrode would hide the text.
+      moves.placeNode(node, node.placement.family(), node.placement.key());
+    }
+    moveChildren(node, target);
+    NodeText text = NodeText.of(nodes, target);
+    insertJoin(node, moves.deleteNode(node), text);
+    for (Entry.JoinMarker marker : target.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
+      if (text.findSegment(marker.member()) < 0) {
+        edit.removeEntry(target.id, marker.id());
+      }
+    }
+    edit.insertEntry(
+        target.id, new Entry.JoinMarker(edit.createId(), target.getEntries()[0].id(), node.id));
+  }
+
+  /** Keeps the document order, also if {@code target} is the parent. */
+  private void moveChildren(Node node, Node target) {
+    boolean isParent = nodes.getOwner(node.placement).id == target.id;
+    Node previous = node;
+    while (node.getChildCount() > 0) {
+      Node child = nodes.getNode(node.getChild(0));
+      moves.moveNode(
+          child,
+          target,
+          isParent ? new Position.After(edit.sites.unpack(previous.id)) : Position.LAST);
+      previous = child;
+    }
+  }
+
+  private void insertJoin(Node member, long markerId, NodeText target) {
+    Segment last = target.segments().getLast();
+    Node family = last.slice().family();
+    long nextMember = Joins.findNextMember(family, last.member().id);
+    edit.insertEntry(
+        family.id, new Entry.Join(edit.createId(), member.id, markerId, family.id, nextMember));
+    if (member.textFamily != family.id) {
+      edit.insertEntry(
+          member.textFamily,
+          new Entry.Join(edit.createId(), member.id, markerId, family.id, nextMember));
+    }
+  }
+
+  /** Returns the previous visible sibling of the live {@code node}, or else its parent. */
+  private Node findPredecessor(Node node) {
+    Node sibling = moves.findPreviousSibling(node);
+    return sibling != null ? sibling : nodes.getOwner(node.placement);
+  }
+}

@@ -1,0 +1,82 @@
+package keel.core.tree;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import keel.core.Conflict;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
+import keel.core.state.SiteTable;
+
+/**
+ * Finds the joins that put text where another author did not expect it: the node was also joined to
+ * another target, the target was moved, or a sibling was placed between the two.
+ */
+final class JoinConflicts {
+  private final NodeSource nodes;
+  private final SiteTable sites;
+  private final Node host;
+  private final Set<Conflict.Side> sides = new LinkedHashSet<>();
+
+  private JoinConflicts(NodeSource nodes, Node host) {
+    this.nodes = nodes;
+    this.sites = nodes.sites;
+    this.host = host;
+  }
+
+  /** Returns the sides of the one conflict about the joins in {@code text}, or none. */
+  static List<Conflict.Side> findSides(NodeSource nodes, NodeText text) {
+    if (text.segments().size() == 1 || !text.getNode().state.isVisible()) {
+      return List.of();
+    }
+    JoinConflicts finder = new JoinConflicts(nodes, text.getNode());
+    text.listJoinedSegments().forEach(segment -> finder.addCompetingJoins(segment.member()));
+    for (Entry.JoinMarker marker : finder.host.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
+      int index = text.findSegment(marker.member());
+      if (index > 0) {
+        finder.addUnseenPlacements(marker, text.segments().get(index).member());
+      }
+    }
+    return new ArrayList<>(finder.sides);
+  }
+
+  private void addCompetingJoins(Node member) {
+    List<Entry.Join> joins = Joins.listCandidates(nodes, member);
+    if (joins.stream().anyMatch(join -> !Joins.hasSameTarget(join, joins.getLast()))) {
+      joins.reversed().forEach(join -> addJoinSide(join.id(), member));
+    }
+  }
+
+  /** A move removes the markers that it saw, and a later sibling follows the joined members. */
+  private void addUnseenPlacements(Entry.JoinMarker marker, Node member) {
+    Entry.Placement first = (Entry.Placement) host.getEntries()[0];
+    if (marker.placementId() != first.id()) {
+      addJoinSide(marker.id(), member);
+      addSide(Conflict.Action.MOVE, first.id(), nodes.getOwner(host.placement).id);
+    } else if (member.placement.family() == host.placement.family()) {
+      Node parent = nodes.getOwner(host.placement);
+      for (int index = parent.findChild(host.id) + 1; index < parent.getChildCount(); index++) {
+        Node sibling = nodes.getNode(parent.getChild(index));
+        if (OrderKeys.compare(sibling.placement.key(), member.placement.key(), sites) > 0) {
+          break;
+        }
+        if (sibling.state.isVisible()) {
+          addJoinSide(marker.id(), member);
+          addSide(Conflict.Action.INSERT, sibling.placement.id(), sibling.id);
+        }
+      }
+    }
+  }
+
+  private void addJoinSide(long entryId, Node member) {
+    addSide(Conflict.Action.JOIN, entryId, member.id);
+  }
+
+  private void addSide(Conflict.Action action, long entryId, long target) {
+    sides.add(new Conflict.Side(action, sites.unpack(entryId), null, sites.unpack(target)));
+  }
+}

@@ -1,0 +1,296 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.Operation;
+import keel.core.history.NodeHistory;
+import keel.core.history.NodeVersion;
+import org.junit.jupiter.api.Test;
+
+/** A join of two paragraphs against each concurrent edit of them: every character shows once. */
+class JoinTest {
+  private static final String TREE = "P(p'Open it. ' q'Set 50 Nm. ' r'Close it.')";
+  private static final Consumer<Peer> JOIN = peer -> peer.joinText("q", "p");
+
+  @Test
+  void twoEqualJoinsShowTheTextOnce() {
+    joinAgainst(JOIN)
+        .assertConvergesTo("P(p'Open it. Set 50 Nm. ' r'Close it.')")
+        .assertConflicts();
+  }
+
+  @Test
+  void editsAfterTwoEqualJoinsMerge() {
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.replaceText("p", "50", "55")))
+        .editOffline(JOIN.andThen(peer -> peer.replaceText("p", "it. Set", "it, set")))
+        .assertConvergesTo("P(p'Open it, set 55 Nm. ' r'Close it.')")
+        .assertConflicts();
+  }
+
+  @Test
+  void twoUndoneSplitsShowTheTextOnce() {
+    Consumer<Peer> script = peer -> peer.undoEdit(peer.splitText("q", "50", "x"));
+    Scenario.parseTree(TREE)
+        .editOffline(script)
+        .editOffline(script)
+        .assertConvergesTo(TREE)
+        .assertConflicts();
+  }
+
+  @Test
+  void concurrentTypingDeletingAndMarkingApplyToTheJoinedText() {
+    joinAgainst(
+            peer -> {
+              peer.spliceText("p", 9, 0, "Wait. ");
+              peer.replaceText("q", " Nm", "");
+              peer.spliceText("q", 0, 0, "Then: ");
+              peer.addMark("q", "50", "b");
+            })
+        .assertConvergesTo("P(p'Open it. Wait. Then: Set 50. ' r'Close it.')")
+        .assertConflicts()
+        .forEachOutcome(
+            peers -> assertThat(peers.getFirst().describeMarks("p")).containsExactly("b:50"));
+  }
+
+  @Test
+  void concurrentChangesOfAJoinedWordConflictAtItsNewOffset() {
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.spliceText("p", 14, 1, "5")))
+        .editOffline(peer -> peer.spliceText("q", 4, 1, "6"))
+        .assertConflicts("concurrent_text:p")
+        .forEachOutcome(
+            peers -> {
+              Conflict conflict = peers.getFirst().document.listConflicts().getFirst();
+              assertThat(peers.getFirst().getText("p").substring(conflict.from(), conflict.to()))
+                  .isEqualTo("65");
+            });
+  }
+
+  @Test
+  void typingAtTheStartOfTheJoinedTextConflictsWithAChangeOfItsFirstWord() {
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.spliceText("p", 9, 0, "Re")))
+        .editOffline(peer -> peer.replaceText("q", "Set", "Test"))
+        .assertConflicts("concurrent_text:p");
+  }
+
+  @Test
+  void joinedTextFollowsTheTailOfASplitTarget() {
+    joinAgainst(peer -> peer.splitText("p", "it", "x"))
+        .assertConvergesTo("P(p'Open ' x'it. Set 50 Nm. ' r'Close it.')")
+        .assertConflicts();
+  }
+
+  @Test
+  void tailOfASplitJoinedParagraphStaysSeparate() {
+    joinAgainst(peer -> peer.splitText("q", "50", "x"))
+        .assertConvergesTo("P(p'Open it. Set ' x'50 Nm. ' r'Close it.')")
+        .assertConflicts();
+  }
+
+  @Test
+  void splitsBeforeAndAfterAJoinKeepTheirOrder() {
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.splitText("p", "Nm", "y")))
+        .editOffline(peer -> peer.splitText("q", "50", "x"))
+        .assertConvergesTo("P(p'Open it. Set ' x'50 ' y'Nm. ' r'Close it.')")
+        .assertConflicts();
+  }
+
+  @Test
+  void chainedJoinsGiveOneParagraphInAnyOrder() {
+    String expected = "P(p'Open it. Set 50 Nm. Close it.')";
+    Consumer<Peer> joinLast = peer -> peer.joinText("r", "q");
+    joinAgainst(joinLast).assertConvergesTo(expected).assertConflicts();
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.joinText("r", "p")))
+        .editOffline(joinLast.andThen(JOIN))
+        .assertConvergesTo(expected)
+        .assertConflicts();
+  }
+
+  @Test
+  void deletionOfTheJoinedParagraphRemovesItsText() {
+    joinAgainst(peer -> peer.deleteNode("q"))
+        .assertConvergesTo("P(p'Open it. ' r'Close it.')")
+        .assertConflicts();
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.replaceText("p", "50", "55")))
+        .editOffline(peer -> peer.deleteNode("q"))
+        .assertConflicts("edited_while_deleted:q");
+  }
+
+  @Test
+  void deletionOfTheTargetIsAConflictAndARestoreShowsBothTexts() {
+    joinAgainst(peer -> peer.deleteNode("p"))
+        .assertConvergesTo("P(r'Close it.')")
+        .assertConflicts("edited_while_deleted:p")
+        .forEachOutcome(
+            peers -> {
+              peers.getFirst().restoreNode("p");
+              assertThat(peers.getFirst().getText("p")).isEqualTo("Open it. Set 50 Nm. ");
+            });
+  }
+
+  @Test
+  void movedParagraphIsNotJoined() {
+    joinAgainst(peer -> peer.moveNode("q", "P", 3))
+        .assertConvergesTo("P(p'Open it. ' r'Close it.' q'Set 50 Nm. ')")
+        .assertConflicts("moved_while_deleted:q");
+  }
+
+  @Test
+  void moveOfTheTargetIsAConflict() {
+    joinAgainst(peer -> peer.moveNode("p", "P", 3))
+        .assertConvergesTo("P(r'Close it.' p'Open it. Set 50 Nm. ')")
+        .assertConflicts("concurrent_join:p");
+  }
+
+  @Test
+  void insertBetweenTheJoinedParagraphsIsAConflict() {
+    joinAgainst(peer -> peer.insertNode("P", 1, "w'Warning'"))
+        .assertConvergesTo("P(p'Open it. Set 50 Nm. ' w'Warning' r'Close it.')")
+        .assertConflicts("concurrent_join:p");
+  }
+
+  @Test
+  void joinsToTwoTargetsShowTheTextOnceAndConflict() {
+    joinAgainst(
+            peer -> {
+              peer.insertNode("P", 1, "w'Wait. '");
+              peer.joinText("q", "w");
+            })
+        .assertConvergesTo(
+            "P(p'Open it. Set 50 Nm. ' w'Wait. ' r'Close it.')",
+            "P(p'Open it. ' w'Wait. Set 50 Nm. ' r'Close it.')")
+        .forEachOutcome(
+            peers ->
+                assertThat(peers.getFirst().describeConflicts())
+                    .singleElement()
+                    .asString()
+                    .startsWith("concurrent_join"));
+  }
+
+  @Test
+  void splitTakesAlongAllTextThatWasJoinedToOneTarget() {
+    joinAgainst(
+            peer -> {
+              peer.insertNode("P", 1, "w'Wait now. '");
+              peer.joinText("w", "p");
+            })
+        .assertConvergesTo("P(p'Open it. Wait now. Set 50 Nm. ' r'Close it.')")
+        .forEachOutcome(
+            peers -> {
+              peers.getFirst().splitText("p", "now", "x");
+              assertThat(peers.getFirst().renderTree())
+                  .isEqualTo("P(p'Open it. Wait ' x'now. Set 50 Nm. ' r'Close it.')");
+              assertThat(peers.getFirst().describeConflicts()).isEmpty();
+            });
+  }
+
+  @Test
+  void cycleOfJoinsIsAConflictAndARestoreShowsBothTexts() {
+    joinAgainst(
+            peer -> {
+              peer.moveNode("p", "P", 2);
+              peer.joinText("p", "q");
+            })
+        .assertConvergesTo("P(r'Close it.')")
+        .assertConflicts("edited_while_deleted:p", "edited_while_deleted:q")
+        .forEachOutcome(
+            peers -> {
+              peers.getFirst().restoreNode("p");
+              assertThat(peers.getFirst().getText("p")).isEqualTo("Open it. Set 50 Nm. ");
+            });
+  }
+
+  @Test
+  void laterEditsOfAJoinedParagraphRaiseNoConflict() {
+    Peer peer = createPeer();
+    JOIN.accept(peer);
+    peer.insertNode("P", 1, "w'Wait. '");
+    peer.replaceText("p", "50", "55");
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.moveNode("p", "P", 3);
+    assertThat(peer.describeConflicts()).isEmpty();
+    assertThat(peer.document.createSnapshot().getMemoryArea().searchSubtrees("55", null, 9))
+        .isEmpty();
+    peer.deleteNode("p");
+    assertThat(peer.describeConflicts()).isEmpty();
+    assertThat(peer.document.createSnapshot().getMemoryArea().searchSubtrees("55", null, 9))
+        .extracting(subtree -> subtree.root().text())
+        .containsExactly("Open it. Set 55 Nm. ");
+  }
+
+  @Test
+  void editsAgainstRevisionsFromBeforeAJoinApplyToTheJoinedText() {
+    Peer peer = createPeer();
+    String first = peer.getRevision("p");
+    String second = peer.getRevision("q");
+    JOIN.accept(peer);
+    peer.apply(new Operation.Splice(peer.getId("p"), 9, 0, "Wait. ", first));
+    peer.apply(new Operation.Splice(peer.getId("q"), 4, 2, "55", second));
+    assertThat(peer.getText("p")).isEqualTo("Open it. Wait. Set 55 Nm. ");
+  }
+
+  @Test
+  void undoOfAJoinKeepsWhatOthersTypedInEitherPart() {
+    List<Peer> peers = Scenario.createPeers("P(p'Open it. ' q'Set 50 Nm. ')", 2);
+    peers.getFirst().insertNode("q", 0, "c");
+    Id join = peers.getFirst().joinText("q", "p");
+    Peer.synchronize(peers);
+    assertThat(peers.getLast().renderTree()).isEqualTo("P(p'Open it. Set 50 Nm. '(c))");
+    peers.getLast().replaceText("p", "50", "55");
+    peers.getLast().replaceText("p", "Open", "Vent");
+    Peer.synchronize(peers);
+    Id undo = peers.getFirst().undoEdit(join);
+    assertThat(peers.getFirst().renderTree()).isEqualTo("P(p'Vent it. ' q'Set 55 Nm. '(c))");
+    peers.getFirst().undoEdit(undo);
+    assertThat(peers.getFirst().renderTree()).isEqualTo("P(p'Vent it. Set 55 Nm. '(c))");
+  }
+
+  @Test
+  void historyOfTheTargetIncludesTheJoinedText() {
+    Peer peer = createPeer();
+    Id join = peer.joinText("q", "p");
+    peer.replaceText("p", "50", "55");
+    peer.undoEdit(join);
+    NodeHistory history = peer.document.createSnapshot().startHistory(peer.getId("p"));
+    assertThat(
+            peer.log.stream()
+                .map(history::applyEdit)
+                .filter(Objects::nonNull)
+                .map(NodeVersion::text))
+        .containsExactly("Open it. ", "Open it. Set 50 Nm. ", "Open it. Set 55 Nm. ", "Open it. ");
+  }
+
+  @Test
+  void joinNeedsALiveNodeDirectlyAfterItsTarget() {
+    Peer peer = createPeer();
+    for (String[] pair : new String[][] {{"r", "p"}, {"p", "q"}, {"p", "p"}, {"P", "p"}}) {
+      assertThatThrownBy(() -> peer.joinText(pair[0], pair[1]))
+          .isInstanceOf(InvalidOperationException.class)
+          .hasMessageContaining("neither the previous sibling");
+    }
+    peer.deleteNode("r");
+    assertThatThrownBy(() -> peer.joinText("r", "q")).hasMessageContaining("expected live");
+    JOIN.andThen(JOIN).accept(peer);
+    assertThat(peer.renderTree()).isEqualTo("P(p'Open it. Set 50 Nm. ')");
+  }
+
+  private static Peer createPeer() {
+    return Scenario.createPeers(TREE, 1).getFirst();
+  }
+
+  private static Scenario joinAgainst(Consumer<Peer> script) {
+    return Scenario.parseTree(TREE).editOffline(JOIN).editOffline(script);
+  }
+}
