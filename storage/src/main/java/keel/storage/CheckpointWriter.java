@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import keel.core.NodeRecord;
+import keel.core.RecordScan;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.FileNames.Kind;
 import keel.storage.disk.Disk;
@@ -58,14 +59,15 @@ final class CheckpointWriter implements AutoCloseable {
         countTablesToMerge(
             tables, (long) changedNodeCount * ESTIMATED_RECORD_BYTES, Long.MAX_VALUE);
     boolean isFullMerge = mergeCount == tables.size();
-    Iterator<NodeRecord> records =
-        new MergingIterator(snapshot.encodeChangedRecords(), tables.subList(0, mergeCount));
+    RecordScan records =
+        new MergingScan(
+            RecordScan.fromIterator(snapshot.encodeChangedRecords()),
+            tables.subList(0, mergeCount));
     try (TableWriter live = createWriter(Kind.LIVE);
         TableWriter memory = createWriter(Kind.MEMORY)) {
-      while (records.hasNext()) {
-        NodeRecord record = records.next();
+      while (records.advance()) {
         // Moved out any earlier, a record would be hidden by its old version in an older table.
-        (isFullMerge && record.isArchivable() ? memory : live).addRecord(record);
+        (isFullMerge && records.isArchivable ? memory : live).addRecord(records);
       }
       return new TableStore(
           snapshot.encodeHeader(),
@@ -78,7 +80,8 @@ final class CheckpointWriter implements AutoCloseable {
   /** Returns {@code tables} plus the sorted {@code replies}; merged tables lose expired replies. */
   List<RecordTable> writeReplies(List<RecordTable> tables, List<NodeRecord> replies, long nowMillis)
       throws IOException {
-    Predicate<NodeRecord> isKept = reply -> !ReplyIndex.isExpired(reply.bytes(), nowMillis);
+    Predicate<RecordScan> isKept =
+        reply -> !ReplyIndex.isExpired(reply.toRecord().bytes(), nowMillis);
     List<RecordTable> result = tables;
     if (!replies.isEmpty()) {
       long newBytes = (long) replies.size() * ESTIMATED_RECORD_BYTES;
@@ -88,8 +91,8 @@ final class CheckpointWriter implements AutoCloseable {
     // A full table is never merged. It has expired once a reply of the next newer table has.
     int oldest = result.size() - 1;
     if (oldest > 0
-        && !isKept.test(result.get(oldest - 1).scanRecords().next())
-        && !isKept.test(result.get(oldest).scanRecords().next())) {
+        && !isFirstKept(result.get(oldest - 1), isKept)
+        && !isFirstKept(result.get(oldest), isKept)) {
       List<RecordTable> rest =
           mergeTables(
               Kind.REPLIES, Collections.emptyIterator(), List.of(result.get(oldest)), 1, isKept);
@@ -112,6 +115,11 @@ final class CheckpointWriter implements AutoCloseable {
   @Override
   public void close() {
     deleteObsoleteTables(disk, unreferencedTables, List.of());
+  }
+
+  private static boolean isFirstKept(RecordTable table, Predicate<RecordScan> isKept) {
+    RecordScan records = table.scanRecords();
+    return records.advance() && isKept.test(records);
   }
 
   private static int countTablesToMerge(List<RecordTable> tables, long newBytes, long maxBytes) {
@@ -143,15 +151,14 @@ final class CheckpointWriter implements AutoCloseable {
       Iterator<NodeRecord> newest,
       List<RecordTable> tables,
       int mergeCount,
-      Predicate<NodeRecord> isKept)
+      Predicate<RecordScan> isKept)
       throws IOException {
     try (TableWriter writer = createWriter(kind)) {
-      Iterator<NodeRecord> records = new MergingIterator(newest, tables.subList(0, mergeCount));
-      while (records.hasNext()) {
-        NodeRecord record = records.next();
-        if (isKept.test(record)) {
-          writer.addRecord(record);
-        }
+      RecordScan records =
+          new MergingScan(RecordScan.fromIterator(newest), tables.subList(0, mergeCount))
+              .filterRecords(isKept);
+      while (records.advance()) {
+        writer.addRecord(records);
       }
       return TableStore.concatenate(finishTable(writer), tables.subList(mergeCount, tables.size()));
     }

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import keel.core.MalformedDataException;
-import keel.core.NodeRecord;
 import keel.storage.TransferImage.Kind;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +80,7 @@ final class ChunkDecoder implements AutoCloseable {
         }
         buffers.release();
       }
-      case DELETED_RECORDS -> {
-        for (NodeRecord record : CompressedRecords.decode(chunk.body())) {
-          deletedWriter.addRecord(record);
-        }
-      }
+      case DELETED_RECORDS -> deletedWriter.addRecords(CompressedRecords.decode(chunk.body()));
       case LIVE_TABLE_BYTES -> copyBytes(FileNames.Kind.LIVE, chunk);
       case LIVE_TABLE_END -> liveTables.add(finishCopy(FileNames.Kind.LIVE, chunk));
       case SEGMENT_BYTES -> copyBytes(FileNames.Kind.MEMORY, chunk);

@@ -1,9 +1,9 @@
 package keel.storage;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
@@ -12,6 +12,7 @@ import keel.core.MalformedDataException;
 /** Zstandard frames. The native library loads at the first call, which a restart never makes. */
 final class Compression {
   private static final int LEVEL = 3;
+  private static final int FAST_LEVEL = 1;
 
   /** A Zstandard block of at most 128 KiB takes at least 4 bytes. */
   private static final long MAX_RATIO = 32 << 10;
@@ -21,17 +22,35 @@ final class Compression {
   /** Creating a context costs more than a small frame. There is one for each concurrent caller. */
   private static final Queue<ZstdDecompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedQueue<>();
 
+  /** Does the work of {@link #compressFast} for many small frames, with one context. */
+  static final class FastCompressor implements AutoCloseable {
+    private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(FAST_LEVEL);
+
+    /**
+     * Puts the frame of the first {@code length} bytes in {@code frame}, and returns its length.
+     */
+    int compress(byte[] content, int length, byte[] frame) {
+      return context.compressByteArray(frame, 0, frame.length, content, 0, length);
+    }
+
+    @Override
+    public void close() {
+      context.close();
+    }
+  }
+
   private Compression() {}
 
   static byte[] compress(byte[] content) {
     return Zstd.compress(content, LEVEL);
   }
 
-  /** Returns the frame of the first {@code length} bytes of {@code content}, at level 1. */
-  static byte[] compressFast(byte[] content, int length) {
-    byte[] frame = new byte[(int) Zstd.compressBound(length)];
-    return Arrays.copyOf(
-        frame, (int) Zstd.compressByteArray(frame, 0, frame.length, content, 0, length, 1));
+  static byte[] compressFast(byte[] content) {
+    return Zstd.compress(content, FAST_LEVEL);
+  }
+
+  static int getMaxFrameLength(int contentLength) {
+    return (int) Zstd.compressBound(contentLength);
   }
 
   static byte[] decompress(byte[] frame) {

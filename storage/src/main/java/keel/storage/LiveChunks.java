@@ -2,14 +2,14 @@ package keel.storage;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
-import keel.core.NodeRecord;
+import keel.core.MalformedDataException;
+import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
@@ -23,6 +23,8 @@ import keel.core.codec.TokenDictionary;
 final class LiveChunks {
   /** The bytes of a table from which the dictionary is made. */
   private static final int SAMPLE_BYTES = 3 << 20;
+
+  private static final int SAMPLE_RUN_BLOCK_COUNT = 16;
 
   private static final int MAX_BLOCK_BUFFER_BYTES = 5 << 18;
 
@@ -42,6 +44,15 @@ final class LiveChunks {
     private final ByteWriter body = new ByteWriter(0);
     private byte[] blockBytes = {};
     private int blockEnd;
+    private byte[] frame = {};
+
+    private byte[] reserveFrame(int contentLength) {
+      int length = Compression.getMaxFrameLength(contentLength);
+      if (frame.length < length) {
+        frame = new byte[length + length / 4];
+      }
+      return frame;
+    }
 
     /** Gives the arrays to another chunk. */
     void release() {
@@ -67,22 +78,26 @@ final class LiveChunks {
   /** Returns a dictionary for evenly spaced blocks of {@code table}. */
   static TokenDictionary createDictionary(RecordTable table) {
     int interval = (int) Math.max(1, table.getSize() / SAMPLE_BYTES);
-    Iterator<NodeRecord> sample =
-        IntStream.iterate(0, block -> block < table.firstKeys.length, block -> block + interval)
-            .boxed()
-            .flatMap(block -> table.decodeBlock(table.readBlock(block)).stream())
-            .iterator();
+    List<RecordScan> sample = new ArrayList<>();
+    for (int block = 0;
+        block < table.firstKeys.length;
+        block += interval * SAMPLE_RUN_BLOCK_COUNT) {
+      int last = Math.min(table.firstKeys.length, block + SAMPLE_RUN_BLOCK_COUNT) - 1;
+      sample.add(table.scanRecords(table.firstKeys[block], table.lastKeys[last]));
+    }
     byte[] strings = RecordColumns.collectStrings(sample);
-    table.releasePages(0, table.getSize());
     return TokenDictionary.fromSample(strings, interval);
   }
 
-  static byte[] encodeRecords(Iterator<NodeRecord> records, TokenDictionary dictionary) {
+  static byte[] encodeRecords(RecordScan records, TokenDictionary dictionary) {
     Buffers buffers = acquireBuffers();
     RecordColumns.encodeRecords(records, dictionary, buffers.columns);
     ByteWriter body = buffers.body;
     body.clear();
-    buffers.columns.forEachColumn((column, length) -> writeColumn(column, length, body));
+    try (Compression.FastCompressor compressor = new Compression.FastCompressor()) {
+      buffers.columns.forEachColumn(
+          (column, length) -> writeColumn(column, length, compressor, buffers));
+    }
     byte[] encoded = body.toByteArray();
     buffers.release();
     return encoded;
@@ -91,41 +106,43 @@ final class LiveChunks {
   /** Decodes {@code body} to the blocks of a live table, which are valid until their release. */
   static Buffers decodeBlocks(byte[] body, TokenDictionary dictionary) {
     Buffers buffers = acquireBuffers();
-    ColumnSet columns = buffers.columns;
-    columns.startDecoding();
-    for (ByteReader reader = new ByteReader(body); reader.hasRemaining(); ) {
-      boolean isCompressed = reader.readInt(1) == 1;
-      byte[] field = Encodings.readField(reader);
-      if (isCompressed) {
-        Compression.decompress(field, columns::addColumn);
-      } else {
-        System.arraycopy(field, 0, columns.addColumn(field.length), 0, field.length);
-      }
+    ByteReader reader = new ByteReader(body);
+    RecordScan records =
+        RecordColumns.decodeRecords(
+            allocator -> readColumn(reader, allocator), dictionary, buffers.columns);
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException("bytes after the last column at " + reader.getPosition());
     }
     TableBlock.Builder builder = new TableBlock.Builder(FileNames.Kind.LIVE);
-    RecordColumns.decodeRecords(
-        columns,
-        dictionary,
-        record -> {
-          if (builder.addRecord(record)) {
-            buffers.addBlock(builder.takeBlock());
-          }
-        });
+    while (records.advance()) {
+      if (builder.addRecord(records)) {
+        buffers.addBlock(builder.takeBlock());
+      }
+    }
     if (!builder.isEmpty()) {
       buffers.addBlock(builder.takeBlock());
     }
     return buffers;
   }
 
-  private static void writeColumn(byte[] column, int length, ByteWriter body) {
-    byte[] frame = length <= MIN_FRAME_BYTES ? null : Compression.compressFast(column, length);
-    if (frame != null && frame.length < length) {
-      body.writeByte(1);
-      Encodings.writeField(body, frame);
+  private static void writeColumn(
+      byte[] column, int length, Compression.FastCompressor compressor, Buffers buffers) {
+    byte[] frame = buffers.reserveFrame(length);
+    int frameLength =
+        length <= MIN_FRAME_BYTES ? length : compressor.compress(column, length, frame);
+    boolean isCompressed = frameLength < length;
+    buffers.body.writeByte(isCompressed ? 1 : 0);
+    buffers.body.writeVarint(Math.min(length, frameLength));
+    buffers.body.writeBytes(isCompressed ? frame : column, 0, Math.min(length, frameLength));
+  }
+
+  private static void readColumn(ByteReader reader, IntFunction<byte[]> allocator) {
+    boolean isCompressed = reader.readInt(1) == 1;
+    byte[] field = Encodings.readField(reader);
+    if (isCompressed) {
+      Compression.decompress(field, allocator);
     } else {
-      body.writeByte(0);
-      body.writeVarint(length);
-      body.writeBytes(column, 0, length);
+      System.arraycopy(field, 0, allocator.apply(field.length), 0, field.length);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import keel.core.NodeRecord;
+import keel.core.RecordScan;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,21 @@ final class MemorySegmentTable extends RecordTable {
   }
 
   @Override
-  List<NodeRecord> decodeBlock(byte[] block) {
-    return CompressedRecords.decode(block);
+  RecordScan scanRecords(long minKey, long maxKey) {
+    return new TableScan(this, minKey, maxKey) {
+      private List<NodeRecord> records = List.of();
+
+      @Override
+      int loadBlock(int blockIndex) {
+        records = CompressedRecords.decode(readBlock(blockIndex));
+        return records.size();
+      }
+
+      @Override
+      void loadRecord(int index) {
+        assignFrom(records.get(index));
+      }
+    };
   }
 
   @Override

@@ -5,12 +5,9 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
 import keel.core.ByteReader;
-import keel.core.NodeRecord;
 import keel.core.NodeStore;
+import keel.core.RecordScan;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * snapshots may outlive a compaction. No block is used before its checksum is checked.
  */
 abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
-  /** A scan drops the pages behind it at this interval, so that it adds no resident memory. */
-  static final int RELEASE_INTERVAL_BYTES = 1 << 20;
-
   private static final int FAULT_AROUND_BYTES = 64 << 10;
 
   final BlockFile file;
@@ -56,7 +50,8 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   /** Returns the record with {@code key} in a block whose key range includes it, or null. */
   abstract byte @Nullable [] searchBlock(int blockIndex, long key);
 
-  abstract List<NodeRecord> decodeBlock(byte[] block);
+  /** Returns the records from {@code minKey} to {@code maxKey}, inclusive. */
+  abstract RecordScan scanRecords(long minKey, long maxKey);
 
   /** Has each block checked again at its next use, since its pages may be read again from disk. */
   void expireChecks() {}
@@ -95,9 +90,15 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
 
   final byte[] readBlock(int blockIndex) {
     byte[] block = new byte[file.getLength(blockIndex)];
-    mapping.get((int) file.getOffset(blockIndex), block);
-    file.checkBlock(blockIndex, ByteBuffer.wrap(block));
+    readBlock(blockIndex, block);
     return block;
+  }
+
+  /** Copies a block to the start of {@code target}, and checks it. */
+  final void readBlock(int blockIndex, byte[] target) {
+    int length = file.getLength(blockIndex);
+    mapping.get((int) file.getOffset(blockIndex), target, 0, length);
+    file.checkBlock(blockIndex, ByteBuffer.wrap(target, 0, length));
   }
 
   /**
@@ -120,45 +121,8 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
     return bytes;
   }
 
-  /** Returns all records in ascending order of key. */
-  final Iterator<NodeRecord> scanRecords() {
+  final RecordScan scanRecords() {
     return scanRecords(0, Long.MAX_VALUE);
-  }
-
-  /** Returns the records from {@code minKey} to {@code maxKey}, inclusive, in ascending order. */
-  final Iterator<NodeRecord> scanRecords(long minKey, long maxKey) {
-    int found = Arrays.binarySearch(lastKeys, minKey);
-    return new Iterator<>() {
-      private Iterator<NodeRecord> records = Collections.emptyIterator();
-      private int nextBlock = found >= 0 ? found : ~found;
-      private long releasedBytes = file.getOffset(nextBlock);
-
-      private boolean hasNextBlock() {
-        return nextBlock < firstKeys.length && firstKeys[nextBlock] <= maxKey;
-      }
-
-      @Override
-      public boolean hasNext() {
-        while (!records.hasNext() && hasNextBlock()) {
-          List<NodeRecord> block = decodeBlock(readBlock(nextBlock));
-          if (firstKeys[nextBlock] < minKey || lastKeys[nextBlock] > maxKey) {
-            block.removeIf(record -> record.key() < minKey || record.key() > maxKey);
-          }
-          records = block.iterator();
-          long offset = file.getOffset(++nextBlock);
-          if (offset - releasedBytes >= RELEASE_INTERVAL_BYTES || !hasNextBlock()) {
-            releasePages(releasedBytes, offset);
-            releasedBytes = offset;
-          }
-        }
-        return records.hasNext();
-      }
-
-      @Override
-      public NodeRecord next() {
-        return (hasNext() ? records : Collections.<NodeRecord>emptyIterator()).next();
-      }
-    };
   }
 
   /** Removes a range from the resident set. It stays in the page cache, and readable. */

@@ -2,11 +2,10 @@ package keel.storage;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import keel.core.NodeRecord;
+import keel.core.RecordScan;
 import keel.core.document.Document;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
@@ -208,8 +207,8 @@ final class Repair {
     salvage.addSteps(logs.listSteps());
     List<byte[]> replies = new ArrayList<>();
     for (RecordTable table : replyTables.reversed()) {
-      for (Iterator<NodeRecord> records = table.scanRecords(); records.hasNext(); ) {
-        replies.add(records.next().bytes());
+      for (RecordScan records = table.scanRecords(); records.advance(); ) {
+        replies.add(records.toRecord().bytes());
       }
     }
     replies.addAll(logs.replies);

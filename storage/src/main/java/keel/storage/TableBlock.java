@@ -1,9 +1,12 @@
 package keel.storage;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.MalformedDataException;
 import keel.core.NodeRecord;
+import keel.core.RecordScan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded block of records, for a {@link TableWriter}.
@@ -22,44 +25,54 @@ record TableBlock(
     /** The approximate bytes that a record takes beyond its own. */
     private static final int RECORD_OVERHEAD_BYTES = 13;
 
-    private final boolean isCompressed;
+    /** Null for a table of {@link CompressedRecords}, which collects {@link #records} instead. */
+    private final LiveBlock.@Nullable Writer liveWriter;
+
+    private final int maxByteCount;
     private final List<NodeRecord> records = new ArrayList<>();
     private final List<NodeRecord> indexedRecords = new ArrayList<>();
     private long byteCount;
+    private long firstKey;
     private long lastKey;
 
     Builder(FileNames.Kind kind) {
-      isCompressed = kind == FileNames.Kind.MEMORY;
+      boolean isCompressed = kind == FileNames.Kind.MEMORY;
+      liveWriter = isCompressed ? null : new LiveBlock.Writer();
+      maxByteCount = isCompressed ? MemorySegmentTable.BLOCK_BYTES : LiveTable.BLOCK_BYTES;
     }
 
     /** Adds the record with the next higher key, and returns whether the block is full. */
-    boolean addRecord(NodeRecord record) {
-      checkOrder(lastKey, record.key());
-      lastKey = record.key();
-      records.add(record);
-      if (record.indexFlags() != 0) {
-        indexedRecords.add(record);
+    boolean addRecord(RecordScan record) {
+      checkOrder(lastKey, record.key);
+      lastKey = record.key;
+      if (isEmpty()) {
+        firstKey = lastKey;
       }
-      byteCount += record.bytes().length + RECORD_OVERHEAD_BYTES;
-      return byteCount >= (isCompressed ? MemorySegmentTable.BLOCK_BYTES : LiveTable.BLOCK_BYTES);
+      if (liveWriter != null) {
+        liveWriter.addRecord(record);
+      } else {
+        records.add(record.toRecord());
+      }
+      if (record.indexFlags != 0) {
+        indexedRecords.add(record.toRecord());
+      }
+      byteCount += record.end - record.start + RECORD_OVERHEAD_BYTES;
+      return byteCount >= maxByteCount;
     }
 
     boolean isEmpty() {
-      return records.isEmpty();
+      return byteCount == 0;
     }
 
-    /** Returns the block, which must not be empty, and starts the next. */
+    /** Returns the block, which must not be empty. It is valid until the next record is added. */
     TableBlock takeBlock() {
-      byte[] bytes =
-          isCompressed ? CompressedRecords.encode(records) : LiveTable.encodeBlock(records);
+      ByteBuffer bytes =
+          liveWriter != null
+              ? liveWriter.finishBlock()
+              : ByteBuffer.wrap(CompressedRecords.encode(records));
       TableBlock block =
           new TableBlock(
-              bytes,
-              0,
-              bytes.length,
-              records.getFirst().key(),
-              lastKey,
-              List.copyOf(indexedRecords));
+              bytes.array(), 0, bytes.limit(), firstKey, lastKey, List.copyOf(indexedRecords));
       records.clear();
       indexedRecords.clear();
       byteCount = 0;

@@ -81,13 +81,13 @@ final class TableCursor implements RecordCursor {
       }
       int slot = !isBeforeNext && key == keys[position] ? position : Arrays.binarySearch(keys, key);
       position = slot < 0 ? ~slot : slot + 1;
-      return slot < 0 ? null : LiveTable.openBody(block, keys.length, slot);
+      return slot < 0 ? null : LiveBlock.openRecord(block, slot);
     }
 
     private void moveTo(int index) {
       upperKey = 0; // The window stays empty if the block is damaged.
       block = table.copyBlock(index, block);
-      keys = LiveTable.readKeys(block);
+      keys = LiveBlock.readKeys(block);
       blockIndex = index;
       position = 0;
       lowerKey = index == 0 ? Long.MIN_VALUE : table.lastKeys[index - 1];

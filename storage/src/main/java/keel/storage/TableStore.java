@@ -1,13 +1,13 @@
 package keel.storage;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.RecordCursor;
+import keel.core.RecordScan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,14 +77,19 @@ record TableStore(
   @Override
   public Iterator<NodeRecord> scanRecords() {
     checkMemoryArea();
-    return scanRecords(true);
+    return scanRecords(true).toIterator();
   }
 
   @Override
   public void forEachLiveRecord(RecordVisitor visitor) {
     // The oldest table has most of the low keys, which may let the visitor skip most others.
     for (RecordTable table : liveTables.reversed()) {
-      ((LiveTable) table).forEachRecord(visitor);
+      for (RecordScan scan = table.scanRecords(); scan.advance(); ) {
+        if (!visitor.visitRecord(scan.key, scan.bytes, scan.start, scan.end)) {
+          table.releasePages(0, table.getSize());
+          break;
+        }
+      }
     }
   }
 
@@ -93,9 +98,8 @@ record TableStore(
   }
 
   /** Returns the newest record of each key in the live tables, and optionally in the segments. */
-  Iterator<NodeRecord> scanRecords(boolean includesSegments) {
-    return new MergingIterator(
-        Collections.emptyIterator(), includesSegments ? listTables() : liveTables);
+  RecordScan scanRecords(boolean includesSegments) {
+    return new MergingScan(includesSegments ? listTables() : liveTables, 0, Long.MAX_VALUE);
   }
 
   TableStore withFetchedMemoryArea(List<RecordTable> fetched) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import keel.core.ByteWriter;
 import keel.core.NodeRecord;
+import keel.core.RecordScan;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,14 @@ final class TableWriter implements AutoCloseable {
     this.builder = new TableBlock.Builder(kind);
   }
 
-  void addRecord(NodeRecord record) throws IOException {
+  void addRecords(List<NodeRecord> records) throws IOException {
+    for (RecordScan scan = RecordScan.fromIterator(records.iterator()); scan.advance(); ) {
+      addRecord(scan);
+    }
+  }
+
+  /** Adds the current record of a scan. */
+  void addRecord(RecordScan record) throws IOException {
     if (builder.addRecord(record)) {
       addBlock(builder.takeBlock());
     }

@@ -4,14 +4,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import keel.core.ByteWriter;
 import keel.core.Hashes;
-import keel.core.NodeRecord;
+import keel.core.RecordScan;
 import keel.core.codec.TokenDictionary;
 import org.jspecify.annotations.Nullable;
 
@@ -155,11 +154,11 @@ final class TransferImage implements CheckpointSource {
 
   private byte[] encodeRecords(Kind kind, List<RecordTable> tables, long minKey, long maxKey) {
     boolean isArchivable = kind == Kind.DELETED_RECORDS;
-    Iterator<NodeRecord> records =
-        new MergingIterator(tables, minKey, maxKey)
-            .filterRecords(record -> record.isArchivable() == isArchivable);
+    RecordScan records =
+        new MergingScan(tables, minKey, maxKey)
+            .filterRecords(record -> record.isArchivable == isArchivable);
     return isArchivable
-        ? CompressedRecords.encode(new ObjectArrayList<>(records))
+        ? CompressedRecords.encode(new ObjectArrayList<>(records.toIterator()))
         : LiveChunks.encodeRecords(records, dictionary);
   }
 
@@ -185,9 +184,6 @@ final class TransferImage implements CheckpointSource {
     }
     return new ChunkPlan(
         isEnd ? Kind.LIVE_TABLE_END : Kind.LIVE_TABLE_BYTES,
-        () -> {
-          byte[] bytes = table.copyFileRange(firstBlock, endBlock);
-          return Compression.compressFast(bytes, bytes.length);
-        });
+        () -> Compression.compressFast(table.copyFileRange(firstBlock, endBlock)));
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,10 +12,10 @@ import java.util.SplittableRandom;
 import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.Id;
-import keel.core.NodeRecord;
 import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.NodeView;
+import keel.core.RecordScan;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +68,8 @@ final class Verifier {
 
   private static void checkTable(RecordTable table) {
     long previousKey = 0;
-    for (Iterator<NodeRecord> records = table.scanRecords(); records.hasNext(); ) {
-      long key = records.next().key();
+    for (RecordScan records = table.scanRecords(); records.advance(); ) {
+      long key = records.key;
       if (key <= previousKey) {
         throw Failures.createCorrupt(table.getName(), "key " + key + " follows " + previousKey);
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import keel.core.NodeRecord;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
@@ -26,7 +27,7 @@ class BlockReaderTest {
     disk = new LocalDisk(directory);
     try (TableWriter writer = new TableWriter(disk, FileNames.Kind.LIVE, 1)) {
       for (int index = 1; index <= RECORD_COUNT; index++) {
-        writer.addRecord(new NodeRecord(2L * index, createBytes(index)));
+        writer.addRecords(List.of(new NodeRecord(2L * index, createBytes(index))));
       }
       table = writer.finish().getFirst();
     }

@@ -136,7 +136,7 @@ class CheckpointTest {
                 flags == 0 ? 0 : random.nextLong(20) << 40,
                 flags == 0 ? 0 : random.nextLong(1L << 50));
         expected.put(key, record);
-        writer.addRecord(record);
+        writer.addRecords(List.of(record));
       }
       table = writer.finish().getFirst();
     }
@@ -147,7 +147,7 @@ class CheckpointTest {
       }
     }
     List<NodeRecord> all = List.copyOf(expected.values());
-    for (var records = table.scanRecords(); records.hasNext(); ) {
+    for (var records = table.scanRecords().toIterator(); records.hasNext(); ) {
       NodeRecord actual = records.next();
       NodeRecord record = expected.pollFirstEntry().getValue();
       assertThat(actual.bytes()).isEqualTo(record.bytes());

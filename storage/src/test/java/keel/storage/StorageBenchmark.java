@@ -134,7 +134,7 @@ public final class StorageBenchmark {
   private static void measureLookups(Disk disk) throws IOException {
     TableStore store = Checkpoint.read(disk).store();
     List<Long> allKeys = new ArrayList<>();
-    store.scanRecords(false).forEachRemaining(record -> allKeys.add(record.key()));
+    store.scanRecords(false).toIterator().forEachRemaining(record -> allKeys.add(record.key()));
     long[] keys =
         new SplittableRandom(1)
             .ints(1_000_000, 0, allKeys.size())
@@ -148,8 +148,8 @@ public final class StorageBenchmark {
     }
     long start = System.nanoTime();
     try (TableWriter writer = new TableWriter(disk, FileNames.Kind.LIVE, Long.MAX_VALUE)) {
-      for (var records = store.scanRecords(false); records.hasNext(); ) {
-        writer.addRecord(records.next());
+      for (var records = store.scanRecords(false); records.advance(); ) {
+        writer.addRecord(records);
       }
       CheckpointWriter.deleteObsoleteTables(disk, writer.finish(), List.of());
     }

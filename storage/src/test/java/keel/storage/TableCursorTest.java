@@ -52,7 +52,8 @@ class TableCursorTest {
         if (random.nextDouble() < probability) {
           ByteBuffer bytes = ByteBuffer.allocate(random.nextInt(500) == 0 ? 20_000 : 60);
           bytes.putShort((short) 0).putLong(key).putInt(number);
-          writer.addRecord(new NodeRecord(key, bytes.array(), false, random.nextInt(2), 0, 0));
+          writer.addRecords(
+              List.of(new NodeRecord(key, bytes.array(), false, random.nextInt(2), 0, 0)));
         }
       }
       return writer.finish().getFirst();

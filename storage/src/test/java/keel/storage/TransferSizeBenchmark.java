@@ -3,9 +3,11 @@ package keel.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import keel.core.NodeRecord;
+import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
@@ -34,11 +36,12 @@ final class TransferSizeBenchmark {
     ColumnSet columns = new ColumnSet();
     long recordCount = 0;
     long byRecordBytes = 0;
-    for (Iterator<NodeRecord> records = store.scanRecords(false); records.hasNext(); ) {
+    for (Iterator<NodeRecord> records = store.scanRecords(false).toIterator();
+        records.hasNext(); ) {
       List<NodeRecord> chunk = readChunk(records);
       recordCount += chunk.size();
       byRecordBytes += CompressedRecords.encode(chunk).length;
-      RecordColumns.encodeRecords(chunk.iterator(), dictionary, columns);
+      RecordColumns.encodeRecords(RecordScan.fromIterator(chunk.iterator()), dictionary, columns);
       benchmark.columnIndex = 0;
       columns.forEachColumn(benchmark::addColumn);
     }
@@ -66,7 +69,8 @@ final class TransferSizeBenchmark {
 
   private void addColumn(byte[] bytes, int length) {
     int group = Math.clamp(columnIndex++ - TEXT_COLUMN_COUNT + 1, 0, GROUPS.size() - 1);
-    sentBytes[group] += Math.min(length, Compression.compressFast(bytes, length).length);
+    sentBytes[group] +=
+        Math.min(length, Compression.compressFast(Arrays.copyOf(bytes, length)).length);
     int[] counts = new int[256];
     for (int index = 0; index < length; index++) {
       counts[bytes[index] & 0xff]++;

@@ -14,6 +14,7 @@ import keel.core.NodeContent;
 import keel.core.NodeRecord;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
@@ -58,8 +59,12 @@ class LiveChunksTest {
             "°C",
             "弁",
             "🔧",
-            "thirteenbytes",
-            "fourteenbytess",
+            "sevenbs",
+            "eightbts",
+            "1234567",
+            "fifteenbyteslon",
+            "sixteenbyteslong",
+            "012345678901234",
             "0123456789012345");
     SplittableRandom random = new SplittableRandom(1);
     List<String> texts = new ArrayList<>();
@@ -93,7 +98,7 @@ class LiveChunksTest {
   void mutatedColumnIsDecodedOrRefused() {
     TokenDictionary dictionary = createDictionary(RECORDS);
     ColumnSet set = new ColumnSet();
-    RecordColumns.encodeRecords(RECORDS.iterator(), dictionary, set);
+    RecordColumns.encodeRecords(scanRecords(RECORDS), dictionary, set);
     List<byte[]> columns = new ArrayList<>();
     set.forEachColumn((bytes, length) -> columns.add(Arrays.copyOf(bytes, length)));
     Fuzzer.runCases(
@@ -105,9 +110,13 @@ class LiveChunksTest {
           mutated.set(target, Fuzzer.mutateBytes(mutated.get(target), random));
           try {
             TokenDictionary received = TokenDictionary.fromList(mutated.removeLast());
-            set.startDecoding();
-            mutated.forEach(bytes -> ByteBuffer.wrap(set.addColumn(bytes.length)).put(bytes));
-            RecordColumns.decodeRecords(set, received, _ -> {});
+            ColumnSet.Source source =
+                allocator ->
+                    ByteBuffer.wrap(allocator.apply(mutated.getFirst().length))
+                        .put(mutated.removeFirst());
+            RecordColumns.decodeRecords(source, received, set)
+                .toIterator()
+                .forEachRemaining(_ -> {});
             return false;
           } catch (MalformedDataException e) {
             return true;
@@ -116,31 +125,42 @@ class LiveChunksTest {
   }
 
   private static void assertRoundTrip(List<NodeRecord> records, TokenDictionary dictionary) {
-    List<TableBlock> expected = new ArrayList<>();
-    TableBlock.Builder builder = new TableBlock.Builder(FileNames.Kind.LIVE);
-    for (int index = 0; index < records.size(); index++) {
-      if (builder.addRecord(records.get(index)) || index == records.size() - 1) {
-        expected.add(builder.takeBlock());
-      }
-    }
-
     LiveChunks.Buffers buffers =
         LiveChunks.decodeBlocks(
-            LiveChunks.encodeRecords(records.iterator(), dictionary),
+            LiveChunks.encodeRecords(scanRecords(records), dictionary),
             TokenDictionary.fromList(dictionary.getList()));
 
-    List<TableBlock> actual = buffers.blocks;
-    assertThat(actual).hasSameSizeAs(expected);
-    for (int index = 0; index < actual.size(); index++) {
-      TableBlock block = actual.get(index);
-      assertThat(ByteBuffer.wrap(block.bytes(), block.offset(), block.length()))
-          .isEqualTo(ByteBuffer.wrap(expected.get(index).bytes()));
+    List<NodeRecord> actual = new ArrayList<>();
+    RecordScan current = scanRecords(List.of());
+    for (TableBlock block : buffers.blocks) {
+      byte[] bytes =
+          Arrays.copyOfRange(block.bytes(), block.offset(), block.offset() + block.length());
+      for (int index = 0; index < LiveBlock.getRecordCount(bytes); index++) {
+        LiveBlock.loadRecord(bytes, index, current);
+        actual.add(current.toRecord());
+      }
     }
+    assertThat(actual.stream().map(LiveChunksTest::listFields).toList())
+        .isEqualTo(records.stream().map(LiveChunksTest::listFields).toList());
     buffers.release();
   }
 
+  private static List<Object> listFields(NodeRecord record) {
+    return List.of(
+        record.key(),
+        ByteBuffer.wrap(record.bytes()),
+        record.indexFlags(),
+        record.indexValue(),
+        record.indexTime());
+  }
+
+  private static RecordScan scanRecords(List<NodeRecord> records) {
+    return RecordScan.fromIterator(records.iterator());
+  }
+
   private static TokenDictionary createDictionary(List<NodeRecord> sample) {
-    return TokenDictionary.fromSample(RecordColumns.collectStrings(sample.iterator()), 1);
+    return TokenDictionary.fromSample(
+        RecordColumns.collectStrings(List.of(scanRecords(sample))), 1);
   }
 
   /** Returns all records, also the deleted ones, as live records. */

@@ -1,5 +1,7 @@
 package keel.core.codec;
 
+import keel.core.LittleEndian;
+
 /**
  * The bits that no model predicts, lowest first, and the coding of a number as one symbol for its
  * magnitude and such bits for the rest. An object is either written or read, by one thread.
@@ -14,16 +16,28 @@ final class BitStream {
   private static final int MAX_STEP_BIT_COUNT = Long.SIZE - Byte.SIZE;
 
   private final Column column;
-  private long bits;
+
+  /** The bits of the byte at the column's position that are written, or read. */
   private int bitCount;
+
+  private long pendingBits;
 
   BitStream(Column column) {
     this.column = column;
   }
 
-  /** Pads the written bits to a whole byte. */
-  void flushBits() {
-    writeBits(0, Byte.SIZE - 1);
+  /** Returns the index of the highest bit of {@code value}, which must not be 0. */
+  static int findHighestBit(long value) {
+    // The first compiler tier has an instruction for this, and none for counting zeros.
+    return value >>> 52 != 0
+        ? Long.SIZE - 1 - Long.numberOfLeadingZeros(value)
+        : (int) (Double.doubleToRawLongBits((double) value) >>> 52) - Double.MAX_EXPONENT;
+  }
+
+  /** Moves the column to the next whole byte, after the last bits were written or read. */
+  void finishBits() {
+    column.position += bitCount > 0 ? 1 : 0;
+    bitCount = 0;
   }
 
   /** Writes an unsigned {@code value}. */
@@ -32,7 +46,7 @@ final class BitStream {
       symbols.writeByte((int) value);
       return;
     }
-    int rawCount = Long.SIZE - 2 - Long.numberOfLeadingZeros(value);
+    int rawCount = findHighestBit(value) - 1;
     symbols.writeByte(
         DIRECT_COUNT + 2 * (rawCount - MIN_RAW_BIT_COUNT) + (int) (value >>> rawCount & 1));
     writeBits(value, rawCount);
@@ -54,27 +68,25 @@ final class BitStream {
       writeBits(value >>> Integer.SIZE, count - Integer.SIZE);
       return;
     }
-    long pending = bits | (value & ((1L << count) - 1)) << bitCount;
+    Column target = column;
+    long pending = pendingBits | (value & ((1L << count) - 1)) << bitCount;
     int pendingCount = bitCount + count;
-    for (; pendingCount >= Byte.SIZE; pendingCount -= Byte.SIZE) {
-      column.writeByte((int) pending);
-      pending >>>= Byte.SIZE;
-    }
-    bits = pending;
-    bitCount = pendingCount;
+    target.reserveBytes(Long.BYTES);
+    LittleEndian.setLong(target.bytes, target.position, pending);
+    target.position += pendingCount >> 3;
+    pendingBits = pending >>> (pendingCount & ~7);
+    bitCount = pendingCount & 7;
   }
 
   long readBits(int count) {
     if (count > MAX_STEP_BIT_COUNT) {
       return readBits(Integer.SIZE) | readBits(count - Integer.SIZE) << Integer.SIZE;
     }
-    long pending = bits;
-    int pendingCount = bitCount;
-    for (; pendingCount < count; pendingCount += Byte.SIZE) {
-      pending |= (long) column.readByte() << pendingCount;
-    }
-    bits = pending >>> count;
-    bitCount = pendingCount - count;
-    return pending & ((1L << count) - 1);
+    Column source = column;
+    long bits = LittleEndian.getLong(source.bytes, source.position) >>> bitCount;
+    int readCount = bitCount + count;
+    source.position += readCount >> 3;
+    bitCount = readCount & 7;
+    return bits & ((1L << count) - 1);
   }
 }

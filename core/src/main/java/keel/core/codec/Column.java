@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import java.util.Arrays;
+import keel.core.LittleEndian;
 
 /**
  * A sequence of bytes that one thread either writes or reads. Reading past the end of the array
@@ -18,13 +19,24 @@ final class Column {
     this.bytes = bytes;
   }
 
+  /**
+   * Returns the array for a content of {@code length} bytes, which has room for a long after it.
+   */
+  byte[] resetForReading(int length) {
+    if (bytes.length - Long.BYTES < length) {
+      bytes = new byte[length + length / 4 + Long.BYTES];
+    }
+    limit = length;
+    return bytes;
+  }
+
   int readByte() {
     return bytes[position++] & 0xff;
   }
 
   void writeByte(int value) {
     if (position == bytes.length) {
-      reserveBytes(1);
+      growArray(1);
     }
     bytes[position++] = (byte) value;
   }
@@ -42,9 +54,7 @@ final class Column {
   }
 
   void writeVarint(long value) {
-    if (bytes.length - position < 10) {
-      reserveBytes(10);
-    }
+    reserveBytes(10);
     byte[] target = bytes;
     int at = position;
     long rest = value;
@@ -60,9 +70,7 @@ final class Column {
     if (byteCount > source.bytes.length - source.position) {
       throw new IndexOutOfBoundsException(byteCount);
     }
-    if (byteCount > bytes.length - position) {
-      reserveBytes(byteCount);
-    }
+    reserveBytes(byteCount);
     System.arraycopy(source.bytes, source.position, bytes, position, byteCount);
     source.position += byteCount;
     position += byteCount;
@@ -71,11 +79,14 @@ final class Column {
   /** Returns the number of bytes before the next one that is {@code marker}. */
   int measureUntil(byte marker) {
     byte[] source = bytes;
+    long pattern = ~((marker & 0xff) * Lanes.ONES);
     int end = position;
-    while (source[end] != marker) {
-      end++;
+    long marks = Lanes.markAllOnes(LittleEndian.getLong(source, end) ^ pattern);
+    while (marks == 0) {
+      end += Long.BYTES;
+      marks = Lanes.markAllOnes(LittleEndian.getLong(source, end) ^ pattern);
     }
-    return end - position;
+    return end + Lanes.countLanes(Lanes.maskBefore(marks)) - position;
   }
 
   /** Returns what was written. */
@@ -83,7 +94,14 @@ final class Column {
     return Arrays.copyOf(bytes, position);
   }
 
-  private void reserveBytes(int byteCount) {
+  /** Makes room for {@code byteCount} more bytes. */
+  void reserveBytes(int byteCount) {
+    if (byteCount > bytes.length - position) {
+      growArray(byteCount);
+    }
+  }
+
+  private void growArray(int byteCount) {
     bytes = Arrays.copyOf(bytes, Math.max(position + byteCount, 2 * position + 64));
   }
 }

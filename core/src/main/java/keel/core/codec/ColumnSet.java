@@ -2,7 +2,9 @@ package keel.core.codec;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import keel.core.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of one run of records, which the encoder and the decoder request in the same order.
@@ -14,55 +16,54 @@ public final class ColumnSet {
     void accept(byte[] bytes, int length);
   }
 
+  /** Supplies the columns that a {@link ColumnConsumer} has received, in order. */
+  public interface Source {
+    /** Puts the next column at the start of the array that {@code allocator} has for its length. */
+    void readColumn(IntFunction<byte[]> allocator);
+  }
+
   /** Each string of the records and a terminator; a {@link TokenDictionary} codes them. */
   final Column strings = new Column(new byte[0]);
 
-  boolean isEncoding;
-
   private final List<Column> columns = new ArrayList<>();
-  private int filledCount;
+  private @Nullable Source source;
   private int requestedCount;
-
-  /** Empties the set, for {@link #addColumn}. */
-  public void startDecoding() {
-    startRun(false);
-  }
-
-  /** Adds a column, and returns the array whose first {@code length} bytes the caller fills. */
-  public byte[] addColumn(int length) {
-    Column column = resetColumn(filledCount++);
-    if (column.bytes.length < length) {
-      column.bytes = new byte[length + length / 4];
-    }
-    column.limit = length;
-    return column.bytes;
-  }
 
   /** Reports the columns that {@link RecordColumns#encodeRecords} has written, in order. */
   public void forEachColumn(ColumnConsumer consumer) {
     columns.subList(0, requestedCount).forEach(c -> consumer.accept(c.bytes, c.position));
   }
 
-  void startRun(boolean encodes) {
-    isEncoding = encodes;
-    filledCount = 0;
+  boolean isEncoding() {
+    return source == null;
+  }
+
+  void startEncoding() {
+    startDecoding(null);
+  }
+
+  void startDecoding(@Nullable Source newSource) {
+    source = newSource;
     requestedCount = 0;
     strings.position = 0;
   }
 
+  /** A column is read only now, so that it is still in the processor's cache when it is used. */
   Column nextColumn() {
-    if (isEncoding) {
-      return resetColumn(requestedCount++);
+    if (requestedCount == columns.size()) {
+      columns.add(new Column(new byte[0]));
     }
-    if (requestedCount == filledCount) {
-      throw new MalformedDataException("column " + filledCount + " is missing");
+    Column column = columns.get(requestedCount++);
+    column.position = 0;
+    if (source != null) {
+      source.readColumn(column::resetForReading);
     }
-    return columns.get(requestedCount++);
+    return column;
   }
 
   /** Throws unless each column was read exactly to its end, and not into an earlier run's bytes. */
   void checkConsumed() {
-    for (int index = 0; index < filledCount; index++) {
+    for (int index = 0; index < requestedCount; index++) {
       Column column = columns.get(index);
       if (column.position != column.limit) {
         throw new MalformedDataException(
@@ -73,14 +74,5 @@ public final class ColumnSet {
     if (strings.position != strings.limit) {
       throw new MalformedDataException("the number of strings differs from that of the records");
     }
-  }
-
-  private Column resetColumn(int index) {
-    if (index == columns.size()) {
-      columns.add(new Column(new byte[0]));
-    }
-    Column column = columns.get(index);
-    column.position = 0;
-    return column;
   }
 }

@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import keel.core.MalformedDataException;
+import keel.core.RecordScan;
 import keel.core.state.PackedIds;
 
 /**
@@ -27,29 +28,34 @@ final class FieldCopier {
   private long otherId;
 
   FieldCopier(ColumnSet columns, BitStream bits) {
-    isEncoding = columns.isEncoding;
+    isEncoding = columns.isEncoding();
     this.bits = bits;
     strings = columns.strings;
     ids = new IdModel(bits, columns.nextColumn());
     uncachedValues = columns.nextColumn();
   }
 
-  /** Starts the record of {@code id}; {@code bytes} is ignored when decoding. */
-  void startRecord(long id, byte[] bytes) {
-    if (isEncoding) {
-      record.bytes = bytes;
-    }
+  /** Starts the current record of {@code scan}, of which a decoder has only the key. */
+  void startRecord(RecordScan scan) {
     record.position = 0;
-    latestId = id;
+    if (isEncoding) {
+      record.bytes = scan.bytes;
+      record.position = scan.start;
+    }
+    latestId = scan.key;
     otherId = PackedIds.NONE;
   }
 
-  /** Returns the record that was copied. */
-  byte[] finishRecord() {
-    if (isEncoding && record.position < record.bytes.length) {
-      throw new MalformedDataException("record has bytes after offset " + record.position);
+  /** A decoder sets the bytes of {@code scan}. */
+  void finishRecord(RecordScan scan) {
+    if (!isEncoding) {
+      scan.bytes = record.bytes;
+      scan.end = record.position;
+    } else if (record.position != scan.end) {
+      throw new MalformedDataException(
+          "record %d has %d bytes, but its fields have %d"
+              .formatted(scan.key, scan.end - scan.start, record.position - scan.start));
     }
-    return isEncoding ? record.bytes : record.toByteArray();
   }
 
   int copyByte(Column column) {

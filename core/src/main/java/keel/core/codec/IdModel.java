@@ -55,11 +55,11 @@ final class IdModel {
     if (code < DIRECT_COUNT) {
       column.writeByte(base * SYMBOLS_PER_BASE + (int) code);
     } else if (code < Math.min(2L << MAX_RAW_BIT_COUNT, counter >> 2)) {
-      int rawCount = Long.SIZE - 1 - Long.numberOfLeadingZeros(code);
+      int rawCount = BitStream.findHighestBit(code);
       column.writeByte(base * SYMBOLS_PER_BASE + DIRECT_COUNT + rawCount - MIN_RAW_BIT_COUNT);
       bits.writeBits(code, rawCount);
     } else {
-      int bitLength = Integer.SIZE - Integer.numberOfLeadingZeros(counter);
+      int bitLength = BitStream.findHighestBit(2L * Integer.toUnsignedLong(counter) + 1);
       column.writeByte(FIRST_ABSOLUTE + bitLength);
       bits.writeBits(counter, Math.max(0, bitLength - 1));
       bits.writeNumber(sites, PackedIds.getSiteIndex(id));

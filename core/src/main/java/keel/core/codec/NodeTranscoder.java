@@ -2,6 +2,7 @@ package keel.core.codec;
 
 import keel.core.Hashes;
 import keel.core.MalformedDataException;
+import keel.core.RecordScan;
 import keel.core.state.EntryKind;
 
 /**
@@ -100,9 +101,10 @@ final class NodeTranscoder {
     changeKeys = new KeyColumns(set);
   }
 
-  /** Copies the record of the node {@code id} and returns it; a decoder ignores {@code record}. */
-  byte[] copyRecord(long id, byte[] record) {
-    fields.startRecord(id, record);
+  /** Copies the current record of {@code scan} to the columns, or the reverse. */
+  void copyRecord(RecordScan scan) {
+    long id = scan.key;
+    fields.startRecord(scan);
     int flags = fields.copyByte(nodeFlags);
     fields.copyString();
     fields.copyVarint(types);
@@ -132,7 +134,7 @@ final class NodeTranscoder {
         copyWordChange(id);
       }
     }
-    return fields.finishRecord();
+    fields.finishRecord(scan);
   }
 
   private void copyInitialPlacement(long id) {

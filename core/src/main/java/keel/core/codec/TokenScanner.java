@@ -1,40 +1,59 @@
 package keel.core.codec;
 
+import keel.core.LittleEndian;
+
 /**
  * Divides terminated UTF-8 strings into words and separators, for {@link TokenDictionary}. A word
- * is a run of letters, where every non-ASCII byte counts as one. The space before a word and the
- * case of its first letter are its style, and no part of a token. Used by one thread.
+ * is a run of letters, where every non-ASCII byte counts as one. A separator is a run of other
+ * bytes, and ends with a terminator at the latest. One space between two words is no token, and the
+ * case of a word's first letter is no part of its token. Used by one thread.
+ *
+ * <p>It scans a batch at a time, so that the cache misses of the lookups overlap.
  */
 final class TokenScanner {
   /** Follows each string. No UTF-8 text has this byte. */
   static final byte TERMINATOR = (byte) 0xff;
 
-  static final int HAS_SPACE = 1;
-  static final int IS_CAPITALIZED = 2;
   static final int CASE_BIT = 'a' - 'A';
 
-  /** The longest token that {@link #high} and {@link #low} identify. */
-  static final int MAX_TOKEN_BYTES = 13;
+  /** The longest token that {@link #parts} identify. */
+  static final int MAX_TOKEN_BYTES = 2 * Long.BYTES - 1;
 
-  private static final boolean[] LETTERS = new boolean[256];
+  static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+
+  /** The array of a text needs this many bytes after the text's end. */
+  static final int PADDING_BYTES = 2 * Long.BYTES;
+
+  static final int BATCH_SIZE = 256;
+
+  /** By byte: 1 for a letter, else 0. */
+  static final byte[] WORD_BITS = new byte[256];
+
+  /** By byte: {@link #CASE_BIT} for an ASCII letter, else 0. */
+  static final byte[] CASE_MASKS = new byte[256];
 
   static {
     for (int value = 0; value < (TERMINATOR & 0xff); value++) {
-      LETTERS[value] = value >= 0x80 || ((value | CASE_BIT) >= 'a' && (value | CASE_BIT) <= 'z');
+      boolean isAsciiLetter = (value | CASE_BIT) >= 'a' && (value | CASE_BIT) <= 'z';
+      WORD_BITS[value] = (byte) (isAsciiLetter || value >= 0x80 ? 1 : 0);
+      CASE_MASKS[value] = (byte) (isAsciiLetter ? CASE_BIT : 0);
     }
   }
 
+  /**
+   * Two elements for each token of the batch, as {@link Lanes}: its first eight bytes, the first
+   * letter in lower case; and the next seven with the length. The second is -1 for a longer token.
+   */
+  final long[] parts = new long[2 * BATCH_SIZE];
+
+  final int[] starts = new int[BATCH_SIZE];
+  final int[] ends = new int[BATCH_SIZE];
+  int tokenCount;
+
   private final byte[] text;
   private final int length;
-  int start;
-  int end;
-  boolean isWord;
-  int style;
-
-  /** A byte of 1 and the token, right-aligned in 112 bits; the first letter is in lower case. */
-  long high;
-
-  long low;
+  private int position;
+  private int previousWordBit;
 
   /** Scans the first {@code length} bytes of {@code text}, the last of which is a terminator. */
   TokenScanner(byte[] text, int length) {
@@ -42,52 +61,52 @@ final class TokenScanner {
     this.length = length;
   }
 
-  static boolean isLetter(byte value) {
-    return LETTERS[value & 0xff];
-  }
-
-  /** Moves to the next token, and returns false if there is none. */
-  boolean scanToken() {
+  /** Scans the next batch, and returns false if it is empty. */
+  boolean scanBatch() {
     byte[] bytes = text;
-    boolean[] letters = LETTERS;
-    int at = end;
-    if (at == length) {
-      return false;
-    }
-    style = bytes[at] == ' ' && letters[bytes[at + 1] & 0xff] ? HAS_SPACE : 0;
-    at += style;
-    start = at;
-    int value = bytes[at++] & 0xff;
-    isWord = letters[value];
-    if (value >= 'A' && value <= 'Z') {
-      style |= IS_CAPITALIZED;
-      value |= CASE_BIT;
-    }
-    long highBits = 0;
-    long lowBits = 1L << Byte.SIZE | value;
-    if (isWord) {
-      for (value = bytes[at] & 0xff; letters[value]; value = bytes[++at] & 0xff) {
-        highBits = highBits << Byte.SIZE | lowBits >>> (Long.SIZE - Byte.SIZE);
-        lowBits = lowBits << Byte.SIZE | value;
+    byte[] wordBits = WORD_BITS;
+    int at = position;
+    int wordBit = previousWordBit;
+    int count = 0;
+    for (; count < BATCH_SIZE && at < length; count++) {
+      at += (((bytes[at] & 0xff) ^ ' ') - 1) >>> 31 & wordBit & wordBits[bytes[at + 1] & 0xff];
+      long low = LittleEndian.getLong(bytes, at);
+      wordBit = wordBits[(int) low & 0xff];
+      long mask = maskToken(low, wordBit);
+      low = (low & mask) | CASE_MASKS[(int) low & 0xff];
+      int byteCount = Lanes.countLanes(mask);
+      long high = 0;
+      if (mask == -1 && bytes[at + Long.BYTES - 1] != TERMINATOR) {
+        high = LittleEndian.getLong(bytes, at + Long.BYTES);
+        mask = maskToken(high, wordBit);
+        high &= mask;
+        byteCount += Lanes.countLanes(mask);
       }
-    } else {
-      for (; bytes[at - 1] != TERMINATOR && continuesSeparator(at); at++) {
-        highBits = highBits << Byte.SIZE | lowBits >>> (Long.SIZE - Byte.SIZE);
-        lowBits = lowBits << Byte.SIZE | (bytes[at] & 0xff);
+      high |= (long) byteCount << LENGTH_SHIFT;
+      starts[count] = at;
+      at += byteCount;
+      if (byteCount > MAX_TOKEN_BYTES) {
+        high = -1;
+        while (bytes[at - 1] != TERMINATOR && wordBits[bytes[at] & 0xff] == wordBit) {
+          at++;
+        }
       }
+      ends[count] = at;
+      parts[2 * count] = low;
+      parts[2 * count + 1] = high;
     }
-    high = highBits;
-    low = lowBits;
-    end = at;
-    return true;
+    position = at;
+    previousWordBit = wordBit;
+    tokenCount = count;
+    return count > 0;
   }
 
-  /** Returns the first byte of the token, in lower case. */
-  int getFirstByte() {
-    return text[start] | ((style & IS_CAPITALIZED) != 0 ? CASE_BIT : 0);
-  }
-
-  private boolean continuesSeparator(int at) {
-    return !isLetter(text[text[at] == ' ' ? at + 1 : at]);
+  /** Returns a mask of the leading lanes that continue a word, or a separator if the bit is 0. */
+  private static long maskToken(long lanes, int wordBit) {
+    long terminators = Lanes.markAllOnes(lanes);
+    long folded = (lanes | CASE_BIT * Lanes.ONES) & ~Lanes.MARKS;
+    long ascii = (folded + (0x80 - 'a') * Lanes.ONES) & ~(folded + (0x7f - 'z') * Lanes.ONES);
+    long letters = (ascii | lanes) & ~terminators;
+    return Lanes.maskBefore(((letters ^ -wordBit) & Lanes.MARKS) | terminators << Byte.SIZE);
   }
 }

@@ -1,44 +1,80 @@
 package keel.core.codec;
 
 /**
- * A hash table of fixed capacity from the tokens of a {@link TokenScanner} to positive numbers.
+ * A list of at most {@link #MAX_CAPACITY} tokens of a {@link TokenScanner}, with a hash index.
  * Several threads may read it once it is filled.
  */
 final class TokenTable {
-  private static final int NUMBER_BITS = 16;
-  static final int MAX_NUMBER = (1 << NUMBER_BITS) - 1;
+  static final int MAX_CAPACITY = Character.MAX_VALUE;
 
-  /** Two elements a slot: the low part of the token, or 0; and its high part above the number. */
-  private final long[] slots;
+  /** For each number from 1: the low and the high part of its token. */
+  final long[] tokens;
+
+  /** A number, or 0. With the frequent tokens first, most lookups stay in the processor's cache. */
+  private final char[] slots;
 
   private final int shift;
+  private int size;
 
-  /** Creates a table for at most {@code capacity} tokens. */
   TokenTable(int capacity) {
-    shift = Long.numberOfLeadingZeros(capacity + capacity / 2 + 1);
-    slots = new long[2 << (Long.SIZE - shift)];
+    tokens = new long[2 * (capacity + 1)];
+    shift = Long.numberOfLeadingZeros(2L * capacity + 1);
+    slots = new char[1 << (Long.SIZE - shift)];
   }
 
-  /** Returns the number of the scanner's token, or 0. */
-  int getNumber(TokenScanner token) {
-    return token.end - token.start > TokenScanner.MAX_TOKEN_BYTES
-        ? 0
-        : (int) slots[findSlot(token.high, token.low) + 1] & MAX_NUMBER;
+  int size() {
+    return size;
   }
 
-  /** The token must be at most {@link TokenScanner#MAX_TOKEN_BYTES} long. */
-  void putNumber(TokenScanner token, int number) {
-    int at = findSlot(token.high, token.low);
-    slots[at] = token.low;
-    slots[at + 1] = token.high << NUMBER_BITS | number;
-  }
-
-  private int findSlot(long high, long low) {
-    long[] table = slots;
-    int at = 2 * (int) (((low + 31 * high) * 0x9e3779b97f4a7c15L) >>> shift);
-    while (table[at + 1] != 0 && (table[at] != low || table[at + 1] >>> NUMBER_BITS != high)) {
-      at = (at + 2) & (table.length - 1);
+  /** Sets {@code numbers} to that of each token of the scanner's batch, or to 0. */
+  void findNumbers(TokenScanner scanner, int[] numbers) {
+    long[] batch = scanner.parts;
+    char[] table = slots;
+    long[] parts = tokens;
+    int count = scanner.tokenCount;
+    // No branch depends on a load, so the processor has many of them in flight.
+    for (int index = 0; index < count; index++) {
+      numbers[index] = table[getFirstSlot(batch[2 * index], batch[2 * index + 1])];
     }
-    return at;
+    for (int index = 0; index < count; index++) {
+      int number = numbers[index];
+      long difference =
+          (parts[2 * number] ^ batch[2 * index]) | (parts[2 * number + 1] ^ batch[2 * index + 1]);
+      numbers[index] = number | ((int) ((difference | -difference) >> 63) & -number);
+    }
+    for (int index = 0; index < count; index++) {
+      if (numbers[index] < 0) {
+        numbers[index] = findNumber(batch[2 * index], batch[2 * index + 1]);
+      }
+    }
+  }
+
+  /** Returns the number of a token, or 0. */
+  int findNumber(long low, long high) {
+    char[] table = slots;
+    long[] parts = tokens;
+    int slot = getFirstSlot(low, high);
+    int number = table[slot];
+    while (((parts[2 * number] ^ low) | (parts[2 * number + 1] ^ high)) != 0 && number != 0) {
+      slot = (slot + 1) & (table.length - 1);
+      number = table[slot];
+    }
+    return number;
+  }
+
+  /** Appends a token, and returns its number. */
+  int addToken(long low, long high) {
+    int slot = getFirstSlot(low, high);
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    slots[slot] = (char) ++size;
+    tokens[2 * size] = low;
+    tokens[2 * size + 1] = high;
+    return size;
+  }
+
+  private int getFirstSlot(long low, long high) {
+    return (int) (((low + 31 * high) * 0x9e3779b97f4a7c15L) >>> shift);
   }
 }

@@ -2,7 +2,9 @@ package keel.core.property;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -20,6 +22,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
@@ -245,19 +248,24 @@ class LargeDocumentPropertiesTest {
   }
 
   private static void assertTranscodingRestoresRecords(MemoryNodeStore store) {
-    TokenDictionary dictionary =
-        TokenDictionary.fromSample(RecordColumns.collectStrings(store.scanRecords()), 1);
-    ColumnSet encoded = new ColumnSet();
-    RecordColumns.encodeRecords(store.scanRecords(), dictionary, encoded);
-    ColumnSet received = new ColumnSet();
-    received.startDecoding();
-    encoded.forEachColumn(
-        (bytes, length) -> System.arraycopy(bytes, 0, received.addColumn(length), 0, length));
+    byte[] strings =
+        RecordColumns.collectStrings(List.of(RecordScan.fromIterator(store.scanRecords())));
+    TokenDictionary dictionary = TokenDictionary.fromSample(strings, 1);
+    ColumnSet set = new ColumnSet();
+    RecordColumns.encodeRecords(RecordScan.fromIterator(store.scanRecords()), dictionary, set);
+    List<byte[]> columns = new ArrayList<>();
+    set.forEachColumn((bytes, length) -> columns.add(Arrays.copyOf(bytes, length)));
+    RecordScan decoded =
+        RecordColumns.decodeRecords(
+            allocator ->
+                ByteBuffer.wrap(allocator.apply(columns.getFirst().length))
+                    .put(columns.removeFirst()),
+            TokenDictionary.fromList(dictionary.getList()),
+            new ColumnSet());
     Iterator<NodeRecord> originals = store.scanRecords();
-    RecordColumns.decodeRecords(
-        received,
-        TokenDictionary.fromList(dictionary.getList()),
-        record -> assertThat(record.bytes()).isEqualTo(originals.next().bytes()));
+    while (decoded.advance()) {
+      assertThat(decoded.toRecord().bytes()).isEqualTo(originals.next().bytes());
+    }
     assertThat(originals).isExhausted();
   }
 
