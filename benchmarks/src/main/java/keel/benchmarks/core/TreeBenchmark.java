@@ -35,6 +35,7 @@ import keel.storage.DataDirectory;
  */
 public final class TreeBenchmark {
   private static final int EDIT_COUNT = 10_000;
+  private static final int RETAINED_EDIT_COUNT = 50;
   private static final int PART_COUNT = 8;
   private static final int PART_EDIT_COUNT = 48;
 
@@ -96,6 +97,21 @@ public final class TreeBenchmark {
           EDIT_COUNT,
           _ -> new Operation.Move(pickId(rows), table, new Position.After(pickId(rows))));
     }
+    timeEdits(
+        "move 4 rows",
+        EDIT_COUNT / 10,
+        4,
+        _ -> new Operation.Move(pickId(rows), table, new Position.After(pickId(rows))));
+    timeRacingDeletes(List.of(table));
+    // Only the first row is visible now, and each move adds one.
+    timeEdits(
+        "move row in a retained table",
+        RETAINED_EDIT_COUNT,
+        _ -> new Operation.Move(pickId(rows), table, Position.LAST));
+    timeEdits(
+        "delete row of a retained table",
+        RETAINED_EDIT_COUNT,
+        _ -> new Operation.Delete(author.getChildren(table).getFirst()));
   }
 
   private void timeNesting() {
@@ -155,12 +171,19 @@ public final class TreeBenchmark {
   }
 
   private void timeEdits(String name, int editCount, IntFunction<Operation> operations) {
+    timeEdits(name, editCount, 1, operations);
+  }
+
+  private void timeEdits(
+      String name, int editCount, int operationCount, IntFunction<Operation> operations) {
     long[] localNanos = new long[editCount];
     long[] remoteNanos = new long[editCount];
     for (int index = 0; index < editCount; index++) {
-      Operation operation = operations.apply(index);
+      Operation[] edited = new Operation[operationCount];
+      int editIndex = index;
+      Arrays.setAll(edited, _ -> operations.apply(editIndex));
       long startNanos = System.nanoTime();
-      Edit edit = commitEdit(author, operation);
+      Edit edit = commitEdit(author, edited);
       localNanos[index] = System.nanoTime() - startNanos;
       startNanos = System.nanoTime();
       receiver.integrate(List.of(Edit.parse(edit.bytes())));
@@ -177,9 +200,9 @@ public final class TreeBenchmark {
     }
   }
 
-  private static Edit commitEdit(Document document, Operation operation) {
+  private static Edit commitEdit(Document document, Operation... operations) {
     PendingEdit pending =
-        document.prepareEdit("engineer", List.of(operation), System.currentTimeMillis());
+        document.prepareEdit("engineer", List.of(operations), System.currentTimeMillis());
     pending.commit();
     return pending.getEdit();
   }
