@@ -75,12 +75,11 @@ public final class TableSlicer {
             .map(Part::rowIndex)
             .orElse(0);
     int margin = MIN_ROW_COUNT + Math.clamp(distance, 0, rows.size());
-    int from = findStart(Math.max(0, rowIndex - margin));
-    return new Slice(from, findEnd(from, rowIndex + margin));
+    return createSlice(findStart(Math.max(0, rowIndex - margin)), rowIndex + margin);
   }
 
   private Slice sliceFrom(int from) {
-    return new Slice(from, findEnd(from, from + MIN_ROW_COUNT));
+    return createSlice(from, from + MIN_ROW_COUNT);
   }
 
   /** Returns the last index up to {@code rowIndex} that no span from an earlier row reaches. */
@@ -89,12 +88,12 @@ public final class TableSlicer {
       return 0;
     }
     long originalColumnCount =
-        Grid.read(new Slice(0, MIN_ROW_COUNT), table).columns().stream()
+        Grid.read(new Slice(snapshot, 0, MIN_ROW_COUNT), table).columns().stream()
             .filter(column -> !column.isRetained() && TableSource.getNumber(column.id()) > 0)
             .count();
     int start = rowIndex;
     for (int index = rowIndex; index >= 0; index--) {
-      List<NodeView> entries = readEntries(index);
+      List<NodeView> entries = readEntries(snapshot, index);
       if (index + getMoreRows(entries) >= start) {
         start = index;
       }
@@ -106,18 +105,19 @@ public final class TableSlicer {
     return start;
   }
 
-  /** Returns the first index from {@code minimum} on that no span from {@code from} on reaches. */
-  private int findEnd(int from, int minimum) {
-    int end = minimum;
+  /** Ends the slice at the first index from {@code minEnd} on that no span in it reaches. */
+  private Slice createSlice(int from, int minEnd) {
+    DocumentView cache = new CachingView(snapshot); // The slice reads the same entries.
+    int end = minEnd;
     for (int index = from; index < Math.min(end, rows.size()); index++) {
-      end = Math.max(end, index + 1 + getMoreRows(readEntries(index)));
+      end = Math.max(end, index + 1 + getMoreRows(readEntries(cache, index)));
     }
-    return end;
+    return new Slice(cache, from, end);
   }
 
-  private List<NodeView> readEntries(int rowIndex) {
-    return snapshot.getChildren(rows.get(rowIndex).id()).stream()
-        .map(snapshot::getNode)
+  private List<NodeView> readEntries(DocumentView view, int rowIndex) {
+    return view.getChildren(rows.get(rowIndex).id()).stream()
+        .map(view::getNode)
         .filter(TableSource::isEntry)
         .toList();
   }
@@ -135,8 +135,8 @@ public final class TableSlicer {
     private final int from;
     private final int to;
 
-    Slice(int from, int to) {
-      super(snapshot);
+    Slice(DocumentView source, int from, int to) {
+      super(source);
       this.from = from;
       this.to = to;
     }

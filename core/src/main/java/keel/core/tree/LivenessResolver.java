@@ -1,17 +1,12 @@
 package keel.core.tree;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
-import keel.core.state.NodeOutline;
 import keel.core.state.NodeTable;
-import keel.core.state.OverlayState;
 import keel.core.tree.Deletions.Visit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +22,8 @@ final class LivenessResolver {
   private final NodeTable nodes;
   private final TreeSummary summary;
   private final ChildLists childLists;
+  private final UncachedSubtrees uncached;
   private final PinResolver pins;
-  private final NodeOutline outline = new NodeOutline();
 
   /**
    * The nodes that have changed between retained and deleted, which their children may not have.
@@ -45,45 +40,13 @@ final class LivenessResolver {
 
   private boolean hasRevisitedNode;
 
-  /** The topmost nodes that {@link #prepareDelete} has deleted, which a walk need not enter. */
-  private @Nullable LongOpenHashSet preparedRoots;
-
-  LivenessResolver(NodeTable nodes, TreeSummary summary, ChildLists childLists) {
+  LivenessResolver(
+      NodeTable nodes, TreeSummary summary, ChildLists childLists, UncachedSubtrees uncached) {
     this.nodes = nodes;
     this.summary = summary;
     this.childLists = childLists;
+    this.uncached = uncached;
     pins = new PinResolver(nodes, childLists);
-  }
-
-  /**
-   * See {@link TreeResolver#prepareDelete}. Each other child of a node that it deletes goes to
-   * {@code pendingNodeSink}, as no walk reaches it.
-   */
-  void prepareDelete(Node root, DeleteContext context, Consumer<Node> pendingNodeSink) {
-    preparedRoots = new LongOpenHashSet();
-    LongArrayList ids = LongArrayList.of(root.id);
-    LongArrayList preparedChildren = new LongArrayList();
-    while (!ids.isEmpty() || !preparedChildren.isEmpty()) {
-      boolean isParentPrepared = !preparedChildren.isEmpty();
-      long id = (isParentPrepared ? preparedChildren : ids).popLong();
-      if (nodes.readOutline(id, outline, true)
-          && outline.isPlain
-          && outline.state != NodeState.RETAINED) {
-        setOutlineState(OverlayState.DELETED);
-        context.addOutline(outline);
-        if (!isParentPrepared) {
-          preparedRoots.add(id);
-        }
-        ChildLists.pushChildren(outline, preparedChildren);
-      } else {
-        Node node = nodes.getNode(id);
-        if (isParentPrepared) {
-          pendingNodeSink.accept(node);
-        }
-        context.addNode(NodeText.of(nodes, node));
-        ChildLists.pushChildren(node, ids);
-      }
-    }
   }
 
   /** All of {@code changedNodes} are listed; each of {@code formerParents} lost a child. */
@@ -125,7 +88,6 @@ final class LivenessResolver {
 
   /** Forgets what a call of {@link #resolve} has left. */
   void discardPending() {
-    preparedRoots = null;
     TreeResolver.clearList(toggledParents);
     TreeResolver.clearList(nonLiveNodes);
   }
@@ -137,7 +99,6 @@ final class LivenessResolver {
   private void updateSubtree(Node root, Node[] reachingRootParent, int stamp) {
     List<Node> survivors = new ArrayList<>();
     List<Visit> stack = new ArrayList<>();
-    LongArrayList descendants = new LongArrayList();
     stack.add(new Visit(root, reachingRootParent));
     while (!stack.isEmpty()) {
       Visit visit = stack.removeLast();
@@ -147,8 +108,7 @@ final class LivenessResolver {
         node.visitStamp = stamp;
         Node[] reaching = Deletions.descend(visit.reachingParent(), node);
         if (updateNode(node, reaching)) {
-          ChildLists.pushChildren(node, descendants);
-          updateUncachedNodes(descendants, reaching, stack);
+          uncached.updateDescendants(node, reaching, stack);
         }
       }
       if (node.state.isVisible() && node.id != root.id && visit.reachingParent().length > 0) {
@@ -181,43 +141,6 @@ final class LivenessResolver {
       node.mayHaveLateEdit = true;
     }
     return true;
-  }
-
-  /**
-   * Consumes {@code ids} and their descendants, whose parents {@code reaching} reaches. A node that
-   * needs at most a new state gets that without being cached; any other is added to {@code stack}.
-   */
-  private void updateUncachedNodes(LongArrayList ids, Node[] reaching, List<Visit> stack) {
-    boolean isLive = reaching.length == 0;
-    while (!ids.isEmpty()) {
-      long id = ids.popLong();
-      if (preparedRoots != null && preparedRoots.contains(id)) {
-        continue;
-      }
-      if (!nodes.readOutline(id, outline, !isLive) || !needsOnlyState(outline, reaching)) {
-        stack.add(new Visit(nodes.getNode(id), reaching));
-      } else if (isLive != (outline.state == NodeState.LIVE)) {
-        setOutlineState(isLive ? OverlayState.LIVE : OverlayState.DELETED);
-        ChildLists.pushChildren(outline, ids);
-      } else if (!isLive) {
-        ChildLists.pushChildren(outline, ids);
-      }
-    }
-  }
-
-  /** Returns true only if {@code node} follows its parent and has no new late edit. */
-  private static boolean needsOnlyState(NodeOutline node, Node[] reachingParent) {
-    return node.state != NodeState.RETAINED
-        && Deletions.followsParent(node, reachingParent)
-        && (reachingParent.length == 0
-            || node.mayHaveLateEdit
-            || Deletions.coversAll(reachingParent[reachingParent.length - 1], node.contentIds));
-  }
-
-  private void setOutlineState(OverlayState state) {
-    summary.visibleNodeCount +=
-        (state == OverlayState.LIVE ? 1 : 0) - (outline.state == NodeState.LIVE ? 1 : 0);
-    nodes.pendingStates.put(outline, state);
   }
 
   private static boolean hasNewLateEdit(Node node, Node[] reaching) {

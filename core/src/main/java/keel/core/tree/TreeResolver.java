@@ -21,6 +21,7 @@ public final class TreeResolver {
   private final TreeSummary summary;
   private final ChildLists childLists;
   private final CycleResolver cycles;
+  private final UncachedSubtrees uncached;
   private final LivenessResolver liveness;
   private final ArrayList<Node> pendingNodes = new ArrayList<>();
   private final ArrayList<Node> movedNodes = new ArrayList<>();
@@ -31,7 +32,8 @@ public final class TreeResolver {
     this.summary = summary;
     childLists = new ChildLists(nodes);
     cycles = new CycleResolver(nodes, summary, this::detachNode);
-    liveness = new LivenessResolver(nodes, summary, childLists);
+    uncached = new UncachedSubtrees(nodes, summary);
+    liveness = new LivenessResolver(nodes, summary, childLists, uncached);
   }
 
   public void onNodeCreated(Node node) {
@@ -93,9 +95,7 @@ public final class TreeResolver {
    * next {@link #resolve}, {@code root} must get that marker.
    */
   public long[] prepareDelete(Node root) {
-    DeleteContext context = new DeleteContext();
-    liveness.prepareDelete(root, context, this::addPending);
-    return context.toIds();
+    return uncached.prepareDelete(root, this::addPending);
   }
 
   public void resolve() {
@@ -117,6 +117,7 @@ public final class TreeResolver {
     for (int index = 0; index < pendingNodes.size(); index++) {
       pendingNodes.get(index).isPending = false;
     }
+    uncached.discardPending();
     liveness.discardPending();
     clearList(pendingNodes);
     clearList(movedNodes);
