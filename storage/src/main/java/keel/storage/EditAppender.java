@@ -147,7 +147,7 @@ final class EditAppender {
       throw Failures.translate(e);
     }
     try {
-      replica.getDocument().integrate(newEdits);
+      replica.getDocument().integrate(newEdits, environment.minDeferredBatchSize());
     } catch (RuntimeException e) {
       failIfFatal(e);
       Version version = replica.getDocument().getVersion();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import keel.core.document.Document;
 
 /** Three task queues and a manual clock, run by the test's thread in a seeded order. */
 final class TestRuntime {
@@ -33,7 +34,8 @@ final class TestRuntime {
         workerTasks::add,
         () -> Instant.ofEpochMilli(nowMillis),
         random.split(),
-        policy);
+        policy,
+        Document.MIN_DEFERRED_BATCH_SIZE);
   }
 
   /** Runs one task; returns false if there is none. */

@@ -17,6 +17,7 @@ import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 import keel.core.state.Text;
 import keel.core.state.WordChanges;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link NodeEncoder} wrote. One thread uses an instance at a time. */
 public final class NodeDecoder extends EntryDecoder {
@@ -139,24 +140,11 @@ public final class NodeDecoder extends EntryDecoder {
     String type = readSymbol();
     long childFamily = (flags & NodeEncoder.IS_MEMBER) != 0 ? readId() : id;
     long textFamily = (flags & NodeEncoder.IS_MEMBER) != 0 ? readId() : id;
-    Entry initial =
-        (flags & NodeEncoder.IS_UNMOVED) != 0
-            ? Entry.Placement.createInitial(id, readId(), readKey())
-            : null;
-    int firstIndex = initial == null ? 0 : 1;
+    Entry.Placement initial = readUnmovedPlacement(id, flags);
     boolean hasRuns = (flags & NodeEncoder.HAS_RUNS) != 0;
     int changeCount = hasRuns ? input.readCount() : 0;
-    Entry[] entries = new Entry[firstIndex + input.readCount()];
-    for (int index = firstIndex; index < entries.length; index++) {
-      entries[index] = readEntry();
-    }
-    if (initial != null) {
-      entries[0] = initial;
-    }
-    if (!(entries[initial == null ? input.readInt(entries.length - 1) : 0]
-        instanceof Entry.Placement placement)) {
-      throw new MalformedDataException("node " + sites.unpack(id) + " has no valid placement");
-    }
+    Entry[] entries = readEntries(initial);
+    Entry.Placement placement = initial != null ? initial : readPlacement(id, entries);
     long[] children = (flags & NodeEncoder.HAS_CHILDREN) != 0 ? new long[input.readCount()] : null;
     int[][] childKeys = children == null ? null : readChildren(children);
     Text text;
@@ -177,6 +165,52 @@ public final class NodeDecoder extends EntryDecoder {
       node.setChildren(children, childKeys);
     }
     return node;
+  }
+
+  /** Returns the key of the placement in effect, and decodes no more than is needed for that. */
+  public int[] readPlacementKey(long id, byte[] record) {
+    open(id, record, 0, record.length);
+    int flags = input.readByte();
+    input.advance(input.readCount());
+    readSymbol();
+    if ((flags & NodeEncoder.IS_MEMBER) != 0) {
+      readId();
+      readId();
+    }
+    Entry.Placement initial = readUnmovedPlacement(id, flags);
+    if (initial != null) {
+      return initial.key();
+    }
+    if ((flags & NodeEncoder.HAS_RUNS) != 0) {
+      input.readCount();
+    }
+    return readPlacement(id, readEntries(null)).key();
+  }
+
+  private Entry.@Nullable Placement readUnmovedPlacement(long id, int flags) {
+    return (flags & NodeEncoder.IS_UNMOVED) != 0
+        ? Entry.Placement.createInitial(id, readId(), readKey())
+        : null;
+  }
+
+  /** Returns {@code initial}, if it is given, and the entries that follow in the record. */
+  private Entry[] readEntries(@Nullable Entry initial) {
+    int firstIndex = initial == null ? 0 : 1;
+    Entry[] entries = new Entry[firstIndex + input.readCount()];
+    if (initial != null) {
+      entries[0] = initial;
+    }
+    for (int index = firstIndex; index < entries.length; index++) {
+      entries[index] = readEntry();
+    }
+    return entries;
+  }
+
+  private Entry.Placement readPlacement(long id, Entry[] entries) {
+    if (entries[input.readInt(entries.length - 1)] instanceof Entry.Placement placement) {
+      return placement;
+    }
+    throw new MalformedDataException("node " + sites.unpack(id) + " has no valid placement");
   }
 
   private void open(long id, byte[] bytes, int start, int end) {

@@ -41,7 +41,7 @@ public final class DocumentSnapshot extends StateView {
   /** Scanning this many changed records counts as one further lookup. */
   private static final int CHANGES_PER_LOOKUP = 64;
 
-  final NodeRecords records;
+  final DeferringBacking backing;
 
   private final NodeSource nodes;
   private @Nullable UnlistedIndex unlistedByFamily;
@@ -56,9 +56,9 @@ public final class DocumentSnapshot extends StateView {
   private final Long2ObjectOpenHashMap<Long2ObjectOpenHashMap<LongArrayList>> unlistedByMember =
       new Long2ObjectOpenHashMap<>();
 
-  DocumentSnapshot(Header header, NodeRecords records) {
+  DocumentSnapshot(Header header, DeferringBacking backing) {
     super(header);
-    this.records = records;
+    this.backing = backing;
     nodes =
         new NodeSource(header.sites) {
           private final @Nullable Node[] parents = new Node[CACHED_PARENT_COUNT];
@@ -85,12 +85,12 @@ public final class DocumentSnapshot extends StateView {
 
           @Override
           public @Nullable Node findNode(long id) {
-            return records.loadNode(id);
+            return backing.loadNode(id);
           }
 
           @Override
           public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-            return records.readOutline(id, outline, includesRuns);
+            return backing.readOutline(id, outline, includesRuns);
           }
         };
     parentFinder = new ParentFinder(nodes);
@@ -110,6 +110,7 @@ public final class DocumentSnapshot extends StateView {
 
   /** Returns the records that differ from the document's store, in ascending order of key. */
   public Iterator<NodeRecord> encodeChangedRecords() {
+    NodeRecords records = backing.completeRecords();
     LongOpenHashSet cycleNodes = findCycleNodes();
     LongOpenHashSet ids = new LongOpenHashSet(records.listChangedIds());
     ids.addAll(cycleNodes);
@@ -117,7 +118,7 @@ public final class DocumentSnapshot extends StateView {
     long[] sortedIds = ids.toLongArray();
     Arrays.sort(sortedIds);
     return Arrays.stream(sortedIds)
-        .mapToObj(id -> createRecord(id, cycleNodes.contains(id)))
+        .mapToObj(id -> createRecord(records, id, cycleNodes.contains(id)))
         .iterator();
   }
 
@@ -138,7 +139,7 @@ public final class DocumentSnapshot extends StateView {
 
   @Override
   void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
-    records.forEachIndexed(mask, family, consumer);
+    backing.forEachIndexed(mask, family, consumer);
   }
 
   /** Reads the unlisted nodes of a split family once, and not once for each member. */
@@ -168,11 +169,11 @@ public final class DocumentSnapshot extends StateView {
   LongArrayList findUnlisted(long family) {
     if (indexLookupCount < MAX_INDEX_LOOKUP_COUNT) {
       // A lookup also scans every changed record, of which a heal leaves tens of thousands.
-      indexLookupCount += 1 + records.getChangeCount() / CHANGES_PER_LOOKUP;
+      indexLookupCount += 1 + backing.getChangeCount() / CHANGES_PER_LOOKUP;
       return super.findUnlisted(family);
     }
     if (unlistedByFamily == null) {
-      unlistedByFamily = UnlistedIndex.groupByFamily(records);
+      unlistedByFamily = UnlistedIndex.groupByFamily(backing);
     }
     return unlistedByFamily.findNodes(family);
   }
@@ -194,8 +195,8 @@ public final class DocumentSnapshot extends StateView {
   }
 
   private void applyDeferredEdits() {
-    records.applyDeferredEdits();
-    header.summary.treeHash += records.takeHashChange();
+    backing.completeRecords();
+    header.summary.treeHash += backing.takeHashChange();
   }
 
   /** Returns the nodes that the next local move reads to resolve the rejected candidates again. */
@@ -220,7 +221,7 @@ public final class DocumentSnapshot extends StateView {
     return ids;
   }
 
-  private NodeRecord createRecord(long id, boolean isCycleNode) {
+  private NodeRecord createRecord(NodeRecords records, long id, boolean isCycleNode) {
     byte[] bytes = Objects.requireNonNull(records.findRecord(id));
     Node node = records.decodeNode(id, bytes);
     return new NodeRecord(
@@ -268,7 +269,7 @@ public final class DocumentSnapshot extends StateView {
 
     @Override
     public void forEachNode(Predicate<byte[]> filter, Consumer<Node> consumer) {
-      records.forEachNode(filter, consumer);
+      backing.completeRecords().forEachNode(filter, consumer);
     }
   }
 }

@@ -2,48 +2,37 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.ArchiveUnavailableException;
 import keel.core.ByteReader;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.RecordCursor;
-import keel.core.codec.EditDecoder;
 import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
 import keel.core.history.MemoryArea;
-import keel.core.ot.ContentIntegrator;
 import keel.core.state.Node;
-import keel.core.state.NodeBacking;
 import keel.core.state.NodeOutline;
 import keel.core.state.OverlayState;
-import keel.core.state.PackedIds;
-import keel.core.state.SiteTable;
 import keel.core.state.StateOverlay;
-import keel.core.tree.NodeHashes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded nodes of a state: a checkpoint, and on the heap the records that have changed since.
- * A record is one array without references, so it is small and cheap to collect.
- *
- * <p>A node is its record plus its {@link DeferredEdits}. Loading applies them to the new object
- * only, and saving the node removes them. A method that exposes records applies them all first.
+ * A record is one array without references, so it is small and cheap to collect. They lack the
+ * edits that {@link DeferringBacking} holds back.
  */
-final class NodeRecords implements NodeBacking {
-  private record AppliedChain(long node, long hashChange) {}
-
+final class NodeRecords {
   private static final int INITIAL_CAPACITY = 1024;
 
   private final Header header;
   private final NodeEncoder encoder;
   private final NodeDecoder decoder;
-  private final EditDecoder editDecoder;
   private NodeStore store;
   private RecordCursor cursor;
   private Long2ObjectOpenHashMap<byte[]> changes;
@@ -51,61 +40,38 @@ final class NodeRecords implements NodeBacking {
   /** The states that replace those in the records, both changed and stored. */
   private StateOverlay states = new StateOverlay();
 
-  final DeferredEdits deferred;
-
-  /** What the removed chains add to the tree hash, until {@link #takeHashChange}. */
-  private long hashChange;
-
-  /** Only in a snapshot: the chains that it has applied, which its checkpoint includes. */
-  private final @Nullable List<AppliedChain> appliedChains;
-
   NodeRecords(Header header, NodeStore store) {
-    this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY), new DeferredEdits(), null);
+    this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY));
   }
 
-  private NodeRecords(
-      Header header,
-      NodeStore store,
-      Long2ObjectOpenHashMap<byte[]> changes,
-      DeferredEdits deferred,
-      @Nullable List<AppliedChain> appliedChains) {
+  private NodeRecords(Header header, NodeStore store, Long2ObjectOpenHashMap<byte[]> changes) {
     this.header = header;
     this.encoder = new NodeEncoder(header.sites, header.symbols);
     this.decoder = new NodeDecoder(header.sites, header.symbols);
-    this.editDecoder = new EditDecoder(header.sites, header.version);
     this.store = store;
     this.cursor = store.openCursor();
     this.changes = changes;
-    this.deferred = deferred;
-    this.appliedChains = appliedChains;
   }
 
   /** Returns a copy for another thread, which reads it with {@code headerCopy}. */
   NodeRecords copy(Header headerCopy) {
-    NodeRecords copy =
-        new NodeRecords(headerCopy, store, changes.clone(), deferred.copy(), new ArrayList<>());
+    NodeRecords copy = new NodeRecords(headerCopy, store, changes.clone());
     copy.states.putAll(states);
     return copy;
   }
 
-  @Override
-  public @Nullable Node loadNode(long id) {
+  @Nullable Node loadNode(long id) {
     byte[] record = findRecord(id);
-    if (record == null) {
-      return null;
-    }
-    Node node = decodeNode(id, record);
-    if (deferred.hasChain(id)) {
-      applyChain(node);
-    }
-    return node;
+    return record == null ? null : decodeNode(id, record);
   }
 
-  @Override
-  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-    if (deferred.hasChain(id)) {
-      return false;
-    }
+  int @Nullable [] readPlacementKey(long id) {
+    byte[] record = findSavedRecord(id);
+    return record == null ? null : decoder.readPlacementKey(id, record);
+  }
+
+  /** Fills {@code outline}, or returns false if {@code id} has no record. */
+  boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
     byte[] changed = changes.get(id);
     ByteReader record = changed != null ? new ByteReader(changed) : cursor.openRecord(id);
     if (record == null) {
@@ -119,74 +85,31 @@ final class NodeRecords implements NodeBacking {
     return true;
   }
 
-  @Override
-  public void saveStates(StateOverlay newStates) {
+  void saveStates(StateOverlay newStates) {
     states.putAll(newStates);
   }
 
-  @Override
-  public void saveNode(Node node) {
+  void saveNode(Node node) {
     changes.put(node.id, encoder.encode(node));
     states.remove(node.id);
-    if (deferred.removeChain(node.id)) {
-      hashChange += node.deferredHashChange;
-      if (appliedChains != null) {
-        appliedChains.add(new AppliedChain(node.id, node.deferredHashChange));
-      }
-    }
   }
 
-  /** Returns whether every record is readable, which deferring an edit relies on. */
+  /** Returns false if a read may throw {@link ArchiveUnavailableException}. */
   boolean hasMemoryArea() {
     return store.hasMemoryArea();
   }
 
-  /** Writes the deferred edits of up to {@code nodeCount} nodes into their records. */
-  void applyDeferredEdits(int nodeCount) {
-    long id = deferred.findNextNode();
-    for (int count = 0; count < nodeCount && id != PackedIds.NONE; count++) {
-      Node node = loadNode(id);
-      if (node == null) {
-        deferred.removeChain(id); // The edits name an id that is not a node, so they are no-ops.
-      } else {
-        saveNode(node);
-      }
-      id = deferred.findNextNode();
-    }
-  }
-
-  void applyDeferredEdits() {
-    applyDeferredEdits(Integer.MAX_VALUE);
-  }
-
-  /** Returns what the deferred edits applied since the previous call add to the tree hash. */
-  long takeHashChange() {
-    long change = hashChange;
-    hashChange = 0;
-    return change;
-  }
-
-  private void applyChain(Node node) {
-    SiteTable sites = header.sites;
-    Node before = node.copy();
-    ContentIntegrator integrator = new ContentIntegrator(node, sites, null);
-    deferred.readChain(node.id, editDecoder, integrator);
-    node.deferredHashChange =
-        integrator.getEntryHashChange() + NodeHashes.hashChange(before, node, sites);
-  }
-
-  @Override
-  public boolean wasSavedRecently(long id) {
+  /** Returns whether the record of {@code id} has been saved since the checkpoint. */
+  boolean isChanged(long id) {
     return changes.containsKey(id);
   }
 
   int getChangeCount() {
-    return changes.size() + deferred.getNodeCount() + states.size();
+    return changes.size() + states.size();
   }
 
   /** Returns the ids of the changed records in ascending order. */
   long[] listChangedIds() {
-    applyDeferredEdits();
     LongArrayList changedIds = new LongArrayList(changes.keySet());
     states.forEachId(
         id -> {
@@ -205,13 +128,15 @@ final class NodeRecords implements NodeBacking {
         Objects.requireNonNull(cursor.openRecord(id)), Objects.requireNonNull(states.get(id)));
   }
 
-  /** Returns the record of {@code id}, without its deferred edits. */
   byte @Nullable [] findRecord(long id) {
-    byte[] record = changes.get(id);
-    if (record == null) {
-      record = store.readRecord(id);
-    }
+    byte[] record = findSavedRecord(id);
     return record == null ? null : applyState(id, record);
+  }
+
+  /** The state in the result may be outdated. */
+  private byte @Nullable [] findSavedRecord(long id) {
+    byte[] record = changes.get(id);
+    return record != null ? record : store.readRecord(id);
   }
 
   private byte[] applyState(long id, byte[] record) {
@@ -225,7 +150,6 @@ final class NodeRecords implements NodeBacking {
 
   /** Decodes and reports each node whose record passes {@code filter}. */
   void forEachNode(Predicate<byte[]> filter, Consumer<Node> consumer) {
-    applyDeferredEdits();
     for (Iterator<NodeRecord> stored = store.scanRecords(); stored.hasNext(); ) {
       NodeRecord record = stored.next();
       if (filter.test(record.bytes()) && !changes.containsKey(record.key())) {
@@ -245,7 +169,6 @@ final class NodeRecords implements NodeBacking {
    * The state in a record may be outdated.
    */
   void forEachLiveRecord(NodeStore.RecordVisitor visitor) {
-    applyDeferredEdits();
     store.forEachLiveRecord(visitor);
     changes
         .long2ObjectEntrySet()
@@ -264,11 +187,11 @@ final class NodeRecords implements NodeBacking {
   }
 
   /**
-   * Switches to {@code newStore}, which holds the nodes of {@code saved}. No node that was loaded
-   * before may be saved afterwards.
+   * Switches to {@code newStore}, which holds the records of {@code saved}. For {@code outdatedIds}
+   * those are newer than the changed records here.
    */
   @SuppressWarnings("ReferenceEquality") // A record that was saved again is another array.
-  void installCheckpoint(NodeRecords saved, NodeStore newStore) {
+  void installCheckpoint(NodeRecords saved, LongList outdatedIds, NodeStore newStore) {
     Long2ObjectOpenHashMap<byte[]> remaining = new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY);
     changes
         .long2ObjectEntrySet()
@@ -278,14 +201,7 @@ final class NodeRecords implements NodeBacking {
                 remaining.put(change.getLongKey(), change.getValue());
               }
             });
-    long savedPosition = saved.deferred.getEndPosition();
-    for (AppliedChain chain : Objects.requireNonNull(saved.appliedChains)) {
-      if (deferred.hasEditBefore(chain.node(), savedPosition)) {
-        hashChange += chain.hashChange();
-        remaining.remove(chain.node());
-      }
-    }
-    deferred.releaseBefore(savedPosition);
+    outdatedIds.forEach(remaining::remove);
     StateOverlay remainingStates = states.subtract(saved.states);
     for (long id : remaining.keySet().toLongArray()) {
       OverlayState state = states.get(id);
@@ -304,9 +220,6 @@ final class NodeRecords implements NodeBacking {
    * than once.
    */
   void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
-    if ((mask & RecordIndex.MAY_HAVE_CONFLICT) != 0) {
-      applyDeferredEdits(); // The other flags do not depend on content.
-    }
     store.forEachIndexed(mask, family, consumer);
     changes
         .long2ObjectEntrySet()

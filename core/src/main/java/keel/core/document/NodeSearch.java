@@ -75,7 +75,7 @@ public final class NodeSearch {
       return views;
     }
     NodeSearch search = new NodeSearch(snapshot.getNodes(), terms, limit);
-    snapshot.records.forEachLiveRecord(search::filterRecord);
+    snapshot.backing.completeRecords().forEachLiveRecord(search::filterRecord);
     for (long id : search.labelHits.ids.toLongArray()) {
       views.add(snapshot.createView(search.nodes.getNode(id)));
     }

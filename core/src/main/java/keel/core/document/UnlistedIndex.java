@@ -18,9 +18,9 @@ final class UnlistedIndex {
   private UnlistedIndex() {}
 
   /** Reads only the stored index, so the result may have superseded entries. */
-  static UnlistedIndex groupByFamily(NodeRecords records) {
+  static UnlistedIndex groupByFamily(DeferringBacking backing) {
     UnlistedIndex index = new UnlistedIndex();
-    records.forEachIndexed(
+    backing.forEachIndexed(
         RecordIndex.UNLISTED, NodeStore.ANY_VALUE, (id, _, family, _) -> index.addNode(family, id));
     return index.sortEntries();
   }

@@ -15,6 +15,12 @@ public interface NodeBacking {
     return false;
   }
 
+  /** Returns the key of the placement in effect of {@code id}, or null if there is no such node. */
+  default int @Nullable [] readPlacementKey(long id) {
+    Node node = loadNode(id);
+    return node == null ? null : node.placement.key();
+  }
+
   void saveNode(Node node);
 
   /** Changes only the state and the pin of each node in {@code states}. */

@@ -35,9 +35,12 @@ public abstract class NodeSource {
     return node != null && node.state.isVisible() ? node : null;
   }
 
-  /** As {@link #getNode}, for a caller that only reads the node once; nothing is cached. */
-  public Node peekNode(long id) {
-    return getNode(id);
+  /**
+   * Returns the key of the placement in effect of {@code id}, without creating the node if
+   * possible.
+   */
+  public int[] getPlacementKey(long id) {
+    return getNode(id).placement.key();
   }
 
   /**

@@ -81,8 +81,9 @@ public final class NodeTable extends NodeSource {
   }
 
   @Override
-  public Node peekNode(long id) {
-    return requireNode(id, findUncachedNode(id));
+  public int[] getPlacementKey(long id) {
+    int[] key = cache.containsKey(id) ? null : backing.readPlacementKey(id);
+    return key != null ? key : super.getPlacementKey(id);
   }
 
   private @Nullable Node findUncachedNode(long id) {

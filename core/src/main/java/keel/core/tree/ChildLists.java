@@ -33,7 +33,7 @@ public final class ChildLists {
   public static int[] getChildKey(NodeSource nodes, Node parent, int index) {
     int[] key = parent.findChildKey(index);
     if (key == null) {
-      key = nodes.peekNode(parent.getChild(index)).placement.key();
+      key = nodes.getPlacementKey(parent.getChild(index));
       parent.setChildKey(index, key);
     }
     return key;
@@ -44,7 +44,7 @@ public final class ChildLists {
     if (parent.getChildCount() <= Node.MAX_FLAT_CHILD_COUNT) {
       return parent.findChild(id); // A search by key might have to read siblings.
     }
-    int rank = getRank(nodes, parent, nodes.peekNode(id).placement.key(), id);
+    int rank = getRank(nodes, parent, nodes.getPlacementKey(id), id);
     return rank < parent.getChildCount() && parent.getChild(rank) == id ? rank : -1;
   }
 

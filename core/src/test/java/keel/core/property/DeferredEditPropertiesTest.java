@@ -31,14 +31,9 @@ class DeferredEditPropertiesTest {
     DocumentSnapshot unfinishedCheckpoint;
     List<Object> expectedCheckpoint;
 
-    Pair() {
-      eager.setMinDeferredBatchSize(Integer.MAX_VALUE);
-      deferring.setMinDeferredBatchSize(1);
-    }
-
     void integrate(List<Edit> edits) {
-      eager.integrate(edits);
-      deferring.integrate(edits);
+      eager.integrate(edits, Integer.MAX_VALUE);
+      deferring.integrate(edits, 1);
     }
 
     void advanceCheckpoint() {
@@ -157,7 +152,7 @@ class DeferredEditPropertiesTest {
   private static void failBatch(Document document, List<Edit> batch) {
     List<Edit> invalid = new ArrayList<>(batch);
     invalid.add(batch.getFirst());
-    assertThatThrownBy(() -> document.integrate(invalid))
+    assertThatThrownBy(() -> document.integrate(invalid, 1))
         .isInstanceOf(MalformedDataException.class);
   }
 

@@ -37,6 +37,7 @@ final class LargeDocumentPeer {
   private final Document reference = Document.open(MemoryNodeStore.EMPTY, 0, new Random(0));
 
   private final Random random;
+  private int minDeferredBatchSize;
   private Checkpoint unfinishedCheckpoint;
 
   LargeDocumentPeer(Random random, MirrorTree mirror) {
@@ -68,7 +69,7 @@ final class LargeDocumentPeer {
         case 3 -> document.applyDeferredEdits(random.nextInt(50));
         default -> {}
       }
-      document.integrate(batch);
+      document.integrate(batch, minDeferredBatchSize);
       deferringBatchCount += Math.min(1, document.getDeferredNodeCount());
     }
     appendToLog(missing);
@@ -110,7 +111,7 @@ final class LargeDocumentPeer {
 
   private void openDocument() {
     document = Document.open(store, random.nextInt(4), random);
-    document.setMinDeferredBatchSize(1 << random.nextInt(6));
+    minDeferredBatchSize = 1 << random.nextInt(6);
     document.setChangeListener(mirror);
   }
 
@@ -119,7 +120,7 @@ final class LargeDocumentPeer {
     if (mirror == null) { // With a listener, only single edits are atomic.
       List<Edit> invalid = new ArrayList<>(batch);
       invalid.add(batch.getFirst());
-      assertThatThrownBy(() -> document.integrate(invalid))
+      assertThatThrownBy(() -> document.integrate(invalid, minDeferredBatchSize))
           .isInstanceOf(MalformedDataException.class);
     }
   }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * them. After each of its tasks, the state that it shows is checked if it has changed.
  */
 final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, ReplicationListener {
+  /** Simulated batches are small, and would otherwise seldom defer an edit. */
+  private static final int MIN_DEFERRED_BATCH_SIZE = 1;
+
   private static final int MAINTENANCE_INTERVAL_MILLIS = 1000;
   private static final int FRAGMENT_BYTES = 256 << 10;
   private static final String UNCONFIRMED_TAIL = "has an unconfirmed tail";
@@ -89,7 +92,8 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
             createExecutor(settings.maxWorkerMicros()),
             () -> Instant.ofEpochMilli(getWallClockMillis()),
             simulation.random.split(),
-            settings.checkpointPolicy());
+            settings.checkpointPolicy(),
+            MIN_DEFERRED_BATCH_SIZE);
     DataDirectory directory = new DataDirectory(machine.disk);
     int noteCount = directory.readRepairNotes().size();
     DiskRecord disk = machine.diskRecord;
@@ -264,7 +268,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   @Override
   public void onDocumentReplaced() {
-    deferContentEdits();
     observation = null;
     ownEdits.clear();
     simulation.countBranch(Branch.CHECKPOINT_CATCH_UP);
@@ -323,14 +326,8 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   private void attachReplica(Replica opened) {
     replica = opened;
-    deferContentEdits();
     opened.addListener(this);
     schedule(this::runMaintenance, MAINTENANCE_INTERVAL_MILLIS);
-  }
-
-  /** Simulated batches are small, and would otherwise seldom defer an edit. */
-  private void deferContentEdits() {
-    Objects.requireNonNull(replica).getDocument().setMinDeferredBatchSize(1);
   }
 
   private void runMaintenance() {

@@ -33,11 +33,11 @@ class EditFuzzTest {
           Document document = openDocument(store, 0);
           if (random.nextBoolean()) {
             document.setChangeListener((_, _) -> {});
-          } else if (random.nextBoolean()) {
-            document.setMinDeferredBatchSize(1);
           }
           try {
-            document.integrate(List.of(Edit.parse(Fuzzer.mutateBytes(original.bytes(), random))));
+            document.integrate(
+                List.of(Edit.parse(Fuzzer.mutateBytes(original.bytes(), random))),
+                1 + random.nextInt(2));
           } catch (MalformedDataException e) {
             document.integrate(List.of(original));
             assertSameState(document, openDocument(HISTORY.stores().get(index + 1), 0));
