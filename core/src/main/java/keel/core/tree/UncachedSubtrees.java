@@ -44,7 +44,9 @@ final class UncachedSubtrees {
       if (nodes.readOutline(id, outline, true)
           && outline.isPlain
           && outline.state != NodeState.RETAINED) {
-        setState(OverlayState.DELETED);
+        if (outline.state == NodeState.LIVE) { // A deleted node keeps its pin for PinResolver.
+          setState(OverlayState.DELETED);
+        }
         context.addOutline(outline);
         if (!isParentPrepared) {
           addPreparedRoot(id);

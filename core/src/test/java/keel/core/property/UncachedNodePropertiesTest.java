@@ -13,6 +13,7 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
 import keel.core.NodeRecord;
 import keel.core.NodeState;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.TreeChange;
@@ -105,6 +106,32 @@ class UncachedNodePropertiesTest {
           assertSameRecordFlags(peer, cached);
           assertThat(listArchivableKeys(peer.store.scanRecords()))
               .isEqualTo(listArchivableKeys(cached.createSnapshot().encodeChangedRecords()));
+        });
+  }
+
+  /** A merged history has retained and pinned nodes, which a single author never makes. */
+  @Test
+  void localDeletesAfterAMergeGiveTheSameStatesAndPins() {
+    RandomHistory.forEachSeed(
+        300,
+        history -> {
+          history.runSteps(80);
+          history.synchronizeAll();
+          Document cached = Document.open(MemoryNodeStore.EMPTY, 0, new Random(1));
+          UncachedPeer peer = new UncachedPeer(new Random(1));
+          List<Edit> edits =
+              history.replicas.getLast().log.stream().map(Replica.Message::edit).toList();
+          peer.document.integrate(edits);
+          cached.integrate(edits);
+          List<NodeView> nodes = Dumps.listAllNodes(cached);
+          for (int step = 0; step < 5 && nodes.size() > 1; step++) {
+            peer.installCheckpoint();
+            Id id = nodes.get(history.random.nextInt(1, nodes.size())).id();
+            commitOperation(peer.document, new Operation.Delete(id));
+            commitOperation(cached, new Operation.Delete(id));
+            assertSameState(peer.document, cached, null);
+            assertSameRecordFlags(peer, cached);
+          }
         });
   }
 
