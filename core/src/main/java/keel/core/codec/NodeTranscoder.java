@@ -278,7 +278,9 @@ final class NodeTranscoder {
 
   private void copyWordChange(long id) {
     int flags = fields.copyByte(changeFlags);
-    fields.copyVarint(changeStarts);
+    if ((flags & RunEncoder.FOLLOWS_PREVIOUS) == 0) {
+      fields.copyVarint(changeStarts);
+    }
     if ((flags & RunEncoder.IS_WHOLE_WORD) == 0) {
       fields.copyVarint(otherNumbers);
     }
@@ -291,7 +293,7 @@ final class NodeTranscoder {
     if ((flags & RunEncoder.IS_SHOWN) == 0) {
       fields.copyString();
     }
-    if (flags >> RunEncoder.BASE_RUN_SHIFT == RunEncoder.NO_BASE_RUN) {
+    if (RunEncoder.getBaseRun(flags) == RunEncoder.NO_BASE_RUN) {
       copyIds(1, id);
     } else if ((flags & RunEncoder.HAS_PREDICTED_ID) == 0) {
       fields.copyVarint(changeDistances);

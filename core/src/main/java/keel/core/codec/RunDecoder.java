@@ -43,13 +43,17 @@ final class RunDecoder {
     int runIndex = 0;
     int runStart = 0;
     int from = 0;
+    int to = -1;
     for (int index = 0; index < count; index++) {
       int flags = input.readByte();
-      from += input.readInt(characters.length() - from);
+      from =
+          (flags & RunEncoder.FOLLOWS_PREVIOUS) != 0
+              ? Math.min(to + 1, characters.length())
+              : from + input.readInt(characters.length() - from);
       while (runIndex < runs.length && runStart + runs[runIndex].length() <= from) {
         runStart += runs[runIndex++].length();
       }
-      int to =
+      to =
           (flags & RunEncoder.IS_WHOLE_WORD) != 0
               ? RunEncoder.findWordEnd(characters, from, characters.length())
               : from + input.readInt(characters.length() - from);
@@ -70,7 +74,7 @@ final class RunDecoder {
   }
 
   private long readChangeId(int flags, Run[] runs, int runIndex, int wordEnd) {
-    int base = flags >> RunEncoder.BASE_RUN_SHIFT;
+    int base = RunEncoder.getBaseRun(flags);
     if (base == RunEncoder.NO_BASE_RUN) {
       return decoder.readId();
     }

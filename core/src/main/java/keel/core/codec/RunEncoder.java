@@ -20,8 +20,8 @@ import keel.core.tree.Words;
  * bits, {@link #HAS_OFFSET_DELTA} and the extra bit); the rest of the second number if it is 3 or
  * more; the difference of the last agreeing offset from the expected one; and the further segments.
  *
- * <p>A word change is a tag of the flags below; the offset of its first character from the previous
- * change's; and then, unless a flag implies it, its length, first key, last key, word and id.
+ * <p>A word change is a tag of the flags below and then, unless a flag implies it, the offset of
+ * its first character from the previous change's, its length, first key, last key, word and id.
  */
 final class RunEncoder {
   static final int HAS_OFFSET_DELTA = 2;
@@ -45,6 +45,9 @@ final class RunEncoder {
   static final int BASE_RUN_SHIFT = 5;
 
   static final int NO_BASE_RUN = 3;
+
+  /** The first character is the second after the previous change's last, as in typed text. */
+  static final int FOLLOWS_PREVIOUS = 128;
 
   /** What the first run follows. */
   static final Run START = new Run(new int[] {0, SiteTable.INITIAL_SITE, 0}, 1, Run.ORIGINAL_ONLY);
@@ -90,6 +93,10 @@ final class RunEncoder {
     return PackedIds.pack(run.getSiteIndex(), Math.abs(offset / OrderKeys.OFFSET_STEP));
   }
 
+  static int getBaseRun(int flags) {
+    return flags >> BASE_RUN_SHIFT & NO_BASE_RUN;
+  }
+
   static int findWordEnd(String characters, int from, int limit) {
     int end = from;
     while (end < limit && !Words.isSeparator(characters.charAt(end))) {
@@ -125,6 +132,7 @@ final class RunEncoder {
     int runIndex = 0;
     int runStart = 0;
     int previousFrom = 0;
+    int previousTo = -1;
     for (Entry.WordChange change : changes) {
       int from = findCharacter(text, runs, runIndex, runStart, change.first());
       int flags = from >= 0 ? HAS_FIRST_CHARACTER : 0;
@@ -145,9 +153,14 @@ final class RunEncoder {
           base == NO_BASE_RUN
               ? 0
               : change.id() - predictChangeId(runs, runIndex, base, to - runStart);
-      output.writeByte(flags | (distance == 0 ? HAS_PREDICTED_ID : 0) | base << BASE_RUN_SHIFT);
-      output.writeVarint(from - previousFrom);
+      flags |=
+          (distance == 0 ? HAS_PREDICTED_ID : 0) | (from == previousTo + 1 ? FOLLOWS_PREVIOUS : 0);
+      output.writeByte(flags | base << BASE_RUN_SHIFT);
+      if ((flags & FOLLOWS_PREVIOUS) == 0) {
+        output.writeVarint(from - previousFrom);
+      }
       previousFrom = from;
+      previousTo = to;
       if ((flags & IS_WHOLE_WORD) == 0) {
         output.writeVarint(to - from);
       }

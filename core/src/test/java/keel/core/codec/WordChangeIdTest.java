@@ -28,11 +28,11 @@ class WordChangeIdTest {
   private static final long LAST_CHARACTER = PackedIds.pack(1, 3);
 
   @Test
-  void keystrokesAddOnlyTwoBytesForEachWord() {
+  void keystrokesAddOnlyOneByteForEachWord() {
     String text = "open the valve slowly ".repeat(10);
     int pastedSize = measureRecord(List.of(text));
     int typedSize = measureRecord(List.of(text.split("")));
-    assertThat(typedSize).isLessThanOrEqualTo(pastedSize + 2 * 40);
+    assertThat(typedSize).isLessThanOrEqualTo(pastedSize + 40);
   }
 
   @Test
