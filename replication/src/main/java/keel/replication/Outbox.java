@@ -29,6 +29,13 @@ final class Outbox {
 
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
   private static final int EDIT_OVERHEAD_BYTES = 64;
+
+  /**
+   * A queued batch counts with this fraction of its size, since it is shared by all links and
+   * usually compressed. Reading it from storage again would cost each link's peer far more.
+   */
+  private static final int BATCH_SIZE_DIVISOR = 8;
+
   private static final int READ_BYTES = 256 << 10;
 
   /** A smaller difference is merged in a few seconds, and then leaves no history gap. */
@@ -165,7 +172,7 @@ final class Outbox {
   private static long measureItem(Object item) {
     return item instanceof Edit edit
         ? edit.bytes().length + EDIT_OVERHEAD_BYTES
-        : ((Batch) item).byteCount;
+        : ((Batch) item).byteCount / BATCH_SIZE_DIVISOR;
   }
 
   /** Sends as much as the window and the link allow. The caller flushes the connection. */
