@@ -16,6 +16,9 @@ final class Connection {
   /** Without a frame for this long, the link is suspect: it stays open, but its peer is probed. */
   static final long SUSPECT_MILLIS = 1200;
 
+  /** A peer that lacks this many ids will probably install a checkpoint instead of merging. */
+  static final long CHECKPOINT_ID_COUNT = 700_000;
+
   private static final int FRAGMENT_BYTES = 256 << 10;
   private static final int FRAGMENT_HEADER_BYTES = 2;
 
@@ -91,6 +94,11 @@ final class Connection {
 
   boolean isSuspect() {
     return context.getMillis() - receivedMillis >= SUSPECT_MILLIS;
+  }
+
+  /** Returns the size of the neighbour's version in its latest heartbeat. */
+  long getIdCount() {
+    return member == null ? 0 : member.idCount;
   }
 
   boolean isWritable() {

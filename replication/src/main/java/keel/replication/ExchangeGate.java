@@ -7,7 +7,8 @@ import java.util.function.Consumer;
  * Delays the version exchange of surplus links while this peer merges a backlog. Many peers probe a
  * laptop that is away and all reach it when it returns; each link would announce the same backlog
  * and ask for the laptop's own, on the thread that is the bottleneck. The links stay open, so a
- * link that is the only way to some edits is late by a bounded time, never lost.
+ * link that is the only way to some edits is late by a bounded time, never lost. A link between
+ * peers of very different versions is not delayed, since a checkpoint transfer may wait for it.
  */
 final class ExchangeGate {
   private static final long MAX_DELAY_MILLIS = 1500;
@@ -29,7 +30,8 @@ final class ExchangeGate {
   /** Starts the exchange with a new neighbour, now or later. */
   void addNeighbor(Connection connection) {
     waiting.add(connection);
-    if (isSaturated()) {
+    long lead = connection.getIdCount() - context.version.getIdCount();
+    if (isSaturated() && Math.abs(lead) < Connection.CHECKPOINT_ID_COUNT) {
       timer.scheduleAt(context.getMillis() + POLL_MILLIS);
     } else {
       waiting.removeLast();

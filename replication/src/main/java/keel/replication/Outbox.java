@@ -265,12 +265,12 @@ final class Outbox {
   private boolean isCheckpointFaster(Counters from, Counters to) {
     long differenceBytes =
         context.replica.estimateEditBytes(new LoweredVersion(context.version, from));
-    if (differenceBytes <= MIN_CHECKPOINT_GAIN_BYTES || connection.member == null) {
+    if (differenceBytes <= MIN_CHECKPOINT_GAIN_BYTES) {
       return false;
     }
     long lackingIdCount = to.getIdCount() - from.getIdCount();
     long sharedIdCount = context.version.getIdCount() - lackingIdCount;
-    long reappliedIdCount = Math.max(0, connection.member.idCount - sharedIdCount);
+    long reappliedIdCount = Math.max(0, connection.getIdCount() - sharedIdCount);
     double savedBytes = differenceBytes * (1 - reappliedIdCount / (double) lackingIdCount);
     return savedBytes
         > Math.max(

@@ -37,13 +37,21 @@ final class UploadGate {
         || unsentEdits.getEditCount() < Merger.BULK_EDIT_COUNT
         || context.getMillis() - connection.stateMillis >= MAX_DELAY_MILLIS) {
       connection.outbox.startExchange();
-    } else if (relay == null || relay.isClosed() || relay.isSuspect()) {
+    } else if (isBetterRelay(connection)) {
       relay = connection;
       connection.outbox.startExchange();
     } else {
       waiting.add(connection);
       timer.scheduleAt(context.getMillis() + POLL_MILLIS);
     }
+  }
+
+  /** A relay that is far behind merges nothing until it has installed a checkpoint. */
+  private boolean isBetterRelay(Connection connection) {
+    return relay == null
+        || relay.isClosed()
+        || relay.isSuspect()
+        || connection.getIdCount() - relay.getIdCount() >= Connection.CHECKPOINT_ID_COUNT;
   }
 
   private void releaseStreams() {

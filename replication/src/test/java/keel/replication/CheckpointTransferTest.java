@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +129,32 @@ class CheckpointTransferTest {
           .isEqualTo(peer.equals(laptop) ? expectedCount : 0);
     }
     assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void laptopsThatMetEachOtherFirstExchangeWithTheYardAtOnce() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 12);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    List<SimulatedPeer> laptops = cluster.peers.subList(6, 12);
+    for (SimulatedPeer laptop : laptops) {
+      laptop.replicator.setOnline(false);
+      laptop.side = 1;
+      laptop.makeEdits(2500, 30);
+      laptop.replica.isDiskFull = true; // Each keeps a backlog, and confirms no edit.
+    }
+    laptops.forEach(laptop -> laptop.replicator.setOnline(true));
+    for (int index = 0; index < 20_000; index++) {
+      founder.makeEdit(30, 50);
+    }
+    cluster.peers.subList(0, 6).forEach(peer -> peer.replica.estimatedEditBytes = 2 << 10);
+    cluster.network.runFor(20_000);
+    int editCount = founder.replica.edits.size();
+
+    cluster.heal();
+    cluster.network.runFor(1200);
+
+    assertThat(laptops).anyMatch(laptop -> laptop.replica.installedCheckpointCount > 1);
+    assertThat(founder.replica.edits.size()).isEqualTo(editCount + 6 * 2500);
   }
 
   @Test

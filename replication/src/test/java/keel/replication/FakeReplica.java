@@ -65,10 +65,14 @@ final class FakeReplica implements Replica {
   }
 
   static Edit encodeEdit(long site, int firstCounter, byte[] body) {
+    return encodeEdit(site, firstCounter, 2, body);
+  }
+
+  private static Edit encodeEdit(long site, int firstCounter, int idCount, byte[] body) {
     ByteWriter writer = new ByteWriter(body.length + 32);
     writer.writeLong(site);
     writer.writeVarint(firstCounter);
-    writer.writeVarint(1);
+    writer.writeVarint(idCount - 1);
     writer.writeVarint(1000);
     writer.writeSignedVarint(0);
     if (firstCounter == 1) {
@@ -79,8 +83,8 @@ final class FakeReplica implements Replica {
     return Edit.parse(writer.toByteArray());
   }
 
-  Edit createEdit(long site, byte[] body) {
-    Edit edit = encodeEdit(site, version.getCounter(site) + 1, body);
+  Edit createEdit(long site, int idCount, byte[] body) {
+    Edit edit = encodeEdit(site, version.getCounter(site) + 1, idCount, body);
     dependencies.put(edit.getId(), List.copyOf(edits.subList(authoredIndex, edits.size())));
     applyEdit(edit);
     authoredIndex = edits.size();

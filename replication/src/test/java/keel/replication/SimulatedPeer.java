@@ -36,9 +36,13 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
 
   /** Makes an edit whose body is incompressible. */
   Edit makeEdit(int byteCount) {
+    return makeEdit(byteCount, 2);
+  }
+
+  Edit makeEdit(int byteCount, int idCount) {
     byte[] body = new byte[byteCount];
     network.random.nextBytes(body);
-    Edit edit = replica.createEdit(site, body);
+    Edit edit = replica.createEdit(site, idCount, body);
     replicator.publishLocalEdit(edit);
     return edit;
   }
