@@ -52,12 +52,11 @@ final class CheckpointWriter implements AutoCloseable {
   }
 
   /** Returns {@code store} plus the changed records of {@code snapshot}. */
-  TableStore writeNodes(TableStore store, DocumentSnapshot snapshot, int changedNodeCount)
-      throws IOException {
+  TableStore writeNodes(TableStore store, DocumentSnapshot snapshot) throws IOException {
     List<RecordTable> tables = store.liveTables();
     int mergeCount =
         countTablesToMerge(
-            tables, (long) changedNodeCount * ESTIMATED_RECORD_BYTES, Long.MAX_VALUE);
+            tables, (long) snapshot.countChangedRecords() * ESTIMATED_RECORD_BYTES, Long.MAX_VALUE);
     boolean isFullMerge = mergeCount == tables.size();
     RecordScan records =
         new MergingScan(

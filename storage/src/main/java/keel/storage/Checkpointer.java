@@ -150,9 +150,8 @@ final class Checkpointer {
   private CompletableFuture<Void> checkpoint(TableStore base) {
     Cut cut = cutLog(log.getIndex().hasEdits());
     Document document = replica.getDocument();
-    int changedNodeCount = document.getChangedNodeCount();
     DocumentSnapshot snapshot = document.createSnapshot();
-    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, changedNodeCount))
+    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot))
         .thenCompose(
             next ->
                 switchCheckpoint(
@@ -273,10 +272,8 @@ final class Checkpointer {
       }
     }
     cut.gaps().add(new Checkpoint.Gap(cut.firstLog() - 1, gained.encode()));
-    int changedNodeCount = document.getChangedNodeCount();
     DocumentSnapshot snapshot = document.createSnapshot();
-    return new Installation(
-        document, snapshot, commitCheckpoint(cut, received, snapshot, changedNodeCount));
+    return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot));
   }
 
   private Cut cutLog(boolean isRotationNeeded) {
@@ -297,13 +294,12 @@ final class Checkpointer {
   }
 
   /** Runs on a worker. */
-  private Checkpoint commitCheckpoint(
-      Cut cut, TableStore base, DocumentSnapshot snapshot, int changedNodeCount)
+  private Checkpoint commitCheckpoint(Cut cut, TableStore base, DocumentSnapshot snapshot)
       throws IOException {
     try (CheckpointWriter writer = new CheckpointWriter(disk, fileNumbers)) {
       Checkpoint next =
           new Checkpoint(
-              writer.writeNodes(base, snapshot, changedNodeCount),
+              writer.writeNodes(base, snapshot),
               writer.writeReplies(cut.replyTables(), cut.replies(), cut.nowMillis()),
               cut.firstLog(),
               cut.gaps());

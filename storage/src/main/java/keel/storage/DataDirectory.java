@@ -134,7 +134,7 @@ public final class DataDirectory {
       // the next one deletes them.
       store =
           new CheckpointWriter(disk, new AtomicLong())
-              .writeNodes(TableStore.EMPTY, document.createSnapshot(), 0);
+              .writeNodes(TableStore.EMPTY, document.createSnapshot());
     } finally {
       archive.exceptionally(_ -> null).join(); // No write may outlast the lock.
     }

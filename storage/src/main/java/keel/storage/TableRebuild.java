@@ -79,7 +79,7 @@ final class TableRebuild {
 
   private void writeTables() throws IOException {
     DocumentSnapshot snapshot = document.createSnapshot();
-    store = writer.writeNodes(store, snapshot, document.getChangedNodeCount());
+    store = writer.writeNodes(store, snapshot);
     document.installCheckpoint(snapshot, store);
   }
 }

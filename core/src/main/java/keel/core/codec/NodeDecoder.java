@@ -74,10 +74,11 @@ public final class NodeDecoder extends EntryDecoder {
   }
 
   /** Fills {@code outline}. The text is decoded only for the runs, and only if it has any. */
-  public void readOutline(long id, ByteReader record, NodeOutline outline, boolean includesRuns) {
+  public void readOutline(
+      long id, ByteReader record, NodeOutline outline, NodeOutline.Detail detail) {
     open(id, record.getArray(), record.getPosition(), record.getEnd());
     int flags = input.readByte();
-    boolean readsRuns = includesRuns && (flags & NodeEncoder.HAS_RUNS) != 0;
+    boolean readsRuns = detail == NodeOutline.Detail.CONTENT && (flags & NodeEncoder.HAS_RUNS) != 0;
     int textLength = 0;
     if (readsRuns) {
       textLength = input.readString().length();
@@ -88,6 +89,9 @@ public final class NodeDecoder extends EntryDecoder {
     outline.type = readSymbol();
     outline.isPinned = (flags & NodeEncoder.STATE_MASK) == NodeEncoder.PINNED_STATE;
     outline.state = outline.isPinned ? NodeState.DELETED : STATES[flags & NodeEncoder.STATE_MASK];
+    if (detail == NodeOutline.Detail.STATE) {
+      return;
+    }
     outline.mayHaveLateEdit = (flags & NodeEncoder.MAY_HAVE_LATE_EDIT) != 0;
     outline.isPlain = (flags & NodeEncoder.IS_MEMBER) == 0;
     outline.placementId = id;

@@ -68,8 +68,8 @@ public class CachingView extends StateView {
           }
 
           @Override
-          public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-            return uncached.readOutline(id, outline, includesRuns);
+          public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+            return uncached.readOutline(id, outline, detail);
           }
         };
   }

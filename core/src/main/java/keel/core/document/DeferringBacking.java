@@ -67,8 +67,9 @@ final class DeferringBacking implements NodeBacking {
   }
 
   @Override
-  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-    return !deferred.hasChain(id) && records.readOutline(id, outline, includesRuns);
+  public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+    return (detail == NodeOutline.Detail.STATE || !deferred.hasChain(id))
+        && records.readOutline(id, outline, detail);
   }
 
   @Override

@@ -222,7 +222,10 @@ public final class Document extends StateView {
     return workspace.revisions().issueRevision(NodeText.of(uncachedNodes, node));
   }
 
-  /** Returns about how many nodes differ from the store; 0 only if none does. */
+  /**
+   * Returns about how many nodes differ from the store; 0 only if none does. A node that was only
+   * deleted or restored with its parent counts as a fraction, as it is cheap to hold and to replay.
+   */
   public int getChangedNodeCount() {
     return backing.getChangeCount() + nodes.getUnsavedCount();
   }

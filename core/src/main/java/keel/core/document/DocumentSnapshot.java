@@ -51,6 +51,7 @@ public final class DocumentSnapshot extends StateView {
 
   private final ParentFinder parentFinder;
   private long indexLookupCount;
+  private long @Nullable [] changedIds;
 
   /** For each split family that a walk has met, the unlisted children of each member. */
   private final Long2ObjectOpenHashMap<Long2ObjectOpenHashMap<LongArrayList>> unlistedByMember =
@@ -89,8 +90,8 @@ public final class DocumentSnapshot extends StateView {
           }
 
           @Override
-          public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-            return backing.readOutline(id, outline, includesRuns);
+          public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+            return backing.readOutline(id, outline, detail);
           }
         };
     parentFinder = new ParentFinder(nodes);
@@ -108,12 +109,21 @@ public final class DocumentSnapshot extends StateView {
     return super.getTreeHash();
   }
 
+  /** Returns about how many records {@link #encodeChangedRecords} has. */
+  public int countChangedRecords() {
+    return getChangedIds().length;
+  }
+
   /** Returns the records that differ from the document's store, in ascending order of key. */
   public Iterator<NodeRecord> encodeChangedRecords() {
     NodeRecords records = backing.completeRecords();
     LongOpenHashSet cycleNodes = findCycleNodes();
-    LongOpenHashSet ids = new LongOpenHashSet(records.listChangedIds());
-    ids.addAll(cycleNodes);
+    LongArrayList ids = new LongArrayList(getChangedIds());
+    for (long id : cycleNodes.toLongArray()) {
+      if (Arrays.binarySearch(getChangedIds(), id) < 0) {
+        ids.add(id);
+      }
+    }
     // Sorting within the stream would make its iterator create every record at once.
     long[] sortedIds = ids.toLongArray();
     Arrays.sort(sortedIds);
@@ -197,6 +207,13 @@ public final class DocumentSnapshot extends StateView {
   private void applyDeferredEdits() {
     backing.completeRecords();
     header.summary.treeHash += backing.takeHashChange();
+  }
+
+  private long[] getChangedIds() {
+    if (changedIds == null) {
+      changedIds = backing.completeRecords().listChangedIds();
+    }
+    return changedIds;
   }
 
   /** Returns the nodes that the next local move reads to resolve the rejected candidates again. */

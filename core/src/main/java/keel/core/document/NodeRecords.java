@@ -2,8 +2,8 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeRecords {
   private static final int INITIAL_CAPACITY = 1024;
 
+  /** Replaying a changed record takes about as long as replaying this many changes of state. */
+  private static final int STATES_PER_RECORD = 32;
+
   private final Header header;
   private final NodeEncoder encoder;
   private final NodeDecoder decoder;
@@ -39,6 +42,9 @@ final class NodeRecords {
 
   /** The states that replace those in the records, both changed and stored. */
   private StateOverlay states = new StateOverlay();
+
+  /** The states that were saved since the checkpoint, including the replaced ones. */
+  private long savedStateCount;
 
   NodeRecords(Header header, NodeStore store) {
     this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY));
@@ -57,6 +63,7 @@ final class NodeRecords {
   NodeRecords copy(Header headerCopy) {
     NodeRecords copy = new NodeRecords(headerCopy, store, changes.clone());
     copy.states.putAll(states);
+    copy.savedStateCount = savedStateCount;
     return copy;
   }
 
@@ -71,13 +78,13 @@ final class NodeRecords {
   }
 
   /** Fills {@code outline}, or returns false if {@code id} has no record. */
-  boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+  boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
     byte[] changed = changes.get(id);
     ByteReader record = changed != null ? new ByteReader(changed) : cursor.openRecord(id);
     if (record == null) {
       return false;
     }
-    decoder.readOutline(id, record, outline, includesRuns);
+    decoder.readOutline(id, record, outline, detail);
     OverlayState state = states.get(id);
     if (state != null) {
       outline.setState(state);
@@ -87,6 +94,7 @@ final class NodeRecords {
 
   void saveStates(StateOverlay newStates) {
     states.putAll(newStates);
+    savedStateCount += newStates.size();
   }
 
   void saveNode(Node node) {
@@ -105,21 +113,20 @@ final class NodeRecords {
   }
 
   int getChangeCount() {
-    return changes.size() + states.size();
+    return changes.size() + (int) Math.ceilDiv(savedStateCount, STATES_PER_RECORD);
   }
 
   /** Returns the ids of the changed records in ascending order. */
   long[] listChangedIds() {
-    LongArrayList changedIds = new LongArrayList(changes.keySet());
+    LongArrayList ids = new LongArrayList(changes.keySet());
     states.forEachId(
         id -> {
           if (!changes.containsKey(id) && !hasStoredState(id)) {
-            changedIds.add(id);
+            ids.add(id);
           }
         });
-    long[] ids = changedIds.toLongArray();
-    Arrays.sort(ids);
-    return ids;
+    LongArrays.radixSort(ids.elements(), 0, ids.size());
+    return ids.toLongArray();
   }
 
   /** Returns whether the overlay repeats the store, as after a delete and its undo. */
@@ -210,6 +217,7 @@ final class NodeRecords {
       }
     }
     states = remainingStates;
+    savedStateCount -= saved.savedStateCount;
     changes = remaining;
     store = newStore;
     cursor = newStore.openCursor();

@@ -11,7 +11,7 @@ public interface NodeBacking {
    * Fills {@code outline} and returns true if the record of {@code id} is all there is to the node,
    * so that {@link #saveStates} may change it.
    */
-  default boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+  default boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
     return false;
   }
 

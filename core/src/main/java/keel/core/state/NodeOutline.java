@@ -8,6 +8,15 @@ import keel.core.NodeState;
  * the node, and one instance is reused for all nodes of a walk.
  */
 public final class NodeOutline {
+  /** How much of a record is read; each includes the earlier ones. */
+  public enum Detail {
+    /** Only the type, the state and the pin. */
+    STATE,
+    /** All but the runs in {@link #contentIds}. */
+    STRUCTURE,
+    CONTENT
+  }
+
   /** The kinds of entries that rule {@link #isPlain} out. */
   public static final int NON_PLAIN_MASK =
       EntryKind.DELETE.getMask()
@@ -34,7 +43,7 @@ public final class NodeOutline {
   /** The ids of the targets and origins. */
   public final LongArrayList moveIds = new LongArrayList();
 
-  /** The ids of the other entries and, if requested, the newest id of each typed run. */
+  /** The ids of the other entries and the newest id of each typed run. */
   public final LongArrayList contentIds = new LongArrayList();
 
   /** The listed children, in order. */

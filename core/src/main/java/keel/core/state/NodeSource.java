@@ -47,19 +47,23 @@ public abstract class NodeSource {
    * Fills {@code outline} and returns true if the record of {@code id} is all there is to the node.
    * Otherwise the caller has to get the node.
    */
-  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
+  public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
     return false;
   }
 
   /** Returns whether {@code id} is visible, without creating the node if possible. */
   public final boolean isVisible(long id) {
-    return (readOutline(id, scratchOutline, false) ? scratchOutline.state : getNode(id).state)
+    return (readOutline(id, scratchOutline, NodeOutline.Detail.STATE)
+            ? scratchOutline.state
+            : getNode(id).state)
         .isVisible();
   }
 
   /** Returns the type of {@code id}, without creating the node if possible. */
   public final String getType(long id) {
-    return readOutline(id, scratchOutline, false) ? scratchOutline.type : getNode(id).type;
+    return readOutline(id, scratchOutline, NodeOutline.Detail.STATE)
+        ? scratchOutline.type
+        : getNode(id).type;
   }
 
   /** As {@link #findVisibleNode}, but also finds a pinned node. */

@@ -72,8 +72,8 @@ public final class NodeTable extends NodeSource {
 
   /** Only {@link #pendingStates} can change a node for which this returns true. */
   @Override
-  public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-    if (cache.containsKey(id) || !backing.readOutline(id, outline, includesRuns)) {
+  public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+    if (cache.containsKey(id) || !backing.readOutline(id, outline, detail)) {
       return false;
     }
     pendingStates.applyTo(outline);
@@ -123,8 +123,8 @@ public final class NodeTable extends NodeSource {
       }
 
       @Override
-      public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-        return NodeTable.this.readOutline(id, outline, includesRuns);
+      public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+        return NodeTable.this.readOutline(id, outline, detail);
       }
     };
   }
@@ -139,8 +139,8 @@ public final class NodeTable extends NodeSource {
       }
 
       @Override
-      public boolean readOutline(long id, NodeOutline outline, boolean includesRuns) {
-        return !cache.containsKey(id) && backing.readOutline(id, outline, includesRuns);
+      public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+        return !cache.containsKey(id) && backing.readOutline(id, outline, detail);
       }
     };
   }

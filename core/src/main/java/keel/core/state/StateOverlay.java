@@ -2,6 +2,7 @@ package keel.core.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +74,15 @@ public final class StateOverlay {
     return result;
   }
 
-  /** Reports each id, in no particular order. */
+  /** Reports each id, in ascending order. */
   public void forEachId(LongConsumer consumer) {
-    for (Long2ObjectMap.Entry<byte[]> entry : pages.long2ObjectEntrySet()) {
-      byte[] codes = entry.getValue();
+    long[] pageIndexes = pages.keySet().toLongArray();
+    Arrays.sort(pageIndexes);
+    for (long pageIndex : pageIndexes) {
+      byte[] codes = pages.get(pageIndex);
       for (int index = 0; index < PAGE_LENGTH; index++) {
         if (codes[index] != 0) {
-          consumer.accept((entry.getLongKey() << PAGE_SHIFT) + index);
+          consumer.accept((pageIndex << PAGE_SHIFT) + index);
         }
       }
     }

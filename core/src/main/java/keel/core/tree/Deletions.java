@@ -9,6 +9,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
+import keel.core.state.NodeOutline.Detail;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.Run;
@@ -93,7 +94,7 @@ final class Deletions {
       ChildLists.pushChildren(visit.node(), ids);
       while (!ids.isEmpty()) {
         long id = ids.popLong();
-        if (nodes.readOutline(id, outline, false) && followsParent(outline, reaching)) {
+        if (nodes.readOutline(id, outline, Detail.STRUCTURE) && followsParent(outline, reaching)) {
           ChildLists.pushChildren(outline, ids);
         } else {
           stack.add(new Visit(nodes.getNode(id), reaching));

@@ -6,6 +6,7 @@ import java.util.Objects;
 import keel.core.NodeState;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
+import keel.core.state.NodeOutline.Detail;
 import keel.core.state.NodeTable;
 import keel.core.state.OverlayState;
 
@@ -64,7 +65,7 @@ final class PinResolver {
     ChildLists.pushChildren(parent, ids);
     while (!ids.isEmpty()) {
       long id = ids.popLong();
-      if (!nodes.readOutline(id, outline, false) || !outline.isPlain) {
+      if (!nodes.readOutline(id, outline, Detail.STRUCTURE) || !outline.isPlain) {
         worklist.add(nodes.getNode(id));
       } else if (outline.state == NodeState.DELETED && outline.isPinned != isPinned) {
         nodes.pendingStates.put(outline, isPinned ? OverlayState.PINNED : OverlayState.DELETED);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
+import keel.core.state.NodeOutline.Detail;
 import keel.core.state.NodeTable;
 import keel.core.state.OverlayState;
 import keel.core.tree.Deletions.Visit;
@@ -41,7 +42,7 @@ final class UncachedSubtrees {
     while (!ids.isEmpty() || !preparedChildren.isEmpty()) {
       boolean isParentPrepared = !preparedChildren.isEmpty();
       long id = (isParentPrepared ? preparedChildren : ids).popLong();
-      if (nodes.readOutline(id, outline, true)
+      if (nodes.readOutline(id, outline, Detail.CONTENT)
           && outline.isPlain
           && outline.state != NodeState.RETAINED) {
         if (outline.state == NodeState.LIVE) { // A deleted node keeps its pin for PinResolver.
@@ -73,6 +74,7 @@ final class UncachedSubtrees {
       return;
     }
     boolean isLive = reaching.length == 0;
+    Detail detail = isLive ? Detail.STRUCTURE : Detail.CONTENT;
     LongArrayList ids = new LongArrayList();
     ChildLists.pushChildren(parent, ids);
     while (!ids.isEmpty()) {
@@ -80,7 +82,7 @@ final class UncachedSubtrees {
       if (preparedRoots != null && preparedRoots.contains(id)) {
         continue;
       }
-      if (!nodes.readOutline(id, outline, !isLive) || !needsOnlyState(reaching)) {
+      if (!nodes.readOutline(id, outline, detail) || !needsOnlyState(reaching)) {
         visits.add(new Visit(nodes.getNode(id), reaching));
       } else if (isLive != (outline.state == NodeState.LIVE)) {
         setState(isLive ? OverlayState.LIVE : OverlayState.DELETED);

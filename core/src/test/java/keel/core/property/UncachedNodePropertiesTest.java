@@ -3,6 +3,7 @@ package keel.core.property;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +172,30 @@ class UncachedNodePropertiesTest {
     }
     assertThat(events)
         .containsExactly("changeCount=1", "overflow", "changeCount=1", "changeCount=3");
+  }
+
+  @Test
+  void checkpointAfterAnUndoneDeleteLeavesOutTheDescendants() {
+    UncachedPeer peer = new UncachedPeer(new Random(1));
+    Document document = peer.document;
+    List<NodeContent> paragraphs = Collections.nCopies(100, NodeContent.of("para", "", "text"));
+    NodeContent section = new NodeContent("section", "", "", Map.of(), List.of(), paragraphs);
+    NodeContent book = new NodeContent("book", "", "", Map.of(), List.of(), List.of(section));
+    commitOperation(document, new Operation.Insert(null, Position.LAST, book));
+    peer.installCheckpoint();
+    peer.installCheckpoint();
+    Id id = document.getChildren(document.getRootId()).getFirst();
+
+    commitOperation(document, new Operation.Delete(id));
+    assertThat(document.createSnapshot().encodeChangedRecords()).toIterable().hasSize(102);
+    int countAfterDelete = document.getChangedNodeCount();
+    commitOperation(document, new Operation.Restore(id));
+    assertThat(document.createSnapshot().encodeChangedRecords()).toIterable().hasSize(2);
+    // A restart would replay both edits.
+    assertThat(document.getChangedNodeCount()).isGreaterThan(countAfterDelete).isLessThan(20);
+    peer.installCheckpoint();
+    peer.installCheckpoint();
+    assertThat(document.getChangedNodeCount()).isZero();
   }
 
   private static void commitOperation(Document document, Operation operation) {
