@@ -3,10 +3,10 @@ import type { ApiClient } from "./api/client";
 import type { EventStream } from "./api/events";
 import type { NodeId } from "./api/types";
 
-/** The peer keeps its undo history in memory only. */
+/** The peer keeps what an undo needs for two days, in its data directory. */
 export const LOST_UNDO_MESSAGE =
-  "Nothing was changed: Undo and Redo cannot reach that step, because it is too old or Keel has " +
-  "since restarted or reloaded the manual. The History panel can restore earlier versions.";
+  "Nothing was changed: Undo and Redo cannot reach that step, because Keel on this computer no " +
+  "longer has it. The History panel can restore earlier versions.";
 
 export interface SaveState {
   /** Local changes that the peer has not yet confirmed as durable. Zero is shown as "Saved". */

@@ -4,10 +4,7 @@ import { expectRows, getRow, SMALL_MANUAL } from "../support/shell";
 import { clickAction, createManual, createParagraph, createTable } from "./support";
 import { describeExport, expectTexts, placeCaret, pressKey, readTexts } from "./support";
 
-test("after a restart, undo reverts the later steps and then says that it ends", async ({
-  startPeers,
-  openEditor,
-}) => {
+test("undo and redo reach the steps from before a crash", async ({ startPeers, openEditor }) => {
   const [peer] = await startPeers(createManual(createParagraph("Drain")), 1);
   const node = await peer.findNodeId("Drain");
   const page = await openEditor(peer, "Ann", node);
@@ -19,17 +16,41 @@ test("after a restart, undo reverts the later steps and then says that it ends",
   await page.keyboard.insertText(" twice");
   await peer.start();
   await expectTexts(page, ["Drain it twice", "Vent"]);
-  await page.keyboard.press("Control+z");
+  const undoButton = page.getByRole("button", { name: "Undo", exact: true });
+  await pressKey(page, "Control+z", 20);
+  await expectTexts(page, ["Drain"]);
+  await expect(undoButton).toBeDisabled();
+  await peer.kill();
+  await peer.start();
+  await pressKey(page, "Control+y", 20);
+  await expectTexts(page, ["Drain it twice", "Vent"]);
+});
+
+test("undo says that it ends at a step that the peer no longer has", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(createManual(createParagraph("Drain")), 1);
+  const node = await peer.findNodeId("Drain");
+  const page = await openEditor(peer, "Ann", node);
+  await placeCaret(page, node);
+  // The peer keeps the inverse of an edit without a key only until it stops.
+  await page.route("**/edits", (route) => {
+    const headers = route.request().headers();
+    delete headers["idempotency-key"];
+    return route.continue({ headers });
+  });
+  await page.keyboard.type(" it\nVent");
   await expectTexts(page, ["Drain it", "Vent"]);
+  await peer.kill();
+  await peer.start();
   await page.keyboard.press("Control+z");
   await expect(page.getByTestId("notices")).toContainText(LOST_UNDO_MESSAGE);
   await expect(page.getByRole("button", { name: "Undo", exact: true })).toBeDisabled();
   await expectTexts(page, ["Drain it", "Vent"]);
-  await page.keyboard.press("Control+y");
-  await expectTexts(page, ["Drain it twice", "Vent"]);
 });
 
-test("after a restart, the outline's undo says that it ends", async ({
+test("the outline's undo reaches a command from before a crash", async ({
   startPeers,
   openEditor,
 }) => {
@@ -41,11 +62,10 @@ test("after a restart, the outline's undo says that it ends", async ({
   await peer.kill();
   await peer.start();
   await page.keyboard.press("Control+z");
-  await expect(page.getByTestId("notices")).toContainText(LOST_UNDO_MESSAGE);
-  await expectRows(page, ["Manual", "1 Hull", "2 Deck", "3 Engine"]);
+  await expectRows(page, ["Manual", "1 Hull", "2 Engine", "3 Deck"]);
 });
 
-test("one undo restores a column that took several edits to delete", async ({
+test("one undo restores a column that took several edits to delete, after a crash too", async ({
   startPeers,
   openEditor,
 }) => {
@@ -60,6 +80,8 @@ test("one undo restores a column that took several edits to delete", async ({
   for (const expected of [withoutColumn, initial, withoutColumn]) {
     await waitUntilSaved(page);
     expect(await describeExport(peer, section)).toEqual(expected);
+    await peer.kill();
+    await peer.start();
     await page.keyboard.press(expected === initial ? "Control+y" : "Control+z");
   }
 });

@@ -51,8 +51,8 @@ public sealed interface Operation {
       implements Operation {}
 
   /**
-   * Reverts what a recent edit of this process changed, and keeps later changes by others. Undoing
-   * the resulting edit redoes the first.
+   * Reverts what a recent edit of this peer changed, and keeps later changes by others. Undoing the
+   * resulting edit redoes the first.
    */
   record Undo(Id edit) implements Operation {}
 

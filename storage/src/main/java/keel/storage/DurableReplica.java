@@ -75,6 +75,7 @@ final class DurableReplica implements Replica {
             this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
     server = new CheckpointServer(environment, manifest, checkpointer);
     appender = new EditAppender(this, environment, log, replies, commits, checkpointer);
+    document.getUndoHistory().setStore(appender::findInverses);
     for (LogContent content : recovery.logs()) {
       content.replies().forEach(replies::addReply);
       appender.countEdits(content.edits());
@@ -263,6 +264,7 @@ final class DurableReplica implements Replica {
   /** Adds the local edits since {@link #beginInstall} to {@code next}, and switches to it. */
   void replaceDocument(Document next) {
     next.integrate(appender.endInstall());
+    next.getUndoHistory().addAll(document.getUndoHistory());
     document = next;
     notifyListeners(ReplicaListener::onDocumentReplaced);
   }

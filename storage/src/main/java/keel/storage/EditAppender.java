@@ -1,11 +1,13 @@
 package keel.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
+import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Version;
 import keel.core.document.PendingEdit;
@@ -78,6 +80,15 @@ final class EditAppender {
     return commits.isEmpty() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
   }
 
+  /** Implements {@link keel.core.edit.UndoHistory.Store}. */
+  byte @Nullable [] findInverses(Id edit) {
+    try {
+      return replies.findInverses(edit, checkpointer.getCheckpoint().replyTables());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Implements {@link Replica#submitEdit}. */
   CompletableFuture<EditReceipt> submitEdit(
       String author, List<Operation> operations, @Nullable String idempotencyKey) {
@@ -87,6 +98,8 @@ final class EditAppender {
           idempotencyKey == null ? null : findReceipt(idempotencyKey);
       return first != null ? first : applyLocalEdit(author, operations, idempotencyKey);
     } catch (IOException e) {
+      return CompletableFuture.failedFuture(Failures.translate(e));
+    } catch (UncheckedIOException e) {
       return CompletableFuture.failedFuture(Failures.translate(e));
     } catch (RuntimeException e) {
       failIfFatal(e);
@@ -103,7 +116,9 @@ final class EditAppender {
     List<Edit> edits = List.of(edit);
     EditReceipt receipt = new EditReceipt(edit.getId(), pending.getCreated());
     byte[] reply =
-        idempotencyKey == null ? null : ReplyIndex.encodeReply(idempotencyKey, receipt, nowMillis);
+        idempotencyKey == null
+            ? null
+            : ReplyIndex.encodeReply(idempotencyKey, receipt, pending.getInverses(), nowMillis);
     byte[] localFields = LogFormat.encodeLocalFields(dependencies, reply);
     try {
       log.reserveSpace(edits, localFields.length);

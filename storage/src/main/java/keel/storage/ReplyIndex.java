@@ -3,7 +3,6 @@ package keel.storage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +23,20 @@ import org.jspecify.annotations.Nullable;
  * the key. Lookups in a table are uniformly random, so they read its file: through the mapping,
  * they would make all of it resident. Used on the owner thread.
  *
- * <p>Layout of a reply: the key; the wall-clock time; the edit's site and last counter; and the
- * counters of the created nodes, which have the same site, as signed deltas.
+ * <p>Layout of a reply: the key; the wall-clock time; the edit's site and last counter; its
+ * inverses as a field, which is empty if they are not kept; and the counters of the created nodes,
+ * which have the same site, as signed deltas. The index holds the inverses apart, in a reply
+ * without a key that it finds by a hash of the edit's id. So an undo works after a restart.
  */
 final class ReplyIndex {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Reply(String key, long timeMillis, EditReceipt receipt, byte[] inverses) {}
+
   /** A day, plus a margin for a wall clock that is stepped forward. */
   private static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
+
+  private static final int MAX_INVERSE_BYTES = 1 << 20;
+  private static final byte[] NO_INVERSES = {};
 
   private final Disk disk;
   private final long salt;
@@ -41,12 +48,13 @@ final class ReplyIndex {
     this.salt = salt;
   }
 
-  static byte[] encodeReply(String key, EditReceipt receipt, long nowMillis) {
-    ByteWriter writer = new ByteWriter(key.length() + receipt.created().size() + 48);
+  static byte[] encodeReply(String key, EditReceipt receipt, byte[] inverses, long nowMillis) {
+    ByteWriter writer = new ByteWriter(key.length() + receipt.created().size() + 96);
     writer.writeString(key);
     writer.writeVarint(nowMillis);
     writer.writeLong(receipt.edit().site());
     writer.writeVarint(receipt.edit().counter());
+    Encodings.writeField(writer, inverses.length > MAX_INVERSE_BYTES ? NO_INVERSES : inverses);
     int previousCounter = receipt.edit().counter();
     for (Id node : receipt.created()) {
       writer.writeSignedVarint(node.counter() - (long) previousCounter);
@@ -61,34 +69,55 @@ final class ReplyIndex {
     return nowMillis - reader.readVarint() > RETENTION_MILLIS;
   }
 
-  void addReply(byte[] reply) {
-    long hash = hashKey(Encodings.readField(new ByteReader(reply)));
-    recentReplies.put(hash, new NodeRecord(hash, reply));
+  void addReply(byte[] encoded) {
+    Reply reply = decodeReply(encoded);
+    EditReceipt receipt = reply.receipt();
+    addRecord(
+        hashKey(reply.key()), encodeReply(reply.key(), receipt, NO_INVERSES, reply.timeMillis()));
+    if (reply.inverses().length > 0) {
+      EditReceipt idOnly = new EditReceipt(receipt.edit(), List.of());
+      addRecord(
+          hashEdit(receipt.edit()), encodeReply("", idOnly, reply.inverses(), reply.timeMillis()));
+    }
   }
 
   @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables) throws IOException {
-    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-    long hash = hashKey(keyBytes);
-    NodeRecord recent = recentReplies.get(hash);
-    byte[] reply = recent != null ? recent.bytes() : readReply(tables, hash);
-    if (reply == null) {
-      return null;
-    }
-    boolean isSameKey = Arrays.equals(keyBytes, Encodings.readField(new ByteReader(reply)));
-    return isSameKey ? decodeReceipt(reply) : null;
+    Reply reply = findReply(hashKey(key), tables);
+    return reply != null && reply.key().equals(key) ? reply.receipt() : null;
+  }
+
+  /** Implements {@link keel.core.edit.UndoHistory.Store}. */
+  byte @Nullable [] findInverses(Id edit, List<RecordTable> tables) throws IOException {
+    Reply reply = findReply(hashEdit(edit), tables);
+    return reply != null && reply.receipt().edit().equals(edit) ? reply.inverses() : null;
   }
 
   static EditReceipt decodeReceipt(byte[] reply) {
+    return decodeReply(reply).receipt();
+  }
+
+  private static Reply decodeReply(byte[] reply) {
     ByteReader reader = new ByteReader(reply);
-    reader.advance(reader.readCount());
-    reader.readVarint();
+    String key = reader.readString();
+    long timeMillis = reader.readVarint();
     Id edit = new Id(reader.readLong(), reader.readInt(Edit.MAX_COUNTER));
+    byte[] inverses = Encodings.readField(reader);
     List<Id> created = new ArrayList<>();
     for (int counter = edit.counter(); reader.hasRemaining(); ) {
       counter += (int) reader.readSignedVarint();
       created.add(new Id(edit.site(), counter));
     }
-    return new EditReceipt(edit, created);
+    return new Reply(key, timeMillis, new EditReceipt(edit, created), inverses);
+  }
+
+  private void addRecord(long hash, byte[] reply) {
+    recentReplies.put(hash, new NodeRecord(hash, reply));
+  }
+
+  private @Nullable Reply findReply(long hash, List<RecordTable> tables) throws IOException {
+    NodeRecord recent = recentReplies.get(hash);
+    byte[] reply = recent != null ? recent.bytes() : readReply(tables, hash);
+    return reply == null ? null : decodeReply(reply);
   }
 
   /** Returns the replies on the heap, in ascending order of hash. */
@@ -124,9 +153,13 @@ final class ReplyIndex {
     return null;
   }
 
-  private long hashKey(byte[] key) {
+  private long hashEdit(Id edit) {
+    return Math.max(1, Hashes.combine(Hashes.combine(salt, edit.site()), edit.counter()) >>> 1);
+  }
+
+  private long hashKey(String key) {
     long hash = salt;
-    for (byte next : key) {
+    for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
       hash = Hashes.combine(hash, next);
     }
     return Math.max(1, hash >>> 1);

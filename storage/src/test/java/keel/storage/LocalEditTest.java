@@ -161,6 +161,31 @@ class LocalEditTest {
   }
 
   @Test
+  void undoesAndRedoesAKeyedEditAfterCrashesAndCheckpoints() {
+    EditReceipt insert = runtime.await(submitInsert(replica, "Set 50 Nm", "insert"));
+    Id node = insert.created().getFirst();
+    Id edit =
+        runtime
+            .await(
+                replica.submitEdit("", List.of(new Operation.Splice(node, 4, 2, "55", null)), "k"))
+            .edit();
+    MemoryDisk current = disk;
+    for (int round = 0; round < 4; round++) {
+      current = current.copyAfterPowerLoss(runtime.random);
+      Replica reopened = open(runtime, current);
+      edit =
+          runtime
+              .await(reopened.submitEdit("", List.of(new Operation.Undo(edit)), "k" + round))
+              .edit();
+      assertThat(reopened.getDocument().getNode(node).text())
+          .isEqualTo(round % 2 == 0 ? "Set 50 Nm" : "Set 55 Nm");
+      if (round > 0) {
+        runtime.await(reopened.writeCheckpoint());
+      }
+    }
+  }
+
+  @Test
   void dropsExpiredReplies() {
     EditReceipt receipt = runtime.await(submitInsert(replica, "a", "old"));
     runtime.await(replica.writeCheckpoint());

@@ -172,6 +172,20 @@ class TransferTest {
   }
 
   @Test
+  void undoesAnEditFromBeforeAnInstalledCheckpoint() {
+    Replica laptop = join(runtime, origin, new MemoryDisk());
+    Id paragraph = origin.getDocument().getChildren(getChapter(origin, 3)).get(5);
+    String text = origin.getDocument().getNode(paragraph).text();
+    Id edit = save(runtime, laptop, new Operation.Splice(paragraph, 0, 2, "offline", null)).edit();
+    save(runtime, origin, new Operation.Splice(paragraph, text.length(), 0, " online", null));
+
+    sendChunks(runtime, readChunks(runtime, origin), laptop.receiveCheckpoint());
+    save(runtime, laptop, new Operation.Undo(edit));
+
+    assertThat(laptop.getDocument().getNode(paragraph).text()).isEqualTo(text + " online");
+  }
+
+  @Test
   void keepsLocalEditsAndDefersRemoteEditsDuringInstall() {
     MemoryDisk laptopDisk = new MemoryDisk();
     Replica laptop = join(runtime, origin, laptopDisk);

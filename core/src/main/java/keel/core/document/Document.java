@@ -212,6 +212,10 @@ public final class Document extends StateView {
     transaction.commit(other.header.clock);
   }
 
+  public UndoHistory getUndoHistory() {
+    return workspace.undoHistory();
+  }
+
   public void setChangeListener(@Nullable ChangeListener changeListener) {
     listener = changeListener;
   }
@@ -311,12 +315,14 @@ public final class Document extends StateView {
     private final EditBuilder builder;
     private final Edit edit;
     private final @Nullable List<TreeChange> changes;
+    private final byte[] inverses;
     private boolean isEnded;
 
     LocalEdit(EditBuilder builder, Edit edit, @Nullable List<TreeChange> changes) {
       this.builder = builder;
       this.edit = edit;
       this.changes = changes;
+      inverses = builder.encodeInverses();
     }
 
     @Override
@@ -330,9 +336,14 @@ public final class Document extends StateView {
     }
 
     @Override
+    public byte[] getInverses() {
+      return inverses;
+    }
+
+    @Override
     public void commit() {
       end();
-      workspace.undoHistory().addEdit(edit.getId(), builder);
+      workspace.undoHistory().addEdit(edit.getId(), inverses);
       transaction.commit(edit.timestamp());
       notifyListener(edit, changes);
     }

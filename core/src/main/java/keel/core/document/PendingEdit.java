@@ -11,6 +11,9 @@ public interface PendingEdit {
   /** Returns the ids of the new nodes, in preorder. */
   List<Id> getCreated();
 
+  /** Returns what an undo of the edit needs, for an {@link keel.core.edit.UndoHistory.Store}. */
+  byte[] getInverses();
+
   void commit();
 
   /** Returns the document to its state before the edit. */

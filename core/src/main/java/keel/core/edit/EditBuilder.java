@@ -3,11 +3,16 @@ package keel.core.edit;
 import java.util.List;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.Operation;
+import keel.core.codec.InverseDecoder;
+import keel.core.codec.InverseEncoder;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -24,21 +29,21 @@ public final class EditBuilder {
       RevisionCache revisions,
       UndoHistory undoHistory) {}
 
-  final MoveOperations moves;
-  final JoinOperations joins;
-  final InsertOperations inserts;
-  final ValueOperations values;
-  final MarkOperations marks;
-  final TextOperations texts;
+  private final MoveOperations moves;
+  private final JoinOperations joins;
+  private final InsertOperations inserts;
+  private final ValueOperations values;
+  private final MarkOperations marks;
+  private final TextOperations texts;
   private final EditContext edit;
-  private final UndoHistory undoHistory;
+  private final Workspace workspace;
 
   /** Starts the next edit of the site at {@code siteIndex}, and advances the version as it goes. */
   public EditBuilder(Workspace workspace, int siteIndex, long timestamp) {
     edit =
         new EditContext(
             workspace.nodes(), workspace.version(), workspace.integrator(), siteIndex, timestamp);
-    undoHistory = workspace.undoHistory();
+    this.workspace = workspace;
     moves = new MoveOperations(edit, workspace.tree(), workspace.summary());
     joins = new JoinOperations(edit, moves);
     inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins);
@@ -98,11 +103,7 @@ public final class EditBuilder {
               remove.type(),
               remove.revision());
       case Operation.Dismiss dismiss -> values.dismissConflict(dismiss.conflict());
-      case Operation.Undo undo -> {
-        for (UndoHistory.Inverse inverse : undoHistory.getInverses(undo.edit()).reversed()) {
-          inverse.apply(this);
-        }
-      }
+      case Operation.Undo undo -> findInverses(undo.edit()).reversed().forEach(this::applyInverse);
     }
   }
 
@@ -115,11 +116,48 @@ public final class EditBuilder {
     return edit.createdNodes;
   }
 
-  List<UndoHistory.Inverse> getInverses() {
-    return edit.inverses;
+  /** Returns what a later undo of this edit needs, for the {@link UndoHistory}. */
+  public byte[] encodeInverses() {
+    return InverseEncoder.encode(edit.inverses, edit.sites);
   }
 
-  Node getNode(long id) {
-    return edit.nodes.getNode(id);
+  /** A store may outlive an edit that was lost with a damaged log, so the version decides. */
+  private List<Inverse> findInverses(Id id) {
+    byte[] inverses =
+        workspace.version().contains(id) ? workspace.undoHistory().findInverses(id) : null;
+    if (inverses == null) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.UNKNOWN_EDIT,
+          "edit " + id + " was not made on this peer, or is too old to be undone");
+    }
+    return InverseDecoder.decode(inverses, edit.sites);
+  }
+
+  private void applyInverse(Inverse inverse) {
+    Node node = edit.nodes.getNode(inverse.node());
+    switch (inverse) {
+      case Inverse.DeleteNode _ -> inserts.revertInsert(node);
+      case Inverse.RestoreNode _ -> moves.revertDelete(node);
+      case Inverse.RevertMove move -> revertMove(node, move);
+      case Inverse.JoinChildren join ->
+          inserts.joinChildren(node, edit.nodes.getNode(join.sibling()));
+      case Inverse.JoinText join -> joins.rejoinText(node, join.family());
+      case Inverse.RevertValue value ->
+          values.revertValue(node, value.kind(), value.name(), value.value(), value.previous());
+      case Inverse.RevertSplice splice ->
+          texts.revertSplice(node, splice.removed(), splice.inserted());
+      case Inverse.RevertMark mark -> marks.revertMark(node, mark.markup(), mark.wasInserted());
+    }
+  }
+
+  private void revertMove(Node node, Inverse.RevertMove move) {
+    if (!moves.revertMove(node, move.key(), move.previous())) {
+      return;
+    }
+    if (move.joinFamily() != PackedIds.NONE) {
+      joins.rejoinText(node, move.joinFamily());
+    } else if (move.wasDeleted()) {
+      moves.deleteNode(node);
+    }
   }
 }

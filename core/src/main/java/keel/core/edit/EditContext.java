@@ -9,6 +9,7 @@ import keel.core.codec.EditEncoder;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
@@ -26,7 +27,7 @@ final class EditContext implements StepSink {
   final List<Id> createdNodes = new ArrayList<>();
 
   /** What reverts each operation so far, in the order of the operations. */
-  final List<UndoHistory.Inverse> inverses = new ArrayList<>();
+  final List<Inverse> inverses = new ArrayList<>();
 
   private final VersionVector version;
   private final IndexedIntegrator integrator;

@@ -12,6 +12,7 @@ import keel.core.NodeState;
 import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
@@ -66,12 +67,14 @@ final class InsertOperations {
     if (isParentRetained) { // A target that the deleter has not seen keeps the new node visible.
       moves.placeNode(edit.nodes.getNode(id), parent.childFamily, key);
     }
-    edit.inverses.add(
-        undo -> {
-          if (undo.getNode(id).state == NodeState.LIVE) {
-            undo.moves.deleteNode(undo.getNode(id));
-          }
-        });
+    edit.inverses.add(new Inverse.DeleteNode(id));
+  }
+
+  /** Keeps the subtree if others have added to it. */
+  void revertInsert(Node node) {
+    if (node.state == NodeState.LIVE && !new ForeignContent(edit).isInSubtree(node)) {
+      moves.deleteNode(node);
+    }
   }
 
   void splitChildren(Node node, Node at, @Nullable String label) {
@@ -96,8 +99,7 @@ final class InsertOperations {
             gap.left(),
             gap.right(),
             siblingLabel);
-    long id = node.id;
-    edit.inverses.add(undo -> undo.inserts.joinChildren(undo.getNode(id), undo.getNode(sibling)));
+    edit.inverses.add(new Inverse.JoinChildren(node.id, sibling));
   }
 
   /** Splits the node that shows the text at {@code cursor}. */
@@ -116,8 +118,7 @@ final class InsertOperations {
             "");
     joins.moveTail(
         edit.nodes.getNode(sibling), text.segments().subList(headCount, text.segments().size()));
-    long family = cursor.slice().family().id;
-    edit.inverses.add(undo -> undo.joins.rejoinText(undo.getNode(sibling), family));
+    edit.inverses.add(new Inverse.JoinText(sibling, cursor.slice().family().id));
   }
 
   private void createSubtree(PendingNode root, long rootId) {
@@ -248,11 +249,13 @@ final class InsertOperations {
   }
 
   /**
-   * Reverts a split whose halves are still siblings. The boundary stays; the children move back.
+   * Reverts a split whose halves are still siblings, unless others have written in the second. The
+   * boundary stays; the children move back.
    */
-  private void joinChildren(Node node, Node sibling) {
+  void joinChildren(Node node, Node sibling) {
     if (node.state == NodeState.LIVE
         && sibling.state == NodeState.LIVE
+        && !new ForeignContent(edit).isInNode(sibling)
         && edit.nodes.getOwner(node.placement).id == edit.nodes.getOwner(sibling.placement).id) {
       while (sibling.getChildCount() > 0) {
         moves.moveNode(edit.nodes.getNode(sibling.getChild(0)), node, Position.LAST);

@@ -7,6 +7,7 @@ import java.util.Map;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Text;
@@ -38,6 +39,15 @@ final class MarkOperations {
   void removeMark(Node node, int from, int to, String type, @Nullable String revision) {
     for (Span span : findSpans(node, from, to, revision)) {
       removeMarks(span, type);
+    }
+  }
+
+  void revertMark(Node family, Entry.Markup markup, boolean wasInserted) {
+    if (wasInserted) {
+      removeEqualMarkup(family, markup);
+    } else {
+      insertMarkup(
+          new Span(family, markup.first(), markup.last()), markup.type(), markup.attributes());
     }
   }
 
@@ -82,19 +92,13 @@ final class MarkOperations {
   }
 
   /**
-   * Removes {@code markup} for good if it is hidden behind an equal mark of another site. Inserted
-   * again by this site, as a remainder or by an undo, the two would show as nested marks.
+   * Removes {@code markup} for good if it is hidden behind an equal mark of another device.
+   * Inserted again by this site, as a remainder or by an undo, the two would show as nested marks.
    */
   private boolean removeIfDuplicate(Node family, Entry.Markup markup, List<Entry.Markup> marks) {
     for (Entry.Markup other : marks) {
-      if (other.type().equals(markup.type())
-          && other.attributes().equals(markup.attributes())
-          && family.text.getRank(other.first(), edit.sites)
-              == family.text.getRank(markup.first(), edit.sites)
-          && family.text.getRankAfter(other.last(), edit.sites)
-              == family.text.getRankAfter(markup.last(), edit.sites)) {
-        boolean isDuplicate =
-            PackedIds.getSiteIndex(other.id()) != PackedIds.getSiteIndex(markup.id());
+      if (hasSameValue(other, markup)) {
+        boolean isDuplicate = getDeviceId(other) != getDeviceId(markup);
         if (isDuplicate) {
           edit.removeEntry(family.id, markup.id());
         }
@@ -134,32 +138,33 @@ final class MarkOperations {
   private void insertMarkup(Span span, String type, Map<String, String> attributes) {
     Entry.Markup inserted =
         new Entry.Markup(edit.createId(), span.first(), span.last(), type, attributes);
-    long family = span.family().id;
-    edit.insertEntry(family, inserted);
-    edit.inverses.add(undo -> undo.marks.removeEqualMarkup(undo.getNode(family), inserted));
+    edit.insertEntry(span.family().id, inserted);
+    edit.inverses.add(new Inverse.RevertMark(span.family().id, inserted, true));
   }
 
   private void removeMarkup(Node family, Entry.Markup markup) {
-    long id = family.id;
-    edit.removeEntry(id, markup.id());
-    edit.inverses.add(
-        undo ->
-            undo.marks.insertMarkup(
-                new Span(undo.getNode(id), markup.first(), markup.last()),
-                markup.type(),
-                markup.attributes()));
+    edit.removeEntry(family.id, markup.id());
+    edit.inverses.add(new Inverse.RevertMark(family.id, markup, false));
   }
 
   /** Matches by value, as a redo inserts the markup under a new id. */
   private void removeEqualMarkup(Node family, Entry.Markup expected) {
     for (Entry.Markup markup : family.<Entry.Markup>getList(EntryKind.MARK).reversed()) {
-      if (markup.type().equals(expected.type())
-          && markup.attributes().equals(expected.attributes())
-          && Arrays.equals(markup.first(), expected.first())
-          && Arrays.equals(markup.last(), expected.last())) {
+      if (hasSameValue(markup, expected)) {
         removeMarkup(family, markup);
         return;
       }
     }
+  }
+
+  private int getDeviceId(Entry entry) {
+    return edit.sites.getDeviceId(PackedIds.getSiteIndex(entry.id()));
+  }
+
+  private static boolean hasSameValue(Entry.Markup first, Entry.Markup second) {
+    return first.type().equals(second.type())
+        && first.attributes().equals(second.attributes())
+        && Arrays.equals(first.first(), second.first())
+        && Arrays.equals(first.last(), second.last());
   }
 }

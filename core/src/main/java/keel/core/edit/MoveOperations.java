@@ -10,6 +10,7 @@ import keel.core.NodeState;
 import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
@@ -71,9 +72,17 @@ final class MoveOperations {
     long markerId = edit.createId();
     edit.insertEntry(node.id, new Entry.DeleteMarker(markerId, edit.timestamp, context));
     tree.resolve();
-    long id = node.id;
-    edit.inverses.add(undo -> undo.moves.restoreNode(undo.getNode(id)));
+    edit.inverses.add(new Inverse.RestoreNode(node.id));
     return markerId;
+  }
+
+  /** Does nothing if the node has been restored since, even if others have deleted it again. */
+  void revertDelete(Node node) {
+    ForeignContent foreign = new ForeignContent(edit);
+    if (node.getList(EntryKind.DELETE).stream()
+        .anyMatch(marker -> !foreign.isForeign(marker.id()))) {
+      restoreNode(node);
+    }
   }
 
   /**
@@ -151,19 +160,8 @@ final class MoveOperations {
               origin.moveId()));
     }
     tree.resolve();
-    long id = node.id;
-    edit.inverses.add(
-        undo -> {
-          Node moved = undo.getNode(id);
-          if (!undo.moves.revertMove(moved, key, previous)) {
-            return;
-          }
-          if (join != null) {
-            undo.joins.rejoinText(moved, join.family());
-          } else if (wasDeleted) {
-            undo.moves.deleteNode(moved);
-          }
-        });
+    long joinFamily = join == null ? PackedIds.NONE : join.family();
+    edit.inverses.add(new Inverse.RevertMove(node.id, key, previous, wasDeleted, joinFamily));
   }
 
   /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
@@ -210,7 +208,7 @@ final class MoveOperations {
   }
 
   /** Returns false if another engineer has moved the node since, or if it would form a cycle. */
-  private boolean revertMove(Node node, int[] key, Entry.Placement previous) {
+  boolean revertMove(Node node, int[] key, Entry.Placement previous) {
     boolean isRevertible =
         node.state == NodeState.LIVE
             && Arrays.equals(node.placement.key(), key)

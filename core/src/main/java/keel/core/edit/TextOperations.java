@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import keel.core.state.Entry;
 import keel.core.state.EntryOrder;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
@@ -156,12 +157,11 @@ final class TextOperations {
   /** Also drops the marks that {@code splices} emptied; an undo restores them after their text. */
   private void addInverses(Node family, Text before, List<TextDifference> splices) {
     marks.removeEmptyMarks(family);
-    long id = family.id;
     for (TextDifference splice : splices) {
       Text removed = before.slice(splice.oldIndex(), splice.oldIndex() + splice.deleteCount());
       Text inserted =
           family.text.slice(splice.newIndex(), splice.newIndex() + splice.insertCount());
-      edit.inverses.add(undo -> undo.texts.revertSplice(undo.getNode(id), removed, inserted));
+      edit.inverses.add(new Inverse.RevertSplice(family.id, removed, inserted));
     }
   }
 
@@ -169,7 +169,7 @@ final class TextOperations {
    * Restores what is still missing of {@code removed}, under its old keys, and removes what is left
    * of {@code inserted}.
    */
-  private void revertSplice(Node family, Text removed, Text inserted) {
+  void revertSplice(Node family, Text removed, Text inserted) {
     Text before = family.text;
     for (TextDifference splice : TextDifference.compute(before, removed, edit.sites)) {
       int index = splice.newIndex();

@@ -1,45 +1,47 @@
 package keel.core.edit;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import keel.core.Id;
-import keel.core.InvalidOperationException;
+import org.jspecify.annotations.Nullable;
 
-/** How to revert each of the most recent local edits. It lives as long as the process. */
+/**
+ * The encoded inverses of local edits: the most recent on the heap, and others in a {@link Store}.
+ * They do not depend on a site table, so the history can pass to another document of the manual.
+ */
 public final class UndoHistory {
-  /** Reverts one change through the builder of a later edit. It holds ids, never nodes. */
-  interface Inverse {
-    void apply(EditBuilder undo);
+  /** Keeps inverses beyond the heap's limit and the end of the process. */
+  public interface Store {
+    byte @Nullable [] findInverses(Id edit);
   }
 
   private static final int MAX_EDIT_COUNT = 2000;
-  private static final int MAX_INVERSE_COUNT = 100_000;
+  private static final int MAX_BYTES = 4 << 20;
 
-  private final LinkedHashMap<Id, List<Inverse>> edits = new LinkedHashMap<>();
-  private int inverseCount;
+  private final LinkedHashMap<Id, byte[]> edits = new LinkedHashMap<>();
+  private Store store = _ -> null;
+  private long byteCount;
 
-  /** Records the edit that {@code builder} built, once it is committed. */
-  public void addEdit(Id id, EditBuilder builder) {
-    List<Inverse> inverses = List.copyOf(builder.getInverses());
+  public void setStore(Store newStore) {
+    store = newStore;
+  }
+
+  /** Records an edit once it is committed. */
+  public void addEdit(Id id, byte[] inverses) {
     edits.put(id, inverses);
-    inverseCount += inverses.size();
-    while (edits.size() > MAX_EDIT_COUNT
-        || (inverseCount > MAX_INVERSE_COUNT && edits.size() > 1)) {
-      inverseCount -= edits.pollFirstEntry().getValue().size();
+    byteCount += inverses.length;
+    while (edits.size() > MAX_EDIT_COUNT || (byteCount > MAX_BYTES && edits.size() > 1)) {
+      byteCount -= edits.pollFirstEntry().getValue().length;
     }
   }
 
-  List<Inverse> getInverses(Id id) {
-    List<Inverse> inverses = edits.get(id);
-    if (inverses == null) {
-      throw new InvalidOperationException(
-          InvalidOperationException.Code.UNKNOWN_EDIT,
-          "edit "
-              + id
-              + " is not among the last "
-              + MAX_EDIT_COUNT
-              + " that this peer made since it started");
-    }
-    return inverses;
+  /** Takes over the edits and the store of {@code other}. */
+  public void addAll(UndoHistory other) {
+    other.edits.forEach(this::addEdit);
+    store = other.store;
+  }
+
+  byte @Nullable [] findInverses(Id id) {
+    byte[] inverses = edits.get(id);
+    return inverses != null ? inverses : store.findInverses(id);
   }
 }

@@ -6,6 +6,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.tree.ConflictFinder;
 import keel.core.tree.NodeViews;
@@ -31,13 +32,11 @@ final class ValueOperations {
       edit.insertEntry(
           node.id, new Entry.Value(edit.createId(), kind, edit.timestamp, name, value));
     }
-    long id = node.id;
-    edit.inverses.add(
-        undo -> undo.values.revertValue(undo.getNode(id), kind, name, value, previous));
+    edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, value, previous));
   }
 
   /** Withdraws {@code value}. A concurrent value takes over; without one, {@code previous} does. */
-  private void revertValue(
+  void revertValue(
       Node node, EntryKind kind, String name, @Nullable String value, @Nullable String previous) {
     boolean isPresent = false;
     String concurrent = null;
@@ -60,10 +59,7 @@ final class ValueOperations {
           edit.removeEntry(node.id, entry.id());
         }
       }
-      long id = node.id;
-      String shown = concurrent;
-      edit.inverses.add(
-          undo -> undo.values.revertValue(undo.getNode(id), kind, name, shown, value));
+      edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, concurrent, value));
     }
   }
 

@@ -49,7 +49,7 @@ public final class ChildLists {
   }
 
   /** Pushes in reverse, so that a walk reads the records in their stored order. */
-  static void pushChildren(Node parent, LongArrayList stack) {
+  public static void pushChildren(Node parent, LongArrayList stack) {
     for (int index = parent.getChildCount() - 1; index >= 0; index--) {
       stack.push(parent.getChild(index));
     }

@@ -22,6 +22,7 @@ import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
+import keel.core.edit.UndoHistory;
 
 /**
  * A document that tests edit by node name. In the tree notation, {@code P(a'text' b*(c))} is a node
@@ -46,11 +47,15 @@ final class Peer {
     document = openDocument();
   }
 
-  /** Writes a checkpoint and reopens it, with the same device id and a new site id. */
+  /**
+   * Writes a checkpoint and reopens it, with the same device id and undo history and a new site id.
+   */
   void restart() {
     DocumentSnapshot snapshot = document.createSnapshot();
     store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
+    UndoHistory undoHistory = document.getUndoHistory();
     document = openDocument();
+    document.getUndoHistory().addAll(undoHistory);
   }
 
   static void synchronize(List<Peer> peers) {

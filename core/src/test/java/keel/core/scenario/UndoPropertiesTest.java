@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
@@ -128,18 +129,22 @@ class UndoPropertiesTest {
   private static void runHistory(int seed, int stepCount, EditGenerator generator) {
     Random random = new Random(seed);
     Peer peer = createPeer();
+    boolean hasRestarts = seed % 2 == 1;
     Deque<Step> undoStack = new ArrayDeque<>();
     Deque<Step> redoStack = new ArrayDeque<>();
     List<Object> log = new ArrayList<>();
     for (int index = 0; index < stepCount || !undoStack.isEmpty(); index++) {
+      if (hasRestarts && random.nextInt(10) == 0) {
+        peer.restart();
+      }
       int choice = index < stepCount ? random.nextInt(10) : 0;
       Deque<Step> source = choice < 3 ? undoStack : redoStack;
-      List<String> state = describeParagraphs(peer);
+      List<String> state = describeParagraphs(peer, hasRestarts);
       if (choice < 4 && !source.isEmpty()) {
         Step step = source.pop();
         (choice < 3 ? redoStack : undoStack).push(new Step(peer.undoEdit(step.edit()), state));
         log.add(choice < 3 ? "undo" : "redo");
-        assertThat(describeParagraphs(peer))
+        assertThat(describeParagraphs(peer, hasRestarts))
             .as("seed %d: %s", seed, log)
             .isEqualTo(step.previousState());
       } else {
@@ -207,11 +212,17 @@ class UndoPropertiesTest {
   }
 
   private static List<String> describeParagraphs(Peer peer) {
+    return describeParagraphs(peer, false);
+  }
+
+  /** Equal marks are nested if one site made them, and a restart changes the site. */
+  private static List<String> describeParagraphs(Peer peer, boolean mergesEqualMarks) {
     List<String> descriptions = new ArrayList<>();
     for (Id id : peer.document.getChildren(peer.document.getRootId())) {
       NodeView node = peer.document.getNode(id);
-      descriptions.add(
-          node.text() + node.marks().stream().map(mark -> mark.from() + "-" + mark.to()).toList());
+      List<String> marks =
+          node.marks().stream().map(mark -> mark.from() + "-" + mark.to()).toList();
+      descriptions.add(node.text() + (mergesEqualMarks ? new TreeSet<>(marks) : marks));
     }
     return descriptions;
   }

@@ -129,6 +129,56 @@ class UndoTest {
         .assertConflicts();
   }
 
+  @Test
+  void undoOfAnInsertKeepsTheNodeIfOthersHaveAddedToIt() {
+    List<Consumer<Peer>> additions =
+        List.of(
+            peer -> peer.spliceText("y", 0, 0, "wait"),
+            peer -> peer.relabelNode("x", "Title"),
+            peer -> peer.insertNode("y", 0, "z"),
+            peer -> peer.moveNode("a", "y", 0));
+    for (Consumer<Peer> addition : additions) {
+      Id insert = first.insertNode("D", 0, "x(y)");
+      Peer.synchronize(peers);
+      addition.accept(second);
+      Peer.synchronize(peers);
+      first.undoEdit(insert);
+      assertThat(first.renderTree()).isEqualTo(second.renderTree());
+    }
+  }
+
+  @Test
+  void undoOfASplitKeepsTheSectionThatAnotherPeerHasNamed() {
+    Id split = first.splitNode("C", "b", "N");
+    Peer.synchronize(peers);
+    second.relabelNode("N", "Title");
+    Peer.synchronize(peers);
+    first.undoEdit(split);
+    assertThat(first.renderTree()).isEqualTo("P(C(a) Title(b) D p'check the seal')");
+  }
+
+  @Test
+  void undoOfADeletionKeepsAnotherPeersLaterDeletion() {
+    for (String deletedAgain : List.of("a", "C")) {
+      Id deletion = first.deleteNode("a");
+      Peer.synchronize(peers);
+      second.restoreNode("a");
+      second.deleteNode(deletedAgain);
+      Peer.synchronize(peers);
+      first.undoEdit(deletion);
+      assertThat(first.renderTree()).isEqualTo(second.renderTree());
+    }
+  }
+
+  @Test
+  void undoOfADeletionRestoresTheMarksOfEveryAuthor() {
+    first.addMark("p", "the", "b");
+    second.addMark("p", "seal", "b");
+    Peer.synchronize(peers);
+    first.undoEdit(first.replaceText("p", "the seal", ""));
+    assertThat(first.describeMarks("p")).containsExactly("b:the", "b:seal");
+  }
+
   private List<Object> describeContent() {
     return List.of(
         first.renderTree(),

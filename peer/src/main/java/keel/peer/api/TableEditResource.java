@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import keel.core.DocumentView;
@@ -117,9 +118,10 @@ final class TableEditResource implements Handler {
         Consumer<List<EditReceipt>> onDone) {
       int count = Math.min(operations.size(), MAX_OPERATION_COUNT);
       List<Operation> remainder = operations.subList(count, operations.size());
+      // A retry must find only a completed command, but any key lets an undo survive a restart.
       submitEdit(
           operations.subList(0, count),
-          remainder.isEmpty() ? key : null,
+          remainder.isEmpty() || key == null ? key : UUID.randomUUID().toString(),
           receipt -> {
             receipts.add(receipt);
             if (remainder.isEmpty()) {

@@ -1,0 +1,125 @@
+package keel.core.codec;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import keel.core.state.Inverse;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the inverses of one edit for {@link InverseDecoder}: of each a tag, and its components in
+ * the order of their declaration. A site is spelled out at its first use, so the result does not
+ * depend on the site table. The file that stores it has the magic number and the version.
+ */
+public final class InverseEncoder extends EntryEncoder {
+  static final int DELETE_NODE = 0;
+  static final int RESTORE_NODE = 1;
+  static final int REVERT_MOVE = 2;
+  static final int JOIN_CHILDREN = 3;
+  static final int JOIN_TEXT = 4;
+  static final int REVERT_VALUE = 5;
+  static final int REVERT_SPLICE = 6;
+  static final int REVERT_MARK = 7;
+
+  private final SiteTable sites;
+  private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
+
+  private InverseEncoder(SiteTable sites) {
+    this.sites = sites;
+    reset(PackedIds.NONE);
+  }
+
+  public static byte[] encode(List<Inverse> inverses, SiteTable sites) {
+    InverseEncoder encoder = new InverseEncoder(sites);
+    inverses.forEach(encoder::writeInverse);
+    return encoder.output.toByteArray();
+  }
+
+  private void writeInverse(Inverse inverse) {
+    switch (inverse) {
+      case Inverse.RevertSplice splice -> {
+        writeTag(REVERT_SPLICE, inverse);
+        writeRuns(splice.removed());
+        output.writeString(splice.removed().getCharacters());
+        writeRuns(splice.inserted());
+      }
+      case Inverse.DeleteNode _ -> writeTag(DELETE_NODE, inverse);
+      case Inverse.RestoreNode _ -> writeTag(RESTORE_NODE, inverse);
+      case Inverse.RevertMove move -> {
+        writeTag(REVERT_MOVE, inverse);
+        writeKey(move.key());
+        writeEntry(move.previous());
+        writeBoolean(move.wasDeleted());
+        writeId(move.joinFamily());
+      }
+      case Inverse.JoinChildren join -> {
+        writeTag(JOIN_CHILDREN, inverse);
+        writeId(join.sibling());
+      }
+      case Inverse.JoinText join -> {
+        writeTag(JOIN_TEXT, inverse);
+        writeId(join.family());
+      }
+      case Inverse.RevertValue value -> {
+        writeTag(REVERT_VALUE, inverse);
+        output.writeByte(value.kind().ordinal());
+        output.writeString(value.name());
+        writeNullableString(value.value());
+        writeNullableString(value.previous());
+      }
+      case Inverse.RevertMark mark -> {
+        writeTag(REVERT_MARK, inverse);
+        writeEntry(mark.markup());
+        writeBoolean(mark.wasInserted());
+      }
+    }
+  }
+
+  private void writeTag(int tag, Inverse inverse) {
+    output.writeByte(tag);
+    writeId(inverse.node());
+  }
+
+  private void writeRuns(Text text) {
+    Run[] runs = text.getRuns();
+    output.writeVarint(runs.length);
+    for (Run run : runs) {
+      writeKey(run.key());
+      output.writeVarint(run.length());
+    }
+  }
+
+  private void writeNullableString(@Nullable String value) {
+    writeBoolean(value != null);
+    if (value != null) {
+      output.writeString(value);
+    }
+  }
+
+  private void writeBoolean(boolean value) {
+    output.writeByte(value ? 1 : 0);
+  }
+
+  @Override
+  void writeSite(int siteIndex) {
+    int code = siteIndexes.indexOf(siteIndex);
+    output.writeVarint(code < 0 ? siteIndexes.size() : code);
+    if (code < 0) {
+      siteIndexes.add(siteIndex);
+      output.writeLong(sites.getSite(siteIndex));
+    }
+  }
+
+  @Override
+  void writeSymbol(String symbol) {
+    output.writeString(symbol);
+  }
+
+  @Override
+  long getTimeBase(long id) {
+    return 0;
+  }
+}

@@ -1,0 +1,54 @@
+package keel.core.edit;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.tree.ChildLists;
+import keel.core.tree.NodeText;
+
+/**
+ * Finds what other devices have added to a node, which the undo of its creation must not delete.
+ */
+record ForeignContent(EditContext edit) {
+  /** Includes the nodes that others have inserted or moved below {@code root}. */
+  boolean isInSubtree(Node root) {
+    NodeSource nodes = edit.nodes.createUncachedSource();
+    LongArrayList ids = new LongArrayList();
+    ChildLists.pushChildren(root, ids);
+    while (!ids.isEmpty()) {
+      Node node = nodes.getNode(ids.popLong());
+      if (isForeign(node.id) || isInNode(node)) {
+        return true;
+      }
+      ChildLists.pushChildren(node, ids);
+    }
+    return isInNode(root);
+  }
+
+  /** Returns whether others have written a label or some text of {@code node}. */
+  boolean isInNode(Node node) {
+    for (Entry label : node.getList(EntryKind.LABEL)) {
+      if (isForeign(label.id())) {
+        return true;
+      }
+    }
+    for (NodeText.Segment segment : NodeText.of(edit.nodes, node).segments()) {
+      for (Run run : segment.slice().getText().getRuns()) {
+        boolean isInitial = run.getSiteIndex() == SiteTable.INITIAL_SITE;
+        if (isForeign(isInitial ? segment.member().textFamily : run.getNewestId())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  boolean isForeign(long id) {
+    return !edit.keys.isOwnSite(PackedIds.getSiteIndex(id));
+  }
+}

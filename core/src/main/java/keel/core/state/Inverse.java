@@ -1,0 +1,45 @@
+package keel.core.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an undo needs to revert one change of a local edit. It names nodes and characters by their
+ * identities, so it is valid in every later state. Ids are {@link PackedIds packed}.
+ */
+public sealed interface Inverse {
+  /** The node to change; for text and marks, the text family. */
+  long node();
+
+  /** Reverts an insert. */
+  record DeleteNode(long node) implements Inverse {}
+
+  /** Reverts a delete or a join. */
+  record RestoreNode(long node) implements Inverse {}
+
+  /**
+   * Reverts a move to {@code key}, or a restore.
+   *
+   * @param joinFamily the text family that the node was joined to, or none
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record RevertMove(
+      long node, int[] key, Entry.Placement previous, boolean wasDeleted, long joinFamily)
+      implements Inverse {}
+
+  /** Reverts the split that gave children of the node to {@code sibling}. */
+  record JoinChildren(long node, long sibling) implements Inverse {}
+
+  /** Reverts the split of a text of {@code family} that created the node. */
+  record JoinText(long node, long family) implements Inverse {}
+
+  /** Reverts the change of a label or attribute from {@code previous} to {@code value}. */
+  record RevertValue(
+      long node, EntryKind kind, String name, @Nullable String value, @Nullable String previous)
+      implements Inverse {}
+
+  /** Reverts a splice. Only the keys of {@code inserted} matter. */
+  record RevertSplice(long node, Text removed, Text inserted) implements Inverse {}
+
+  /** Reverts the insertion or the removal of {@code markup}. */
+  record RevertMark(long node, Entry.Markup markup, boolean wasInserted) implements Inverse {}
+}
