@@ -29,6 +29,7 @@ final class LocalPeers implements AutoCloseable {
   private final PeerAddresses addresses;
   private final boolean usesProxy;
   private final Map<Integer, PeerProcess> processes = new ConcurrentHashMap<>();
+  private int coreCountPerPeer;
   private boolean closed;
 
   LocalPeers(
@@ -45,6 +46,11 @@ final class LocalPeers implements AutoCloseable {
     this.directory = directory;
     this.addresses = addresses;
     this.usesProxy = usesProxy;
+  }
+
+  /** Pins each peer that starts from now on to its own {@code coreCount} cores, from core 0 up. */
+  synchronized void pinPeers(int coreCount) {
+    coreCountPerPeer = coreCount;
   }
 
   /** Imports {@code manual} into peer 0, and joins the others in batches of increasing size. */
@@ -90,10 +96,19 @@ final class LocalPeers implements AutoCloseable {
         throw new IOException("the benchmark ended before peer " + peer + " started");
       }
       process =
-          PeerProcess.launch(peerLauncher, getDataDirectory(peer), options.toArray(String[]::new));
+          PeerProcess.launch(
+              getPeerLauncher(peer), getDataDirectory(peer), options.toArray(String[]::new));
       processes.put(peer, process);
     }
     return process.awaitEndpoint();
+  }
+
+  private Launcher getPeerLauncher(int peer) {
+    int firstCore = peer * coreCountPerPeer;
+    return coreCountPerPeer == 0
+        ? peerLauncher
+        : peerLauncher.withPrefix(
+            "taskset", "-c", firstCore + "-" + (firstCore + coreCountPerPeer - 1));
   }
 
   /** Sends SIGKILL and waits for the process to exit. */

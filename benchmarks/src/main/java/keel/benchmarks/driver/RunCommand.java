@@ -64,6 +64,12 @@ final class RunCommand implements Callable<Integer> {
       description = "KEEL_JAVA_OPTS for the peers, but not for the import.")
   String peerJavaOptions = "";
 
+  @Option(
+      names = "--cores-per-peer",
+      description =
+          "Pins each local peer to this many cores of its own, from core 0 up; 0 is none.")
+  int coreCountPerPeer;
+
   @Option(names = "--data", description = "Keeps the peers' data and logs in this new directory.")
   @Nullable Path dataDirectory;
 
@@ -102,6 +108,7 @@ final class RunCommand implements Callable<Integer> {
         .put("lossPercent", lossPercent)
         .put("roundTripMs", roundTripMillis)
         .put("mbit", megabitsPerSecond)
+        .put("coresPerPeer", coreCountPerPeer)
         .put("peerJavaOptions", peerJavaOptions);
     if (endpoints.isEmpty()) {
       runOnLocalPeers();
@@ -202,6 +209,7 @@ final class RunCommand implements Callable<Integer> {
             new LocalPeers(
                 Launcher.ofScript(keelScript), peerJavaOptions, directory, addresses, usesProxy)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
+      peers.pinPeers(coreCountPerPeer);
       Network network = inNamespace ? new KernelNetwork(lossPercent) : proxy;
       System.err.println("starting " + peerCount + " peers in " + directory);
       long startNanos = System.nanoTime();
