@@ -1,61 +1,79 @@
 package keel.cli;
 
-/** Decides when {@link OldGenerationCollector} requests a full collection. Used by one thread. */
+import java.util.Arrays;
+
+/**
+ * Decides when {@link OldGenerationCollector} requests a full collection. Used by one thread.
+ *
+ * <p>The old generation may exceed its <i>baseline</i>, the smallest live size of the latest
+ * collections, by a fixed headroom. The latest live size alone would be a poor baseline: after a
+ * merge or a join it includes data that is freed seconds later.
+ */
 final class CollectionSchedule {
-  private static final long HEADROOM_BYTES = 16L << 20;
+  static final long HEADROOM_BYTES = 22L << 20;
 
-  /** More promotion between two polls than live load causes indicates a merge. */
-  private static final long MERGE_GROWTH_BYTES = 3L << 20;
+  /** More promotion between two polls than live load causes indicates a merge or an export. */
+  static final long BULK_GROWTH_BYTES = 3L << 20;
 
-  private static final long MERGE_HEADROOM_BYTES = 192L << 20;
+  static final long BULK_HEADROOM_BYTES = 192L << 20;
 
-  /** A merge may wait for the network, so it counts as running for this many more polls. */
-  private static final int MERGE_POLL_COUNT = 2;
+  /** Bulk work may wait for the network, so it counts as running for this many polls. */
+  private static final int BULK_POLL_COUNT = 2;
 
-  /** The records that a merge has changed stay live until the next checkpoint. */
-  private static final int REPEAT_POLL_COUNT = 8;
+  /** The polls for which a collection waits for bulk work. It covers the time to report a heal. */
+  static final int MAX_POSTPONEMENT_COUNT = 3;
 
-  private static final int MAX_REPEAT_COUNT = 3;
+  /** The same during a catch-up. It covers the longest heal that is promised. */
+  static final int MAX_CATCH_UP_POSTPONEMENT_COUNT = 20;
 
-  private long liveBytes;
+  /** The interval between collections while the live data itself exceeds the limit. */
+  static final int MIN_INTERVAL_POLL_COUNT = 6;
 
-  /** The live size of the latest collection that was not repeated. */
-  private long settledBytes;
+  static final int BASELINE_COLLECTION_COUNT = 5;
 
+  /**
+   * The live size of a peer with a new manual, which stands for the collections before the first.
+   */
+  static final long INITIAL_LIVE_BYTES = 8L << 20;
+
+  private final long[] liveSizes = new long[BASELINE_COLLECTION_COUNT];
   private long previousUsedBytes;
-  private long pollIndex;
-  private long mergeEndIndex;
-  private long repeatIndex = Long.MAX_VALUE;
-  private int repeatCount;
+  private int pollsSinceCollection = MIN_INTERVAL_POLL_COUNT;
+  private int remainingBulkPollCount;
+  private int postponementCount;
 
-  /** Returns whether to collect an old generation that holds {@code usedBytes}. */
-  boolean pollDue(long usedBytes) {
-    pollIndex++;
-    if (usedBytes - previousUsedBytes > MERGE_GROWTH_BYTES) {
-      mergeEndIndex = pollIndex + MERGE_POLL_COUNT;
-    }
-    previousUsedBytes = usedBytes;
-    // The factor keeps the total cost of collections linear while the live data grows.
-    long limitBytes = 2 * liveBytes + HEADROOM_BYTES;
-    // A pause during a merge would add to the time of a heal, so it waits, up to a point.
-    return pollIndex < mergeEndIndex
-        ? usedBytes > limitBytes + MERGE_HEADROOM_BYTES
-        : usedBytes > limitBytes || pollIndex >= repeatIndex;
+  CollectionSchedule() {
+    Arrays.fill(liveSizes, INITIAL_LIVE_BYTES);
   }
 
-  /** A result well above the settled size is probably temporary, so another collection follows. */
-  void recordCollection(long survivingBytes) {
-    liveBytes = survivingBytes;
-    previousUsedBytes = survivingBytes;
-    if (settledBytes == 0 && survivingBytes < HEADROOM_BYTES) {
-      settledBytes = survivingBytes;
+  /** Returns whether to collect an old generation that holds {@code usedBytes}. */
+  boolean pollDue(long usedBytes, boolean isCatchingUp) {
+    remainingBulkPollCount =
+        usedBytes - previousUsedBytes > BULK_GROWTH_BYTES
+            ? BULK_POLL_COUNT
+            : Math.max(0, remainingBulkPollCount - 1);
+    previousUsedBytes = usedBytes;
+    pollsSinceCollection = Math.min(pollsSinceCollection + 1, MIN_INTERVAL_POLL_COUNT);
+    // The factor keeps the total cost of collections linear while the live data grows.
+    if (usedBytes > 2 * liveSizes[0] + HEADROOM_BYTES + BULK_HEADROOM_BYTES) {
+      return true;
     }
-    if (survivingBytes > settledBytes + HEADROOM_BYTES / 2 && repeatCount++ < MAX_REPEAT_COUNT) {
-      repeatIndex = pollIndex + REPEAT_POLL_COUNT;
-    } else {
-      settledBytes = survivingBytes;
-      repeatIndex = Long.MAX_VALUE;
-      repeatCount = 0;
+    long baselineBytes = Arrays.stream(liveSizes).min().orElseThrow();
+    if (usedBytes <= baselineBytes + Math.max(HEADROOM_BYTES, baselineBytes / 2)
+        || pollsSinceCollection < MIN_INTERVAL_POLL_COUNT) {
+      return false;
     }
+    // A pause during bulk work would add to its time, and find much of its data still live.
+    return remainingBulkPollCount == 0
+        || ++postponementCount
+            > (isCatchingUp ? MAX_CATCH_UP_POSTPONEMENT_COUNT : MAX_POSTPONEMENT_COUNT);
+  }
+
+  void recordCollection(long liveBytes) {
+    System.arraycopy(liveSizes, 0, liveSizes, 1, liveSizes.length - 1);
+    liveSizes[0] = liveBytes;
+    previousUsedBytes = liveBytes;
+    pollsSinceCollection = 0;
+    postponementCount = 0;
   }
 }

@@ -3,6 +3,7 @@ package keel.cli;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps the heap proportional to the live data. Java 25's serial collector grows the old generation
@@ -15,17 +16,17 @@ final class OldGenerationCollector {
 
   private OldGenerationCollector() {}
 
-  static void startThread() {
-    Thread.ofPlatform().name("keel-heap").daemon().start(OldGenerationCollector::watchHeap);
+  static void startThread(BooleanSupplier isCatchingUp) {
+    Thread.ofPlatform().name("keel-heap").daemon().start(() -> watchHeap(isCatchingUp));
   }
 
-  private static void watchHeap() {
+  private static void watchHeap(BooleanSupplier isCatchingUp) {
     try {
       // The management classes load after the start of the peer, and not at all in a short command.
       Thread.sleep(POLL_INTERVAL.multipliedBy(2));
       for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
         if (pool.getName().equals(SERIAL_POOL_NAME)) {
-          watchPool(pool);
+          watchPool(pool, isCatchingUp);
         }
       }
     } catch (InterruptedException e) {
@@ -33,10 +34,11 @@ final class OldGenerationCollector {
     }
   }
 
-  private static void watchPool(MemoryPoolMXBean pool) throws InterruptedException {
+  private static void watchPool(MemoryPoolMXBean pool, BooleanSupplier isCatchingUp)
+      throws InterruptedException {
     CollectionSchedule schedule = new CollectionSchedule();
     while (true) {
-      if (schedule.pollDue(pool.getUsage().getUsed())) {
+      if (schedule.pollDue(pool.getUsage().getUsed(), isCatchingUp.getAsBoolean())) {
         System.gc();
         schedule.recordCollection(pool.getUsage().getUsed());
       }

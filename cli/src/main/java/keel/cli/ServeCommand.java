@@ -74,12 +74,15 @@ final class ServeCommand implements Callable<Integer> {
   @Option(names = SUPERVISED_OPTION, hidden = true)
   boolean isSupervised;
 
+  /** Null while the peer starts or joins. */
+  private volatile @Nullable Peer runningPeer;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isSupervised) {
       Thread.ofPlatform().name("keel-stdin").daemon().start(ServeCommand::exitOnStdinClose);
     }
-    OldGenerationCollector.startThread();
+    OldGenerationCollector.startThread(this::isCatchingUp);
     Invitation invitation = join.readInvitation();
     PeerOptions options =
         new PeerOptions(
@@ -108,9 +111,17 @@ final class ServeCommand implements Callable<Integer> {
   private void runPeer(PeerOptions options) throws IOException, InterruptedException {
     try (Peer peer = Peer.start(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peer::close, "keel-shutdown"));
+      runningPeer = peer;
       printEndpoint(peer.getEndpoint());
       peer.awaitTermination();
+    } finally {
+      runningPeer = null;
     }
+  }
+
+  private boolean isCatchingUp() {
+    Peer peer = runningPeer;
+    return peer == null || peer.isCatchingUp();
   }
 
   private static String readToken(Path file) throws IOException {

@@ -57,6 +57,7 @@ public final class Peer implements AutoCloseable {
   private volatile @Nullable Endpoint endpoint;
   private volatile @Nullable Throwable failure;
   private volatile boolean isClosing;
+  private volatile boolean isCatchingUp = true;
 
   private Peer(PeerOptions options, DataDirectory directory) {
     this.options = options;
@@ -91,6 +92,11 @@ public final class Peer implements AutoCloseable {
 
   public Endpoint getEndpoint() {
     return Objects.requireNonNull(endpoint);
+  }
+
+  /** Returns whether the peer was fetching a backlog or a checkpoint within the last second. */
+  public boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   /** Returns {@link Router#listRoutes}, which the tests compare with the OpenAPI file. */
@@ -297,7 +303,9 @@ public final class Peer implements AutoCloseable {
           if (!isClosing) {
             scheduleMaintenance(opened);
             opened.runMaintenance();
-            Objects.requireNonNull(network).notifyListeners(NetworkControl.Listener::onMaintenance);
+            PeerNetwork links = Objects.requireNonNull(network);
+            isCatchingUp = links.getStatus().isCatchingUp();
+            links.notifyListeners(NetworkControl.Listener::onMaintenance);
           }
         },
         MAINTENANCE_INTERVAL_MILLIS);

@@ -1,64 +1,95 @@
 package keel.cli;
 
+import static keel.cli.CollectionSchedule.BASELINE_COLLECTION_COUNT;
+import static keel.cli.CollectionSchedule.BULK_GROWTH_BYTES;
+import static keel.cli.CollectionSchedule.BULK_HEADROOM_BYTES;
+import static keel.cli.CollectionSchedule.HEADROOM_BYTES;
+import static keel.cli.CollectionSchedule.INITIAL_LIVE_BYTES;
+import static keel.cli.CollectionSchedule.MAX_CATCH_UP_POSTPONEMENT_COUNT;
+import static keel.cli.CollectionSchedule.MAX_POSTPONEMENT_COUNT;
+import static keel.cli.CollectionSchedule.MIN_INTERVAL_POLL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class CollectionScheduleTest {
-  private static final long MB = 1 << 20;
+  private static final long MEGABYTE = 1 << 20;
+  private static final long LIMIT_BYTES = INITIAL_LIVE_BYTES + HEADROOM_BYTES;
+  private static final int NEVER = 1000;
 
   private final CollectionSchedule schedule = new CollectionSchedule();
+  private long usedBytes = INITIAL_LIVE_BYTES;
+  private boolean isCatchingUp;
 
-  CollectionScheduleTest() {
-    schedule.recordCollection(10 * MB);
+  @Test
+  void collectsLiveLoadAtTheLimit() {
+    countPollsUntilDue(MEGABYTE);
+    assertThat(usedBytes).isEqualTo(LIMIT_BYTES + MEGABYTE);
   }
 
   @Test
-  void slowGrowthIsCollectedAtTwiceTheLiveSizePlusHeadroom() {
-    assertThat(growUntilDue(10 * MB, MB)).isEqualTo(37 * MB);
+  void leavesAnIdlePeerAlone() {
+    assertThat(countPollsUntilDue(0)).isEqualTo(NEVER);
   }
 
   @Test
-  void mergePostponesTheCollectionUpToALimit() {
-    assertThat(growUntilDue(10 * MB, 10 * MB)).isEqualTo(230 * MB);
+  void transientLiveDataDoesNotRaiseTheLimit() {
+    recordCollection(LIMIT_BYTES - 10 * MEGABYTE);
+    countPollsUntilDue(MEGABYTE);
+    assertThat(usedBytes).isEqualTo(LIMIT_BYTES + MEGABYTE);
   }
 
   @Test
-  void collectionFollowsTheEndOfAMerge() {
-    assertThat(schedule.pollDue(100 * MB)).isFalse();
-    assertThat(countPollsUntilDue(100 * MB)).isEqualTo(2);
-  }
-
-  @Test
-  void collectionIsRepeatedUntilTheLiveSizeFallsOrThreeTimes() {
-    for (int count = 0; count < 3; count++) {
-      schedule.recordCollection(40 * MB);
-      assertThat(countPollsUntilDue(40 * MB)).isEqualTo(8);
+  void repeatsCollectionsUntilALargeLiveSizeBecomesTheBaseline() {
+    for (int count = 1; count < BASELINE_COLLECTION_COUNT; count++) {
+      recordCollection(100 * MEGABYTE);
+      assertThat(countPollsUntilDue(0)).isEqualTo(MIN_INTERVAL_POLL_COUNT);
     }
-    schedule.recordCollection(40 * MB);
-    assertThat(countPollsUntilDue(40 * MB)).isEqualTo(-1);
-
-    schedule.recordCollection(80 * MB);
-    assertThat(countPollsUntilDue(80 * MB)).isEqualTo(8);
-    schedule.recordCollection(41 * MB);
-    assertThat(countPollsUntilDue(41 * MB)).isEqualTo(-1);
+    recordCollection(100 * MEGABYTE);
+    assertThat(countPollsUntilDue(0)).isEqualTo(NEVER);
   }
 
-  private long growUntilDue(long startBytes, long stepBytes) {
-    long usedBytes = startBytes;
-    while (!schedule.pollDue(usedBytes) && usedBytes < 1000 * MB) {
-      usedBytes += stepBytes;
+  @Test
+  void waitsForTheEndOfAMerge() {
+    isCatchingUp = true;
+    for (int count = 0; count < 5; count++) {
+      usedBytes += HEADROOM_BYTES;
+      assertThat(schedule.pollDue(usedBytes, isCatchingUp)).isFalse();
     }
-    return usedBytes;
+    assertThat(countPollsUntilDue(0)).isEqualTo(2);
   }
 
-  /** Returns -1 if no collection is due within 100 polls. */
-  private int countPollsUntilDue(long usedBytes) {
-    for (int count = 1; count <= 100; count++) {
-      if (schedule.pollDue(usedBytes)) {
-        return count;
+  @Test
+  void sustainedPromotionPostponesACollectionForALimitedTime() {
+    usedBytes = LIMIT_BYTES;
+    assertThat(countPollsUntilDue(2 * BULK_GROWTH_BYTES)).isEqualTo(MAX_POSTPONEMENT_COUNT + 1);
+  }
+
+  @Test
+  void aCatchUpPostponesACollectionForLonger() {
+    isCatchingUp = true;
+    usedBytes = LIMIT_BYTES;
+    assertThat(countPollsUntilDue(2 * BULK_GROWTH_BYTES))
+        .isEqualTo(MAX_CATCH_UP_POSTPONEMENT_COUNT + 1);
+  }
+
+  @Test
+  void aMergeCannotGrowTheHeapWithoutLimit() {
+    assertThat(countPollsUntilDue(BULK_HEADROOM_BYTES)).isEqualTo(2);
+  }
+
+  private void recordCollection(long liveBytes) {
+    usedBytes = liveBytes;
+    schedule.recordCollection(liveBytes);
+  }
+
+  private int countPollsUntilDue(long bytesPerPoll) {
+    for (int pollCount = 1; pollCount < NEVER; pollCount++) {
+      usedBytes += bytesPerPoll;
+      if (schedule.pollDue(usedBytes, isCatchingUp)) {
+        return pollCount;
       }
     }
-    return -1;
+    return NEVER;
   }
 }
