@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   private static final int FAULT_AROUND_BYTES = 64 << 10;
 
+  /** The largest unit of Linux's page cache, at whose multiples in the file such units start. */
+  private static final int MAX_FOLIO_BYTES = 2 << 20;
+
   final BlockFile file;
   final ByteBuffer mapping;
   final long[] firstKeys;
@@ -129,9 +132,9 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   final void releasePages(long start, long end) {
     if (mapping.isDirect() && end > start) {
       try {
-        // A page fault maps the neighbouring pages too.
-        long from = Math.max(0, start - FAULT_AROUND_BYTES);
-        long to = Math.min(getSize(), end + FAULT_AROUND_BYTES);
+        // A page fault also maps the neighbouring pages, or a whole folio.
+        long from = Math.max(0, start - FAULT_AROUND_BYTES) & -MAX_FOLIO_BYTES;
+        long to = Math.min(getSize(), ((end + FAULT_AROUND_BYTES) | (MAX_FOLIO_BYTES - 1)) + 1);
         MemorySegment.ofBuffer(mapping).asSlice(from, to - from).unload();
       } catch (UncheckedIOException ignored) {
         // The pages only stay resident for longer.
