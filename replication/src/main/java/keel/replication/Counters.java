@@ -47,11 +47,6 @@ final class Counters implements Version {
     return counters.get(site);
   }
 
-  /** Returns whether {@code site} has an entry, which may be 0. */
-  boolean hasEntry(long site) {
-    return counters.containsKey(site);
-  }
-
   int size() {
     return counters.size();
   }

@@ -8,7 +8,6 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
-import keel.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -263,12 +262,11 @@ final class Outbox {
    * the neighbour has.
    */
   private boolean isCheckpointFaster(Counters from, Counters to) {
-    long differenceBytes =
-        context.replica.estimateEditBytes(new LoweredVersion(context.version, from));
+    long lackingIdCount = to.getIdCount() - from.getIdCount();
+    long differenceBytes = context.replica.estimateEditBytes(lackingIdCount);
     if (differenceBytes <= MIN_CHECKPOINT_GAIN_BYTES) {
       return false;
     }
-    long lackingIdCount = to.getIdCount() - from.getIdCount();
     long sharedIdCount = context.version.getIdCount() - lackingIdCount;
     long reappliedIdCount = Math.max(0, connection.getIdCount() - sharedIdCount);
     double savedBytes = differenceBytes * (1 - reappliedIdCount / (double) lackingIdCount);
@@ -357,29 +355,5 @@ final class Outbox {
       }
     }
     drain();
-  }
-
-  /** {@code base} with the counters of {@code lowered} in place of its own. */
-  private record LoweredVersion(Version base, Counters lowered) implements Version {
-    @Override
-    public int getCounter(long site) {
-      return lowered.hasEntry(site) ? lowered.getCounter(site) : base.getCounter(site);
-    }
-
-    @Override
-    public void forEachSite(SiteConsumer consumer) {
-      lowered.forEachSite(consumer);
-      base.forEachSite(
-          (site, counter) -> {
-            if (!lowered.hasEntry(site)) {
-              consumer.accept(site, counter);
-            }
-          });
-    }
-
-    @Override
-    public long getDigest() {
-      return Counters.copyOf(this).getDigest();
-    }
   }
 }

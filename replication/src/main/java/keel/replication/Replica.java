@@ -87,8 +87,8 @@ public interface Replica {
   /** Returns a reader of {@code range}, or null if some of its edits are not stored. */
   @Nullable EditReader openEditReader(EditRange range);
 
-  /** Returns the approximate size of the edits that the complete version {@code from} lacks. */
-  long estimateEditBytes(Version from);
+  /** Returns the approximate size of the edits that create {@code idCount} ids. */
+  long estimateEditBytes(long idCount);
 
   /** Returns the size of the tables that a checkpoint transfer reads and its receiver writes. */
   long getCheckpointBytes();

@@ -70,7 +70,7 @@ public final class Replicator implements LinkListener {
             new UploadGate(context, unsentEdits),
             this::handleOverlayMessage);
     if (replica.hasManual()) {
-      replica.getSendableVersion().forEachSite(context.version::raiseCounter);
+      context.version.raiseCounters(replica.getSendableVersion());
       unsentEdits.countStoredEdits(context);
     }
   }
@@ -149,7 +149,7 @@ public final class Replicator implements LinkListener {
   /** Reports that a checkpoint has advanced the replica's version, or has completed a join. */
   public void onDocumentReplaced() {
     merger.publishLocalEdits();
-    context.replica.getSendableVersion().forEachSite(context.version::raiseCounter);
+    context.version.raiseCounters(context.replica.getSendableVersion());
     for (Connection connection : context.neighbors) {
       connection.send(heartbeats.encodeHeartbeat(connection));
       dispatcher.startExchange(connection);

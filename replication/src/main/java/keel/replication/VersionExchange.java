@@ -46,7 +46,7 @@ final class VersionExchange {
       }
       previous = prefix;
       int limit = depth == 0 ? MAX_ROOT_SITES : MAX_LISTED_SITES;
-      if (depth == MAX_DEPTH || version.estimateSiteCount(depth, prefix) <= limit) {
+      if (depth == MAX_DEPTH || version.countSites(depth, prefix) <= limit) {
         Counters counters = new Counters();
         version.forEachSite(depth, prefix, counters::setCounter);
         writer.writeByte(0);

@@ -1,42 +1,36 @@
 package keel.replication;
 
-import java.util.Arrays;
 import keel.core.Hashes;
 import keel.core.Version;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A version as a hash trie with a digest at each node, so that two peers find the sites on which
  * they differ without listing the others. A <i>prefix</i> of depth {@code d} is the first {@code d}
  * hexadecimal digits of the hash of a site.
+ *
+ * <p>The trie is implicit. The sites are in a table with linear probing from the leading bits of
+ * their hashes, so those of a prefix are adjacent. Only the prefixes of {@link #BUCKET_DEPTH} store
+ * a digest; that of a shorter prefix is their sum, and that of a longer one is computed from its
+ * sites. Owned by one thread.
  */
 final class VersionTree implements Version {
   static final int DIGIT_BITS = 4;
   static final int FANOUT = 1 << DIGIT_BITS;
   static final int MAX_DEPTH = 7;
-  private static final int LEAF_CAPACITY = 64;
-  private static final long[] NO_SITES = {};
-  private static final int[] NO_COUNTERS = {};
+  private static final int BUCKET_DEPTH = 3;
+  private static final int BUCKET_COUNT = 1 << (BUCKET_DEPTH * DIGIT_BITS);
+  private static final int MIN_SLOT_COUNT = 16;
 
-  private static final class Node {
-    long digest;
-    int siteCount;
-    Node @Nullable [] children;
-    long[] sites = NO_SITES;
-    int[] counters = NO_COUNTERS;
+  private final long[] bucketDigests = new long[BUCKET_COUNT];
+  private final int[] bucketSiteCounts = new int[BUCKET_COUNT];
+  private long[] sites = new long[MIN_SLOT_COUNT];
 
-    int findSite(long site) {
-      for (int index = 0; index < sites.length; index++) {
-        if (sites[index] == site) {
-          return index;
-        }
-      }
-      return -1;
-    }
-  }
+  /** The counter of an empty slot is 0. At least a quarter of the slots are empty. */
+  private int[] counters = new int[MIN_SLOT_COUNT];
 
-  private final Node root = new Node();
+  private int siteCount;
   private long idCount;
+  private long digest;
 
   /** Returns the sum of all counters. */
   long getIdCount() {
@@ -45,119 +39,129 @@ final class VersionTree implements Version {
 
   @Override
   public long getDigest() {
-    return root.digest;
+    return digest;
   }
 
   @Override
   public int getCounter(long site) {
-    Node leaf = findNode(MAX_DEPTH, getPrefix(site, MAX_DEPTH));
-    int index = leaf.findSite(site);
-    return index < 0 ? 0 : leaf.counters[index];
+    return counters[findSlot(site)];
   }
 
   /** Raises the counter of {@code site} to at least {@code counter}. */
   void raiseCounter(long site, int counter) {
-    int previous = getCounter(site);
-    if (counter > previous) {
-      idCount += counter - previous;
-      updateSite(root, 0, site, previous, counter);
+    int slot = findSlot(site);
+    int previous = counters[slot];
+    if (counter <= previous) {
+      return;
     }
+    sites[slot] = site;
+    counters[slot] = counter;
+    idCount += counter - previous;
+    long change = Version.hashComponent(site, counter) - Version.hashComponent(site, previous);
+    int bucket = getPrefix(site, BUCKET_DEPTH);
+    digest += change;
+    bucketDigests[bucket] += change;
+    if (previous == 0) {
+      bucketSiteCounts[bucket]++;
+      reserveSlots(++siteCount);
+    }
+  }
+
+  /** Raises each counter to at least that of {@code version}. */
+  void raiseCounters(Version version) {
+    int[] count = {0};
+    version.forEachSite((_, _) -> count[0]++);
+    reserveSlots(count[0]);
+    version.forEachSite(this::raiseCounter);
   }
 
   @Override
   public void forEachSite(SiteConsumer consumer) {
-    visitSites(root, consumer);
+    forEachSite(0, 0, consumer);
   }
 
   /** Visits the sites under a prefix. */
   void forEachSite(int depth, int prefix, SiteConsumer consumer) {
-    visitSites(
-        findNode(depth, prefix),
-        (site, counter) -> {
-          if (getPrefix(site, depth) == prefix) {
-            consumer.accept(site, counter);
-          }
-        });
+    int shift = (MAX_DEPTH - depth) * DIGIT_BITS;
+    int first = getHomeSlot(prefix << shift);
+    int last = getHomeSlot(((prefix + 1) << shift) - 1);
+    // Probing may have put a site behind the last home slot, but not behind an empty slot.
+    for (int index = first; index < first + counters.length; index++) {
+      int slot = index < counters.length ? index : index - counters.length;
+      if (counters[slot] == 0) {
+        if (index >= last) {
+          break;
+        }
+      } else if (getPrefix(sites[slot], depth) == prefix) {
+        consumer.accept(sites[slot], counters[slot]);
+      }
+    }
   }
 
-  /** Returns an upper bound of the number of sites under a prefix. */
-  int estimateSiteCount(int depth, int prefix) {
-    return findNode(depth, prefix).siteCount;
+  /** Returns the number of sites under a prefix. */
+  int countSites(int depth, int prefix) {
+    int[] count = {0};
+    if (depth > BUCKET_DEPTH) {
+      forEachSite(depth, prefix, (_, _) -> count[0]++);
+    } else {
+      int shift = (BUCKET_DEPTH - depth) * DIGIT_BITS;
+      for (int bucket = prefix << shift; bucket < (prefix + 1) << shift; bucket++) {
+        count[0] += bucketSiteCounts[bucket];
+      }
+    }
+    return count[0];
   }
 
   /** Returns the digests of the prefixes that extend {@code prefix} by one digit. */
   long[] getChildDigests(int depth, int prefix) {
     long[] digests = new long[FANOUT];
-    Node[] children = findNode(depth, prefix).children;
-    if (children == null) {
+    if (depth >= BUCKET_DEPTH) {
       forEachSite(
           depth,
           prefix,
           (site, counter) ->
-              digests[getDigit(site, depth)] += Version.hashComponent(site, counter));
+              digests[getPrefix(site, depth + 1) % FANOUT] += Version.hashComponent(site, counter));
     } else {
-      Arrays.setAll(digests, digit -> children[digit].digest);
+      int shift = (BUCKET_DEPTH - depth) * DIGIT_BITS;
+      for (int bucket = prefix << shift; bucket < (prefix + 1) << shift; bucket++) {
+        digests[(bucket >> (shift - DIGIT_BITS)) % FANOUT] += bucketDigests[bucket];
+      }
     }
     return digests;
   }
 
-  /** Returns the node of a prefix, or the leaf above it. */
-  private Node findNode(int depth, int prefix) {
-    Node node = root;
-    for (int level = 1; level <= depth && node.children != null; level++) {
-      node = node.children[(prefix >>> ((depth - level) * DIGIT_BITS)) & (FANOUT - 1)];
+  /** Returns the slot that holds {@code site}, or the empty one that would. */
+  private int findSlot(long site) {
+    int slot = getHomeSlot(getPrefix(site, MAX_DEPTH));
+    while (counters[slot] != 0 && sites[slot] != site) {
+      slot = slot + 1 == counters.length ? 0 : slot + 1;
     }
-    return node;
+    return slot;
   }
 
-  private static void updateSite(Node node, int depth, long site, int previous, int counter) {
-    node.digest += Version.hashComponent(site, counter) - Version.hashComponent(site, previous);
-    if (previous == 0) {
-      node.siteCount++;
-    }
-    if (node.children == null && node.siteCount > LEAF_CAPACITY && depth < MAX_DEPTH) {
-      splitLeaf(node, depth);
-    }
-    if (node.children != null) {
-      updateSite(node.children[getDigit(site, depth)], depth + 1, site, previous, counter);
-    } else if (previous == 0) {
-      node.sites = Arrays.copyOf(node.sites, node.siteCount);
-      node.counters = Arrays.copyOf(node.counters, node.siteCount);
-      node.sites[node.siteCount - 1] = site;
-      node.counters[node.siteCount - 1] = counter;
-    } else {
-      node.counters[node.findSite(site)] = counter;
-    }
+  /** Scales a prefix of {@link #MAX_DEPTH} to the table, which preserves the order of prefixes. */
+  private int getHomeSlot(int prefix) {
+    return (int) (((long) prefix * counters.length) >>> (MAX_DEPTH * DIGIT_BITS));
   }
 
-  private static void splitLeaf(Node leaf, int depth) {
-    Node[] children = new Node[FANOUT];
-    Arrays.setAll(children, _ -> new Node());
-    visitSites(
-        leaf,
-        (site, counter) ->
-            updateSite(children[getDigit(site, depth)], depth + 1, site, 0, counter));
-    leaf.children = children;
-    leaf.sites = NO_SITES;
-    leaf.counters = NO_COUNTERS;
-  }
-
-  private static void visitSites(Node node, SiteConsumer consumer) {
-    if (node.children != null) {
-      for (Node child : node.children) {
-        visitSites(child, consumer);
+  private void reserveSlots(int expectedSiteCount) {
+    if (4L * expectedSiteCount <= 3L * counters.length) {
+      return;
+    }
+    long[] previousSites = sites;
+    int[] previousCounters = counters;
+    sites = new long[expectedSiteCount + expectedSiteCount * 2 / 3];
+    counters = new int[sites.length];
+    for (int index = 0; index < previousSites.length; index++) {
+      if (previousCounters[index] != 0) {
+        int slot = findSlot(previousSites[index]);
+        sites[slot] = previousSites[index];
+        counters[slot] = previousCounters[index];
       }
-    }
-    for (int index = 0; index < node.sites.length; index++) {
-      consumer.accept(node.sites[index], node.counters[index]);
     }
   }
 
   private static int getPrefix(long site, int depth) {
     return depth == 0 ? 0 : (int) (Hashes.mix(site) >>> (Long.SIZE - depth * DIGIT_BITS));
-  }
-
-  private static int getDigit(long site, int depth) {
-    return getPrefix(site, depth + 1) & (FANOUT - 1);
   }
 }

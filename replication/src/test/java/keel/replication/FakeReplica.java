@@ -198,8 +198,10 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public long estimateEditBytes(Version from) {
-    return estimatedEditBytes * edits.stream().filter(edit -> !from.contains(edit.getId())).count();
+  public long estimateEditBytes(long idCount) {
+    long heldIdCount =
+        edits.stream().mapToLong(edit -> edit.lastCounter() - edit.firstCounter() + 1).sum();
+    return estimatedEditBytes * edits.size() * idCount / Math.max(1, heldIdCount);
   }
 
   @Override

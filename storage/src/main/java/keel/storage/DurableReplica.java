@@ -150,8 +150,8 @@ final class DurableReplica implements Replica {
   }
 
   @Override
-  public long estimateEditBytes(Version from) {
-    return appender.estimateBytes(SiteRanges.subtract(commits, from).countCounters());
+  public long estimateEditBytes(long idCount) {
+    return appender.estimateBytes(idCount);
   }
 
   @Override

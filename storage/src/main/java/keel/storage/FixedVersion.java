@@ -1,7 +1,8 @@
 package keel.storage;
 
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import keel.core.Version;
 
 /** An immutable version. */
@@ -10,7 +11,7 @@ final class FixedVersion implements Version {
 
   /** Collects each site once, for one version. */
   static final class Builder implements SiteConsumer {
-    private final Map<Long, Integer> counters = new HashMap<>();
+    private final Long2IntMap counters = new Long2IntOpenHashMap();
     private long digest;
 
     @Override
@@ -26,10 +27,10 @@ final class FixedVersion implements Version {
     }
   }
 
-  private final Map<Long, Integer> counters;
+  private final Long2IntMap counters;
   private final long digest;
 
-  private FixedVersion(Map<Long, Integer> counters, long digest) {
+  private FixedVersion(Long2IntMap counters, long digest) {
     this.counters = counters;
     this.digest = digest;
   }
@@ -42,12 +43,13 @@ final class FixedVersion implements Version {
 
   @Override
   public int getCounter(long site) {
-    return counters.getOrDefault(site, 0);
+    return counters.get(site);
   }
 
   @Override
   public void forEachSite(SiteConsumer consumer) {
-    counters.forEach(consumer::accept);
+    Long2IntMaps.fastForEach(
+        counters, entry -> consumer.accept(entry.getLongKey(), entry.getIntValue()));
   }
 
   @Override

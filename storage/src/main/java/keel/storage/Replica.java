@@ -61,9 +61,10 @@ public interface Replica {
   boolean canReadEdits(Version from, Version to);
 
   /**
-   * Returns the approximate uncompressed size of the edits that {@code from} lacks, without I/O.
+   * Returns the approximate uncompressed size of edits that create {@code idCount} ids, without
+   * I/O.
    */
-  long estimateEditBytes(Version from);
+  long estimateEditBytes(long idCount);
 
   /** Returns the size of the checkpoint's node tables, without I/O. */
   long getCheckpointBytes();

@@ -10,6 +10,7 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeStore;
 import keel.core.Operation;
 import keel.core.TreeChange;
+import keel.core.Version;
 import keel.core.edit.EditBuilder;
 import keel.core.edit.RevisionCache;
 import keel.core.edit.UndoHistory;
@@ -224,6 +225,11 @@ public final class Document extends StateView {
   public String getRevision(Id id) {
     Node node = lookUp(id);
     return workspace.revisions().issueRevision(NodeText.of(uncachedNodes, node));
+  }
+
+  /** Returns the present version, which later edits do not change and any thread may read. */
+  public Version copyVersion() {
+    return header.version.copy(header.sites.createView());
   }
 
   /**

@@ -86,7 +86,9 @@ final class Header {
               + FORMAT_VERSION);
     }
     long startTimestamp = header.sites.getStartTimestamp(SiteTable.INITIAL_SITE);
-    for (int count = input.readCount(); count > 0; count--) {
+    int siteCount = input.readCount();
+    header.sites.reserveCapacity(1 + siteCount + siteCount / 16);
+    for (int count = siteCount; count > 0; count--) {
       long site = input.readLong();
       int deviceId = input.readInt(Integer.MAX_VALUE);
       startTimestamp += input.readSignedVarint();

@@ -72,7 +72,7 @@ public final class SiteTable {
     int index = findIndex(site);
     if (index < 0) {
       if (size == sites.length) {
-        growArrays();
+        reserveCapacity(2 * size);
       }
       index = size++;
       sites[index] = site;
@@ -106,11 +106,15 @@ public final class SiteTable {
     return order != 0 ? order : Long.compare(first, second);
   }
 
-  private void growArrays() {
-    sites = Arrays.copyOf(sites, 2 * size);
-    startTimestamps = Arrays.copyOf(startTimestamps, 2 * size);
-    deviceIds = Arrays.copyOf(deviceIds, 2 * size);
-    slots = new int[4 * size];
+  /** Makes room for {@code capacity} sites, the pseudo-site included. */
+  public void reserveCapacity(int capacity) {
+    if (capacity <= sites.length) {
+      return;
+    }
+    sites = Arrays.copyOf(sites, capacity);
+    startTimestamps = Arrays.copyOf(startTimestamps, capacity);
+    deviceIds = Arrays.copyOf(deviceIds, capacity);
+    slots = new int[2 * Integer.highestOneBit(capacity + capacity / 2)];
     for (int index = 1; index < size; index++) {
       addSlot(index);
     }

@@ -1,7 +1,5 @@
 package keel.peer.editor;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,33 +26,6 @@ final class OfflinePeriods implements NetworkControl.Listener, ReplicaListener {
    * @param startMillis null if the period began before this process did
    */
   record Period(Version from, Version to, @Nullable Long startMillis, long endMillis) {}
-
-  private static final class VersionCopy implements Version {
-    private final Long2IntOpenHashMap counters = new Long2IntOpenHashMap();
-    private final long digest;
-
-    VersionCopy(Version source) {
-      source.forEachSite(counters::put);
-      digest = source.getDigest();
-    }
-
-    @Override
-    public int getCounter(long site) {
-      return counters.get(site);
-    }
-
-    @Override
-    public void forEachSite(SiteConsumer consumer) {
-      for (Long2IntMap.Entry entry : counters.long2IntEntrySet()) {
-        consumer.accept(entry.getLongKey(), entry.getIntValue());
-      }
-    }
-
-    @Override
-    public long getDigest() {
-      return digest;
-    }
-  }
 
   private final ApiContext context;
   private @Nullable Version startVersion;
@@ -119,6 +90,6 @@ final class OfflinePeriods implements NetworkControl.Listener, ReplicaListener {
   }
 
   private Version copyVersion() {
-    return new VersionCopy(context.replica().getSendableVersion());
+    return context.replica().getDocument().copyVersion();
   }
 }

@@ -103,8 +103,8 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public long estimateEditBytes(Version from) {
-    return getReplica().estimateEditBytes(from);
+  public long estimateEditBytes(long idCount) {
+    return getReplica().estimateEditBytes(idCount);
   }
 
   @Override
