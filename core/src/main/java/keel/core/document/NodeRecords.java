@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * edits that {@link DeferringBacking} holds back.
  */
 final class NodeRecords {
-  private static final int INITIAL_CAPACITY = 1024;
-
   /** Replaying a changed record takes about as long as replaying this many changes of state. */
   private static final int STATES_PER_RECORD = 32;
 
@@ -47,7 +45,7 @@ final class NodeRecords {
   private long savedStateCount;
 
   NodeRecords(Header header, NodeStore store) {
-    this(header, store, new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY));
+    this(header, store, new Long2ObjectOpenHashMap<>());
   }
 
   private NodeRecords(Header header, NodeStore store, Long2ObjectOpenHashMap<byte[]> changes) {
@@ -199,7 +197,7 @@ final class NodeRecords {
    */
   @SuppressWarnings("ReferenceEquality") // A record that was saved again is another array.
   void installCheckpoint(NodeRecords saved, LongList outdatedIds, NodeStore newStore) {
-    Long2ObjectOpenHashMap<byte[]> remaining = new Long2ObjectOpenHashMap<>(INITIAL_CAPACITY);
+    Long2ObjectOpenHashMap<byte[]> remaining = new Long2ObjectOpenHashMap<>();
     changes
         .long2ObjectEntrySet()
         .fastForEach(
