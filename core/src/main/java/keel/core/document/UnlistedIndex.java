@@ -2,6 +2,7 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 import keel.core.NodeStore;
 import keel.core.state.Node;
@@ -58,19 +59,13 @@ final class UnlistedIndex {
 
   LongArrayList findNodes(long key) {
     long[] sorted = keys.elements();
-    int low = 0;
-    int high = ids.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (sorted[middle] < key) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int first = Arrays.binarySearch(sorted, 0, ids.size(), key);
+    while (first > 0 && sorted[first - 1] == key) {
+      first--;
     }
     LongArrayList found = new LongArrayList();
-    for (; low < ids.size() && sorted[low] == key; low++) {
-      found.add(ids.getLong(low));
+    for (int index = first; index >= 0 && index < ids.size() && sorted[index] == key; index++) {
+      found.add(ids.getLong(index));
     }
     return found;
   }

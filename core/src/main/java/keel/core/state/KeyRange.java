@@ -1,5 +1,7 @@
 package keel.core.state;
 
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys between two boundaries that belong to one member of a family; null is unbounded. */
@@ -28,21 +30,19 @@ public record KeyRange(int @Nullable [] lower, int @Nullable [] upper) {
     if (!family.hasKind(kind)) {
       return family.id;
     }
-    Entry[] entries = family.getEntries();
-    long owner = family.id;
-    int low = family.getStart(kind);
-    int high = family.getEnd(kind);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      Entry.Boundary boundary = (Entry.Boundary) entries[middle];
-      if (OrderKeys.compare(boundary.key(), key, sites) < 0) {
-        owner = boundary.member();
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return owner;
+    List<Entry.Boundary> boundaries = family.getList(kind);
+    int count = countBoundariesBefore(boundaries, kind, key, sites);
+    return count == 0 ? family.id : boundaries.get(count - 1).member();
+  }
+
+  /**
+   * Returns how many of {@code boundaries}, a list of {@code kind}, have a key below {@code key}.
+   */
+  public static int countBoundariesBefore(
+      List<Entry.Boundary> boundaries, EntryKind kind, int[] key, SiteTable sites) {
+    // No boundary has this id, which precedes all others.
+    Entry probe = new Entry.Boundary(PackedIds.NONE, kind, key, PackedIds.NONE);
+    return ~Collections.binarySearch(boundaries, probe, new EntryOrder(sites));
   }
 
   /** Returns the index in {@code text} of the first character in this range. */

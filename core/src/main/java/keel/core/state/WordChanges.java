@@ -69,16 +69,7 @@ public final class WordChanges {
   /** Returns the index of {@code change}, or the complement of the index that it would get. */
   public int search(WordChange change, EntryOrder order) {
     if (tree == null) {
-      int count = 0;
-      for (int high = array.length; count < high; ) {
-        int middle = (count + high) >>> 1;
-        if (compare(array[middle], change, order) <= 0) {
-          count = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return count > 0 && array[count - 1].id() == change.id() ? count - 1 : ~count;
+      return Arrays.binarySearch(array, change, (first, second) -> compare(first, second, order));
     }
     Location<WordChange> last = tree.findLast(other -> compare(other, change, order) <= 0);
     if (last == null) {

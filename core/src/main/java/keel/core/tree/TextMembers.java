@@ -7,8 +7,8 @@ import java.util.BitSet;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
-import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 
@@ -80,16 +80,6 @@ final class TextMembers {
   }
 
   private int countBoundariesBefore(int[] key) {
-    int low = 0;
-    int high = boundaries.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (OrderKeys.compare(boundaries.get(middle).key(), key, sites) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return KeyRange.countBoundariesBefore(boundaries, EntryKind.TEXT_BOUNDARY, key, sites);
   }
 }

@@ -16,6 +16,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.CachingView;
 import keel.core.document.Document;
+import keel.core.document.TextComposition;
 import keel.core.history.DeletedSubtree;
 import keel.core.history.EditSplitter;
 import keel.core.history.MemoryArea;
@@ -37,7 +38,7 @@ class RecoveryPropertiesTest {
           MemoryArea area = document.createSnapshot().getMemoryArea();
           List<Id> listed = readPages(cursor -> area.listSubtrees(cursor, 2));
           CachingView view = new CachingView(document);
-          Predicate<Id> isJoined = id -> !view.findTextHost(id).equals(id);
+          Predicate<Id> isJoined = id -> !new TextComposition(view).findTextHost(id).equals(id);
           assertThat(listed)
               .isSubsetOf(document.listMemoryRoots())
               .containsAll(document.listMemoryRoots().stream().filter(isJoined.negate()).toList())

@@ -11,6 +11,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.CachingView;
+import keel.core.document.TextComposition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ final class PageView extends CachingView {
   /** The most rows that a window is extended by, to reach the start of a row span. */
   private static final int MAX_EXTENSION_COUNT = 1000;
 
+  final TextComposition composition = new TextComposition(this);
+
   private final Map<Id, Integer> requestedStarts;
   private final int windowSize;
   private final Map<Id, Window> windows = new HashMap<>();
@@ -36,7 +39,7 @@ final class PageView extends CachingView {
     super(document);
     this.requestedStarts = requestedStarts;
     this.windowSize = windowSize;
-    for (Id id = focus == null ? null : findTextHost(focus); id != null; ) {
+    for (Id id = focus == null ? null : composition.findTextHost(focus); id != null; ) {
       NodeView node = getNode(id);
       id = node.parent();
       if (id != null) {

@@ -15,8 +15,8 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
-import keel.core.document.CachingView.CharacterRun;
 import keel.core.document.Document;
+import keel.core.document.TextComposition.CharacterRun;
 import keel.core.table.Grid;
 import keel.core.table.TablePlanner;
 import keel.formats.Json;
@@ -57,7 +57,7 @@ public final class PageWriter {
 
   /** Writes the section that holds {@code id}, and the nodes with text of {@code extraNodes}. */
   public void writePage(JsonGenerator json, Id id, List<Id> extraNodes) throws IOException {
-    NodeView section = findSection(view.findTextHost(id));
+    NodeView section = findSection(view.composition.findTextHost(id));
     json.writeStringField("section", section.id().toString());
     json.writeArrayFieldStart("ancestors");
     for (Id ancestor = section.parent(); ancestor != null; ) {
@@ -88,7 +88,7 @@ public final class PageWriter {
   }
 
   private void writeRelatedNodes(JsonGenerator json, Id id) throws IOException {
-    for (Id member : isKnown(id) ? view.listRelatedTextNodes(id) : List.<Id>of()) {
+    for (Id member : isKnown(id) ? view.composition.listRelatedTextNodes(id) : List.<Id>of()) {
       if (!writtenNodes.contains(member)) {
         beginNode(json, view.getNode(member));
         json.writeStringField("section", findSection(member).id().toString());
@@ -131,12 +131,12 @@ public final class PageWriter {
       json.writeBooleanField("isSection", true);
     }
     json.writeStringField("revision", document.getRevision(node.id()));
-    List<Id> joined = view.listJoinedNodes(node.id());
+    List<Id> joined = view.composition.listJoinedNodes(node.id());
     if (!joined.isEmpty()) {
       NodeJson.writeIds(json, "joined", joined);
     }
     json.writeArrayFieldStart("runs");
-    for (CharacterRun run : view.listCharacterRuns(node.id())) {
+    for (CharacterRun run : view.composition.listCharacterRuns(node.id())) {
       json.writeStartObject();
       json.writeStringField(
           "source", run.site() == 0 ? run.family().toString() : formatSite(run.site()));
