@@ -121,6 +121,8 @@ paths:
     get:
       operationId: streamEvents
       summary: One server-sent event for each edit, from now on
+      parameters:
+        - { name: intervalMillis, in: query, description: The least time between two writes to the connection, schema: { type: integer, minimum: 0, maximum: 1000, default: 0 } }
       responses:
         "200":
           description: The data of each event is an Event.

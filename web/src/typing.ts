@@ -1,8 +1,8 @@
 /**
  * Schedules background rendering around typing. A browser paints a key at once only if it has
  * painted nothing else in the current display interval; otherwise the key waits up to 17 ms. So
- * while the user types, the page is updated directly after a key's frame, when the next key is
- * furthest away, and the shell waits for a pause. journal/editor-keystroke.md has the measurements.
+ * while the user types, the peer's replies are used directly after a key's frame, when the next key
+ * is furthest away, and the shell waits for a pause. See journal/editor-page-latency.md.
  */
 
 /** Typing has paused once no key has followed for this long. */
@@ -23,13 +23,18 @@ function resolveWaiters(): void {
   for (const resolve of gapWaiters.splice(0)) resolve();
 }
 
-function handleKey(): void {
+function endTyping(): void {
+  clearTimeout(pauseTimer);
+  pauseTimer = undefined;
+  resolveWaiters();
+}
+
+function handleKey({ key, ctrlKey, altKey, metaKey }: KeyboardEvent): void {
   gapEndMillis = 0;
   clearTimeout(pauseTimer);
-  pauseTimer = setTimeout(() => {
-    pauseTimer = undefined;
-    resolveWaiters();
-  }, PAUSE_MILLIS);
+  // The user waits for the result of a shortcut, such as an undo. AltGr reports Ctrl and Alt.
+  const isShortcut = key.length === 1 && (metaKey || (ctrlKey && !altKey));
+  pauseTimer = setTimeout(endTyping, isShortcut ? 0 : PAUSE_MILLIS);
   requestAnimationFrame(() =>
     setTimeout(() => {
       gapEndMillis = performance.now() + GAP_MILLIS;
@@ -38,9 +43,11 @@ function handleKey(): void {
   );
 }
 
-/** Treats the keys pressed in `element` as typing. */
+/** Treats the keys pressed in `element` as typing, until a pause, a click or a change of focus. */
 export function observeTyping(element: HTMLElement): void {
   element.addEventListener("keydown", handleKey, { capture: true });
+  element.addEventListener("focusout", endTyping);
+  addEventListener("pointerdown", endTyping, { capture: true });
 }
 
 /** Resolves after the next key's frame, or when typing pauses; at once if nobody types. */

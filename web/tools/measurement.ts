@@ -1,4 +1,7 @@
 /** What the benchmarks share: a large manual with a long table, the usual load, and summaries. */
+import { once } from "node:events";
+import { Agent, request, type IncomingMessage } from "node:http";
+import { createRandomKey } from "../src/api/client";
 import type { NodeId, Operation } from "../src/api/types";
 import { createTable } from "../tests/page/support";
 import { test as base, waitForConvergence } from "../tests/support/fixtures";
@@ -39,6 +42,16 @@ export const test = base.extend<{ largeManual: LargeManual }>({
   },
 });
 
+/** Uses node:http, because 1,000 calls of `fetch` a second take a whole core from the browser. */
+async function submitLoadEdit({ endpoint }: TestPeer, agent: Agent, operation: Operation) {
+  const headers = { authorization: `Bearer ${endpoint.token}`, "idempotency-key": createRandomKey() };
+  const post = request(`http://${endpoint.http}/api/v1/edits`, { method: "POST", agent, headers });
+  post.end(JSON.stringify({ author: "Load", operations: [operation] }));
+  const [response] = (await once(post, "response")) as [IncomingMessage];
+  response.resume();
+  if (response.statusCode !== 200) throw new Error(`A load edit had status ${response.statusCode}.`);
+}
+
 /**
  * Sends the usual load on a schedule: 5% moves, and 2% typing in `nearby`, on the open page.
  * Returns the function that stops it and returns the edits a second that were achieved.
@@ -57,15 +70,17 @@ export function startLoad({ remote, paragraphs }: LargeManual, nearby: NodeId[] 
     return { op: "text", node: node ?? drawParagraph().id, offset: 0, delete: +!!node, insert };
   };
   const startMillis = performance.now();
+  const agent = new Agent({ keepAlive: true });
   const replies: Promise<unknown>[] = [];
   const timer = setInterval(() => {
     while (replies.length < ((performance.now() - startMillis) * EDITS_PER_SECOND) / 1000) {
-      replies.push(remote.submitEdit("Load", createOperation(replies.length)));
+      replies.push(submitLoadEdit(remote, agent, createOperation(replies.length)));
     }
   }, 2);
   return async () => {
     clearInterval(timer);
     await Promise.all(replies);
+    agent.destroy();
     return Math.round((replies.length * 1000) / (performance.now() - startMillis));
   };
 }

@@ -1,3 +1,4 @@
+import { waitForTypingGap } from "../typing";
 import type {
   EditReply,
   ManualNode,
@@ -30,6 +31,8 @@ export interface RequestOptions {
   headers?: Record<string, string>;
   signal?: AbortSignal;
   keepalive?: boolean;
+  /** The reply causes no rendering, so it does not wait for a gap in the user's typing. */
+  isSilent?: boolean;
 }
 
 /** A reply that reflects exactly the events up to `sequence`. */
@@ -70,21 +73,21 @@ export class ApiClient {
       options.signal,
     );
     if (!response.ok) {
-      const error = await readJson<{ code: string; message: string }>(response, options.signal);
+      const error = await readJson<{ code: string; message: string }>(response, options);
       throw new ApiError(response.status, error.code, error.message);
     }
     return response;
   }
 
   async requestJson<Value>(method: string, path: string, options?: RequestOptions): Promise<Value> {
-    return readJson<Value>(await this.sendRequest(method, path, options), options?.signal);
+    return readJson<Value>(await this.sendRequest(method, path, options), options);
   }
 
   /** Reads a resource whose reply has the header Keel-Sequence. */
   async getSequenced<Value>(path: string, options?: RequestOptions): Promise<Sequenced<Value>> {
     const response = await this.sendRequest("GET", path, options);
     const sequence = Number(response.headers.get("keel-sequence"));
-    return { value: await readJson<Value>(response, options?.signal), sequence };
+    return { value: await readJson<Value>(response, options), sequence };
   }
 
   /** Resolves once the edit is durable. */
@@ -116,8 +119,10 @@ export class ApiClient {
   }
 }
 
-function readJson<Value>(response: Response, signal: AbortSignal | undefined): Promise<Value> {
-  return translateFailure(response.json() as Promise<Value>, signal);
+async function readJson<Value>(response: Response, options: RequestOptions = {}): Promise<Value> {
+  const value = await translateFailure(response.json() as Promise<Value>, options.signal);
+  if (!options.isSilent) await waitForTypingGap();
+  return value;
 }
 
 async function translateFailure<Value>(step: Promise<Value>, signal?: AbortSignal): Promise<Value> {

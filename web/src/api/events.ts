@@ -14,6 +14,8 @@ export interface EventSubscriber {
 }
 
 const RECONNECT_DELAY_MILLIS = 300;
+/** Each write of the peer wakes three of the browser's threads, which costs more than its events. */
+const BATCH_INTERVAL_MILLIS = 30;
 const DATA_PREFIX = "data: ";
 
 /** The tab's one subscription to GET /events. It reconnects until it is closed. */
@@ -55,7 +57,8 @@ export class EventStream {
 
   /** Uses fetch, because EventSource cannot send the Authorization header. */
   private async readEvents(): Promise<void> {
-    const response = await this.api.sendRequest("GET", "/events", { signal: this.closing.signal });
+    const options = { query: { intervalMillis: BATCH_INTERVAL_MILLIS }, signal: this.closing.signal };
+    const response = await this.api.sendRequest("GET", "/events", options);
     const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
     this.setState("connected");
     this.notifySubscribers((subscriber) => subscriber.onReset?.());

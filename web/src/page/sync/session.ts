@@ -264,6 +264,7 @@ export class PageSession {
     const options = {
       body: { author: this.queue.author, ...body },
       headers: { "idempotency-key": idempotencyKey },
+      isSilent: true,
     };
     return this.retryRequest(async () => {
       if (Date.now() - createdMillis > MAX_BATCH_AGE_MILLIS) {

@@ -30,16 +30,41 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   /** A long catch-up causes at most one reset in this interval. */
   private static final int SUSPENSION_MILLIS = 250;
 
+  private static final int MAX_INTERVAL_MILLIS = 1000;
   private static final byte[] PREFIX = "data: ".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] SUFFIX = "\n\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] RESET = "{\"reset\":true}".getBytes(StandardCharsets.US_ASCII);
 
-  private static final class Subscriber {
+  private final class Subscriber {
     final Exchange exchange;
+    final long intervalNanos;
     boolean needsReset;
+    boolean isFlushScheduled;
+    long nextFlushNanos = System.nanoTime();
 
-    Subscriber(Exchange exchange) {
+    Subscriber(Exchange exchange, int intervalMillis) {
       this.exchange = exchange;
+      intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    }
+
+    /** Sends the events of one interval, or of one turn of the event loop, in one system call. */
+    void scheduleFlush() {
+      if (!isFlushScheduled) {
+        isFlushScheduled = true;
+        long delayNanos = nextFlushNanos - System.nanoTime();
+        if (delayNanos > 0) {
+          eventLoop.schedule(this::flushEvents, delayNanos, TimeUnit.NANOSECONDS);
+        } else {
+          eventLoop.execute(this::flushEvents);
+        }
+      }
+    }
+
+    void flushEvents() {
+      isFlushScheduled = false;
+      nextFlushNanos = System.nanoTime() + intervalNanos;
+      sendPendingReset();
+      exchange.flushStream();
     }
 
     void sendEvent(byte[] json) {
@@ -49,6 +74,7 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
       } else {
         needsReset = true;
       }
+      scheduleFlush();
     }
 
     void sendPendingReset() {
@@ -64,7 +90,6 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
   private long sequence;
   private boolean isSuspended;
-  private boolean isFlushScheduled;
 
   public EventStream(EventLoop eventLoop, Replica replica) {
     this.eventLoop = eventLoop;
@@ -74,7 +99,9 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
 
   @Override
   public void handleRequest(Exchange exchange) {
-    Subscriber subscriber = new Subscriber(exchange);
+    Subscriber subscriber =
+        new Subscriber(
+            exchange, exchange.getIntParameter("intervalMillis", 0, 0, MAX_INTERVAL_MILLIS));
     subscribers.add(subscriber);
     updateChangeListener();
     exchange.setCloseListener(
@@ -83,7 +110,7 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
           // A close can be reported during an integration, which must keep its listener.
           eventLoop.execute(this::updateChangeListener);
         });
-    exchange.setWritabilityListener(this::scheduleFlush);
+    exchange.setWritabilityListener(subscriber::scheduleFlush);
     addSequenceHeader(exchange);
     exchange.beginStream("text/event-stream; charset=utf-8");
   }
@@ -141,29 +168,12 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
     for (Subscriber subscriber : subscribers) {
       subscriber.sendEvent(event);
     }
-    scheduleFlush();
   }
 
   private void resetSubscribers() {
     for (Subscriber subscriber : subscribers) {
       subscriber.needsReset = true;
-    }
-    scheduleFlush();
-  }
-
-  /** Sends the events of one turn of the event loop with one system call for each subscriber. */
-  private void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      eventLoop.execute(this::flushSubscribers);
-    }
-  }
-
-  private void flushSubscribers() {
-    isFlushScheduled = false;
-    for (Subscriber subscriber : subscribers) {
-      subscriber.sendPendingReset();
-      subscriber.exchange.flushStream();
+      subscriber.scheduleFlush();
     }
   }
 }
