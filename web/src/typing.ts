@@ -1,13 +1,14 @@
 /**
- * Schedules background rendering around typing. A browser paints a key at once only if it has
- * painted nothing else in the current display interval; otherwise the key waits up to 17 ms. So
- * while the user types, the peer's replies are used directly after a key's frame, when the next key
- * is furthest away, and the shell waits for a pause. See journal/editor-page-latency.md.
+ * Schedules background work around typing. A browser paints a key at once only if it has painted
+ * nothing for about two display intervals; otherwise the key waits up to 17 ms for the next one. So
+ * while the user types, nothing else causes a frame: the peer's replies are shown in the frame of
+ * the next key, requests start after it, and the shell waits for a pause.
+ * journal/editor-page-latency.md has the measurements.
  */
 
 /** Typing has paused once no key has followed for this long. */
 const PAUSE_MILLIS = 250;
-/** Updates may still start this long after a key's frame. */
+/** Requests may still start this long after a key's frame. */
 const GAP_MILLIS = 5;
 
 /** Leaves the processor to the compositor, which finishes the key's frame on other threads. */
@@ -17,16 +18,18 @@ const MAX_DEFERRAL_MILLIS = 2000;
 
 let pauseTimer: ReturnType<typeof setTimeout> | undefined;
 let gapEndMillis = 0;
+const frameWaiters: (() => void)[] = [];
 const gapWaiters: (() => void)[] = [];
 
-function resolveWaiters(): void {
-  for (const resolve of gapWaiters.splice(0)) resolve();
+function resolveWaiters(waiters: (() => void)[]): void {
+  for (const resolve of waiters.splice(0)) resolve();
 }
 
 function endTyping(): void {
   clearTimeout(pauseTimer);
   pauseTimer = undefined;
-  resolveWaiters();
+  resolveWaiters(frameWaiters);
+  resolveWaiters(gapWaiters);
 }
 
 function handleKey({ key, ctrlKey, altKey, metaKey }: KeyboardEvent): void {
@@ -35,12 +38,13 @@ function handleKey({ key, ctrlKey, altKey, metaKey }: KeyboardEvent): void {
   // The user waits for the result of a shortcut, such as an undo. AltGr reports Ctrl and Alt.
   const isShortcut = key.length === 1 && (metaKey || (ctrlKey && !altKey));
   pauseTimer = setTimeout(endTyping, isShortcut ? 0 : PAUSE_MILLIS);
-  requestAnimationFrame(() =>
+  requestAnimationFrame(() => {
+    resolveWaiters(frameWaiters);
     setTimeout(() => {
       gapEndMillis = performance.now() + GAP_MILLIS;
-      resolveWaiters();
-    }, COMMIT_MILLIS),
-  );
+      resolveWaiters(gapWaiters);
+    }, COMMIT_MILLIS);
+  });
 }
 
 /** Treats the keys pressed in `element` as typing, until a pause, a click or a change of focus. */
@@ -48,6 +52,11 @@ export function observeTyping(element: HTMLElement): void {
   element.addEventListener("keydown", handleKey, { capture: true });
   element.addEventListener("focusout", endTyping);
   addEventListener("pointerdown", endTyping, { capture: true });
+}
+
+/** Resolves in the next key's frame, before its layout, or when typing pauses. */
+export async function waitForTypingFrame(): Promise<void> {
+  if (pauseTimer !== undefined) await new Promise<void>((resolve) => frameWaiters.push(resolve));
 }
 
 /** Resolves after the next key's frame, or when typing pauses; at once if nobody types. */

@@ -1,6 +1,7 @@
 /** What the benchmarks share: a large manual with a long table, the usual load, and summaries. */
 import { once } from "node:events";
 import { Agent, request, type IncomingMessage } from "node:http";
+import { text } from "node:stream/consumers";
 import { createRandomKey } from "../src/api/client";
 import type { NodeId, Operation } from "../src/api/types";
 import { createTable } from "../tests/page/support";
@@ -48,8 +49,8 @@ async function submitLoadEdit({ endpoint }: TestPeer, agent: Agent, operation: O
   const post = request(`http://${endpoint.http}/api/v1/edits`, { method: "POST", agent, headers });
   post.end(JSON.stringify({ author: "Load", operations: [operation] }));
   const [response] = (await once(post, "response")) as [IncomingMessage];
-  response.resume();
-  if (response.statusCode !== 200) throw new Error(`A load edit had status ${response.statusCode}.`);
+  const reply = await text(response);
+  if (response.statusCode !== 200) throw new Error(`${JSON.stringify(operation)} failed: ${reply}`);
 }
 
 /**

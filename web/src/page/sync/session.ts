@@ -177,10 +177,9 @@ export class PageSession {
 
   private async runLoop(): Promise<void> {
     await sleep(0);
-    let hasBacklog = false;
     try {
       while (this.needsRead || this.queue.intents.length > 0) {
-        if (!hasBacklog) await waitForTypingGap();
+        await waitForTypingGap();
         while (this.pause) await this.pause.ended;
         if (!this.queue.batch && this.queue.intents.length > 0) this.prepareBatch();
         const delayMillis = this.readTimeMillis + MIN_READ_INTERVAL_MILLIS - performance.now();
@@ -191,7 +190,6 @@ export class PageSession {
           });
         } else {
           await this.runCycle();
-          hasBacklog = this.queue.intents.length > 0;
         }
       }
     } finally {
