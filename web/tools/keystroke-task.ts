@@ -22,8 +22,10 @@ async function measureTyping(name: string, page: Page, field: Locator): Promise<
       ({ timeStamp }) => {
         const startMillis = performance.now();
         let handledMillis = 0;
+        let frameMillis = 0;
+        // This listener is the first, so its callback precedes the editor's work in the frame.
+        requestAnimationFrame(() => (frameMillis = performance.now()));
         const recordFrame = () => {
-          const frameMillis = performance.now();
           const { port1, port2 } = new MessageChannel();
           port1.onmessage = () => {
             const endMillis = performance.now();
@@ -68,6 +70,16 @@ async function measureTyping(name: string, page: Page, field: Locator): Promise<
   }
 }
 
+/** Loads the present elements and styles as a new page, which leaves only the browser's own work. */
+async function replaceWithStaticCopy(page: Page): Promise<void> {
+  const rules = await page.evaluate(() =>
+    [...document.styleSheets].flatMap((sheet) => [...sheet.cssRules].map((rule) => rule.cssText)),
+  );
+  const body = await page.locator("body").innerHTML();
+  await page.goto("about:blank");
+  await page.setContent(`<!doctype html><style>${rules.join("")}</style><body>${body}`);
+}
+
 test("keystroke to paint on an empty page", async ({ page, largeManual }) => {
   const stopLoad = startLoad(largeManual);
   for (const hasCounter of [false, true]) {
@@ -96,8 +108,13 @@ test("keystroke to paint in the editor", async ({ largeManual, openEditor }) => 
     const stopLoad = startLoad(largeManual, nearby);
     const page = await openEditor(local, "Ann", node);
     await placeCaret(page, node!);
+    const initialText = await getText(page, node!).textContent();
     await measureTyping(name, page, getText(page, node!));
     await waitUntilSaved(page);
+    await replaceWithStaticCopy(page);
+    await getText(page, node!).evaluate((field, text) => (field.textContent = text), initialText);
+    await placeCaret(page, node!);
+    await measureTyping(`${name}, without scripts`, page, getText(page, node!));
     console.log(`${name}: the load was ${await stopLoad()} edits/s`);
     await page.close();
   }

@@ -45,7 +45,10 @@ export const test = base.extend<{ largeManual: LargeManual }>({
 
 /** Uses node:http, because 1,000 calls of `fetch` a second take a whole core from the browser. */
 async function submitLoadEdit({ endpoint }: TestPeer, agent: Agent, operation: Operation) {
-  const headers = { authorization: `Bearer ${endpoint.token}`, "idempotency-key": createRandomKey() };
+  const headers = {
+    authorization: `Bearer ${endpoint.token}`,
+    "idempotency-key": createRandomKey(),
+  };
   const post = request(`http://${endpoint.http}/api/v1/edits`, { method: "POST", agent, headers });
   post.end(JSON.stringify({ author: "Load", operations: [operation] }));
   const [response] = (await once(post, "response")) as [IncomingMessage];

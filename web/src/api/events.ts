@@ -57,7 +57,10 @@ export class EventStream {
 
   /** Uses fetch, because EventSource cannot send the Authorization header. */
   private async readEvents(): Promise<void> {
-    const options = { query: { intervalMillis: BATCH_INTERVAL_MILLIS }, signal: this.closing.signal };
+    const options = {
+      query: { intervalMillis: BATCH_INTERVAL_MILLIS },
+      signal: this.closing.signal,
+    };
     const response = await this.api.sendRequest("GET", "/events", options);
     const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
     this.setState("connected");
