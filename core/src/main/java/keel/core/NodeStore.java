@@ -15,6 +15,15 @@ public interface NodeStore {
 
   /** Receives the bytes of a record as a range of an array that is valid only during the call. */
   interface RecordVisitor {
+    /**
+     * Returns the first index of interest from {@code from} on, or {@code to}. The range may hold
+     * several records. A store may skip a record without such an index, unless it is {@link
+     * #isAlwaysVisited}.
+     */
+    int findCandidate(byte[] bytes, int from, int to);
+
+    boolean isAlwaysVisited(byte firstByte);
+
     /** Returns false if the visitor needs no record with a higher key. */
     boolean visitRecord(long key, byte[] bytes, int from, int to);
   }

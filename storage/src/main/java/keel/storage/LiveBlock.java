@@ -6,6 +6,7 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.LittleEndian;
 import keel.core.RecordScan;
+import keel.core.NodeStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,26 @@ final class LiveBlock {
     target.indexFlags = isIndexed ? block[bodyStart + 1] & 0xff : 0;
     target.indexValue = isIndexed ? LittleEndian.getLong(block, bodyStart + 2) : 0;
     target.indexTime = isIndexed ? LittleEndian.getLong(block, bodyStart + 2 + Long.BYTES) : 0;
+  }
+
+  /** Reports the records that {@code visitor} may need; returns false once it needs no more. */
+  static boolean visitCandidates(byte[] block, NodeStore.RecordVisitor visitor) {
+    int recordCount = getRecordCount(block);
+    int blockEnd = getBodyEnd(block, recordCount - 1);
+    int bodyEnd = getBodyStart(block, 0);
+    int candidate = -1;
+    for (int index = 0; index < recordCount; index++) {
+      int from = bodyEnd + getHeaderLength(block[bodyEnd]);
+      bodyEnd = getBodyEnd(block, index);
+      if (candidate < from) {
+        candidate = visitor.findCandidate(block, from, blockEnd);
+      }
+      if ((candidate < bodyEnd || visitor.isAlwaysVisited(block[from]))
+          && !visitor.visitRecord(getKey(block, index), block, from, bodyEnd)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import keel.core.RecordScan;
+import keel.core.NodeStore;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,25 @@ final class LiveTable extends RecordTable {
         LiveBlock.loadRecord(block, index, this);
       }
     };
+  }
+
+  /** Passes each block to {@link LiveBlock#visitCandidates}, and leaves no page resident. */
+  void visitCandidates(NodeStore.RecordVisitor visitor) {
+    byte[] block = {};
+    long releasedBytes = 0;
+    for (int blockIndex = 0; blockIndex < firstKeys.length; blockIndex++) {
+      block = reserveBlock(blockIndex, block);
+      readBlock(blockIndex, block);
+      if (!LiveBlock.visitCandidates(block, visitor)) {
+        break;
+      }
+      long offset = file.getOffset(blockIndex + 1);
+      if (offset - releasedBytes >= TableScan.RELEASE_INTERVAL_BYTES) {
+        releasePages(releasedBytes, offset);
+        releasedBytes = offset;
+      }
+    }
+    releasePages(0, getSize());
   }
 
   @Override

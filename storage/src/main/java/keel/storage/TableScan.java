@@ -5,7 +5,7 @@ import keel.core.RecordScan;
 
 /** Scans a range of keys of one table. It releases the pages behind it, so none stays resident. */
 abstract class TableScan extends RecordScan {
-  private static final int RELEASE_INTERVAL_BYTES = 1 << 20;
+  static final int RELEASE_INTERVAL_BYTES = 1 << 20;
 
   private final RecordTable table;
   private final long minKey;

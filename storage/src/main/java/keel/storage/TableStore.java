@@ -84,12 +84,7 @@ record TableStore(
   public void forEachLiveRecord(RecordVisitor visitor) {
     // The oldest table has most of the low keys, which may let the visitor skip most others.
     for (RecordTable table : liveTables.reversed()) {
-      for (RecordScan scan = table.scanRecords(); scan.advance(); ) {
-        if (!visitor.visitRecord(scan.key, scan.bytes, scan.start, scan.end)) {
-          table.releasePages(0, table.getSize());
-          break;
-        }
-      }
+      ((LiveTable) table).visitCandidates(visitor);
     }
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.ByteReader;
+import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.codec.NodeDecoder;
 import keel.core.search.AnchorFilter;
@@ -75,7 +76,7 @@ public final class NodeSearch {
       return views;
     }
     NodeSearch search = new NodeSearch(snapshot.getNodes(), terms, limit);
-    snapshot.backing.completeRecords().forEachLiveRecord(search::filterRecord);
+    snapshot.backing.completeRecords().forEachLiveRecord(search.new Visitor());
     for (long id : search.labelHits.ids.toLongArray()) {
       views.add(snapshot.createView(search.nodes.getNode(id)));
     }
@@ -93,16 +94,28 @@ public final class NodeSearch {
     return views;
   }
 
-  /** Returns false once no record with a higher id can change the result. */
-  private boolean filterRecord(long id, byte[] bytes, int from, int to) {
-    if (id > labelHits.maxId) {
-      return false;
+  private final class Visitor implements NodeStore.RecordVisitor {
+    @Override
+    public int findCandidate(byte[] bytes, int from, int to) {
+      return anchorFilter.findAnchor(bytes, from, to);
     }
-    // A split-off or joined node may show the anchor from another record.
-    if (anchorFilter.mayHaveTerms(bytes, from, to) || NodeDecoder.isMember(bytes[from])) {
-      checkRecord(id, bytes, from, to);
+
+    /** A split-off or joined node may show the anchor from another record. */
+    @Override
+    public boolean isAlwaysVisited(byte firstByte) {
+      return NodeDecoder.isMember(firstByte);
     }
-    return true;
+
+    @Override
+    public boolean visitRecord(long id, byte[] bytes, int from, int to) {
+      if (id > labelHits.maxId) {
+        return false;
+      }
+      if (isAlwaysVisited(bytes[from]) || findCandidate(bytes, from, to) < to) {
+        checkRecord(id, bytes, from, to);
+      }
+      return true;
+    }
   }
 
   private void checkRecord(long id, byte[] bytes, int from, int to) {

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 
 /**
- * Rejects, eight bytes at a time, most UTF-8 bytes that lack a term. The anchor is the rarest three
+ * Skips, eight bytes at a time, UTF-8 text that lacks a term. The anchor is the rarest three
  * consecutive characters of any term. Bytes pass if they have it in ASCII, or have a multibyte
  * character that folds to one of its characters. Immutable.
  */
@@ -58,25 +58,26 @@ public final class AnchorFilter {
     thirdMask = anchor.length() > 2 ? ~CASE_BITS : 0;
   }
 
-  /** Returns false only if a term is absent from {@code from} to {@code to}, exclusive. */
-  public boolean mayHaveTerms(byte[] bytes, int from, int to) {
-    if (to + OVERREAD_BYTES > bytes.length) {
-      return true;
-    }
-    for (int index = skipWords(bytes, from, to);
-        index < to;
-        index = skipWords(bytes, index + Long.BYTES, to)) {
-      for (int start = index; start < index + Long.BYTES && start < to; start++) {
-        if (startsAnchor(bytes, start, to)) {
-          return true;
-        }
+  /**
+   * Returns the first index from {@code from} on at which the anchor may be, or {@code to}. A
+   * string in that range which has all terms has such an index.
+   */
+  public int findAnchor(byte[] bytes, int from, int to) {
+    int wordEnd = Math.min(to, bytes.length - OVERREAD_BYTES);
+    for (int index = from; index < to; index++) {
+      if (index < wordEnd) {
+        index = skipWords(bytes, index, wordEnd);
+      }
+      if (index < to && startsAnchor(bytes, index, to)) {
+        return index;
       }
     }
-    return false;
+    return to;
   }
 
-  /** Returns the start of the first word in which the anchor or a multibyte sequence may begin. */
+  /** Skips whole words, and bytes, at which neither the anchor nor a multibyte sequence begins. */
   private int skipWords(byte[] bytes, int from, int to) {
+    long matchBits = 0;
     int index = from;
     for (long word = (long) WORDS.get(bytes, index); index < to; index += Long.BYTES) {
       long first = word;
@@ -87,13 +88,14 @@ public final class AnchorFilter {
           ((first ^ firstPattern) & ~CASE_BITS)
               | ((second ^ secondPattern) & secondMask)
               | ((third ^ thirdPattern) & thirdMask);
-      long leadBits = first & first << 1 & second;
-      // The first term marks the bytes in which differences is 0.
-      if (((((differences - LOW_BITS) & ~differences) | leadBits) & HIGH_BITS) != 0) {
+      long zeroBits = (differences - LOW_BITS) & ~differences;
+      long leadBits = first & first << 1 & second & ~(second << 1);
+      matchBits = (zeroBits | leadBits) & HIGH_BITS;
+      if (matchBits != 0) {
         break;
       }
     }
-    return index;
+    return matchBits == 0 ? index : index + Long.numberOfTrailingZeros(matchBits) / Byte.SIZE;
   }
 
   private boolean startsAnchor(byte[] bytes, int start, int to) {
@@ -103,7 +105,7 @@ public final class AnchorFilter {
           || (codePoint >= 0 && anchor.indexOf(SearchText.foldCharacter((char) codePoint)) >= 0);
     }
     for (int offset = 0; offset < anchor.length(); offset++) {
-      if ((bytes[start + offset] | 0x20) != (anchor.charAt(offset) | 0x20)) {
+      if (start + offset == to || (bytes[start + offset] | 0x20) != (anchor.charAt(offset) | 0x20)) {
         return false;
       }
     }

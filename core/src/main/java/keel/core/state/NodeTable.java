@@ -90,7 +90,11 @@ public final class NodeTable extends NodeSource {
     Node node = cache.get(id);
     if (node == null) {
       node = backing.loadNode(id);
-      if (node != null) {
+      if (node != null && node.getChildCount() > Node.MAX_FLAT_CHILD_COUNT && !pendingStates.contains(id)) {
+        // An open page reads its long table again after each keystroke.
+        cache.put(id, node);
+        enqueueNode(node, protectedQueue);
+      } else if (node != null) {
         pendingStates.applyTo(node);
       }
     }
@@ -114,7 +118,7 @@ public final class NodeTable extends NodeSource {
         : family;
   }
 
-  /** Returns the current state as a source that leaves nothing on the heap. */
+  /** Returns the current state as a source that leaves only long child lists on the heap. */
   public NodeSource createUncachedSource() {
     return new NodeSource(sites) {
       @Override

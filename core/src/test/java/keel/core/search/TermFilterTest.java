@@ -26,19 +26,26 @@ class TermFilterTest {
         query.append('"').append(text, from, random.nextInt(from, text.length()) + 1).append('"');
       }
       byte[] encoded = text.toString().getBytes(StandardCharsets.UTF_8);
-      byte[] record = new byte[encoded.length + 24];
+      byte[] record = new byte[encoded.length + 3 + random.nextInt(24)];
       random.nextBytes(record);
       System.arraycopy(encoded, 0, record, 3, encoded.length);
       List<String> terms = SearchText.parseTerms(query.toString());
       assertThat(
-              new AnchorFilter(terms).mayHaveTerms(record, random.nextInt(4), encoded.length + 3))
+              new AnchorFilter(terms).findAnchor(record, random.nextInt(4), encoded.length + 3))
           .as("anchor of query %s in text %s", query, text)
-          .isTrue();
+          .isBetween(0, encoded.length + 2);
       TermFilter filter = new TermFilter(terms);
       assertThat(filter.hasAllTerms(filter.findTerms(record, 0, record.length)))
           .as("query %s in text %s", query, text)
           .isTrue();
     }
+  }
+
+  @Test
+  void anchorSkipsTextWithoutTheTerm() {
+    byte[] bytes = ("Öl für die Pumpe. ".repeat(9) + "Bilge" + " ".repeat(20)).getBytes(StandardCharsets.UTF_8);
+    assertThat(new AnchorFilter(List.of("bil")).findAnchor(bytes, 0, bytes.length)).isEqualTo(bytes.length - 25);
+    assertThat(new AnchorFilter(List.of("die", "deck")).findAnchor(bytes, 0, bytes.length)).isEqualTo(bytes.length);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -27,7 +28,12 @@ final class OutlineResource implements Handler {
   /** If {@code anchor} has a row, the window is centred on it and {@code start} is ignored. */
   private record Request(Set<@Nullable Id> expanded, @Nullable Id anchor, int start, int count) {}
 
-  private record Row(Id id, int depth, int siblingIndex, int siblingCount) {}
+  /** Consecutive rows: the {@code siblings} from {@code from} to {@code to}, exclusive. */
+  private record RowRange(@Nullable Id parent, List<Id> siblings, int depth, int from, int to) {
+    RowRange slice(int newFrom, int newTo) {
+      return new RowRange(parent, siblings, depth, newFrom, newTo);
+    }
+  }
 
   private final ApiContext context;
 
@@ -43,46 +49,66 @@ final class OutlineResource implements Handler {
 
   private static void writeWindow(JsonGenerator json, Locator locator, Request request)
       throws IOException {
-    List<Row> rows = listRows(locator, request.expanded);
+    List<RowRange> ranges = listRanges(locator, request.expanded);
+    NodeView anchor = locator.findNode(request.anchor);
     int start = request.start;
-    for (int index = 0; index < rows.size(); index++) {
-      if (rows.get(index).id.equals(request.anchor)) {
-        start = index - request.count / 2;
+    int totalCount = 0;
+    for (RowRange range : ranges) {
+      if (anchor != null && Objects.equals(anchor.parent(), range.parent)) {
+        int index = range.siblings.subList(range.from, range.to).indexOf(anchor.id());
+        start = index < 0 ? start : totalCount + index - request.count / 2;
       }
+      totalCount += range.to - range.from;
     }
-    start = Math.clamp(start, 0, Math.max(0, rows.size() - request.count));
+    start = Math.clamp(start, 0, Math.max(0, totalCount - request.count));
     json.writeNumberField("start", start);
-    json.writeNumberField("totalCount", rows.size());
+    json.writeNumberField("totalCount", totalCount);
     json.writeArrayFieldStart("rows");
-    for (Row row : rows.subList(start, Math.min(rows.size(), start + request.count))) {
-      NodeView node = locator.getNode(row.id);
-      json.writeStartObject();
-      locator.writeSummary(json, node);
-      Json.writeNullableField(json, "parent", node.parent());
-      json.writeNumberField("depth", row.depth);
-      json.writeNumberField("siblingIndex", row.siblingIndex);
-      json.writeNumberField("siblingCount", row.siblingCount);
-      json.writeNumberField("childCount", locator.getChildren(row.id).size());
-      json.writeEndObject();
+    int skipCount = start;
+    int remainingCount = request.count;
+    for (RowRange range : ranges) {
+      for (int index = range.from + skipCount; index < range.to && remainingCount > 0; index++) {
+        writeRow(json, locator, range, index);
+        remainingCount--;
+      }
+      skipCount = Math.max(0, skipCount - (range.to - range.from));
     }
     json.writeEndArray();
   }
 
-  private static List<Row> listRows(Locator locator, Set<@Nullable Id> expanded) {
-    List<Row> rows = new ArrayList<>();
-    ArrayDeque<Row> pending = new ArrayDeque<>();
-    pending.push(new Row(locator.getRootId(), 0, 0, 1));
+  private static void writeRow(JsonGenerator json, Locator locator, RowRange range, int index)
+      throws IOException {
+    NodeView node = locator.getNode(range.siblings.get(index));
+    json.writeStartObject();
+    locator.writeSummary(json, node);
+    Json.writeNullableField(json, "parent", node.parent());
+    json.writeNumberField("depth", range.depth);
+    json.writeNumberField("siblingIndex", index);
+    json.writeNumberField("siblingCount", range.siblings.size());
+    json.writeNumberField("childCount", locator.getChildren(node.id()).size());
+    json.writeEndObject();
+  }
+
+  /** Returns all rows in order. Only the last row of a range can be expanded. */
+  private static List<RowRange> listRanges(Locator locator, Set<@Nullable Id> expanded) {
+    List<RowRange> ranges = new ArrayList<>();
+    ArrayDeque<RowRange> pending = new ArrayDeque<>();
+    pending.push(new RowRange(null, List.of(locator.getRootId()), 0, 0, 1));
     while (!pending.isEmpty()) {
-      Row row = pending.pop();
-      rows.add(row);
-      if (row.depth == 0 || expanded.contains(row.id)) {
-        List<Id> children = locator.getChildren(row.id);
-        for (int index = children.size() - 1; index >= 0; index--) {
-          pending.push(new Row(children.get(index), row.depth + 1, index, children.size()));
-        }
+      RowRange range = pending.pop();
+      int index = range.from;
+      while (index < range.to && range.depth > 0 && !expanded.contains(range.siblings.get(index))) {
+        index++;
+      }
+      ranges.add(range.slice(range.from, Math.min(range.to, index + 1)));
+      if (index < range.to) {
+        Id parent = range.siblings.get(index);
+        List<Id> children = locator.getChildren(parent);
+        pending.push(range.slice(index + 1, range.to));
+        pending.push(new RowRange(parent, children, range.depth + 1, 0, children.size()));
       }
     }
-    return rows;
+    return ranges;
   }
 
   private static Request parseBody(Exchange exchange) throws IOException {
