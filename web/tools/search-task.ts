@@ -34,8 +34,11 @@ test("opening and search", async ({ largeManual, openEditor }) => {
   const { local, paragraphs, getFirstCell } = largeManual;
   const printMemory = async (moment: string) => {
     const status = await readFile(`/proc/${local.endpoint.pid}/status`, "utf8");
-    const mebibytes = Math.round(Number(/VmRSS:\s*(\d+)/.exec(status)![1]) / 1024);
-    console.log(`peer ${moment}: ${mebibytes} MiB resident`, status.match(/Rss\w+:.*/g));
+    const readMebibytes = (name: string) =>
+      Math.round(Number(new RegExp(`${name}:\\s*(\\d+)`).exec(status)![1]) / 1024);
+    console.log(
+      `peer ${moment}: ${readMebibytes("VmRSS")} MiB resident, ${readMebibytes("RssAnon")} anonymous`,
+    );
   };
   const candidates = paragraphs
     .map(({ id, text }) => ({ id, words: text.split(" ").filter((word) => word.length > 2) }))
@@ -57,12 +60,13 @@ test("opening and search", async ({ largeManual, openEditor }) => {
       samples.push(await measureSearch(page, query));
     }
     printSummary(`search, ${kind}`, samples);
+    await printMemory("after these");
   }
   const rowSamples = [];
   for (let row = 100; row < 20_000; row += 400)
     rowSamples.push(await measureSearch(page, `PN-${row}`));
   printSummary("search, part number in the table", rowSamples);
-  await printMemory("after");
+  await printMemory("after these");
   await page.close();
 
   const measureOpening = async (name: string, nodes: NodeId[]) => {

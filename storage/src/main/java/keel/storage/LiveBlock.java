@@ -5,8 +5,8 @@ import java.util.Arrays;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.LittleEndian;
-import keel.core.RecordScan;
 import keel.core.NodeStore;
+import keel.core.RecordScan;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import keel.core.ByteReader;
 import keel.core.NodeRecord;
+import keel.core.NodeStore;
 import keel.core.RecordCursor;
 import keel.storage.disk.LocalDisk;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,45 @@ class TableCursorTest {
           record == null ? null : record.readBytes(record.getEnd() - record.getPosition());
       assertThat(actual).as("key %d", key).isEqualTo(store.readRecord(key));
     }
+  }
+
+  @Test
+  void visitsExactlyTheRecordsWithCandidateInEachLiveTable() throws IOException {
+    List<RecordTable> tables =
+        List.of(writeTable(FileNames.Kind.LIVE, 3, 0.05), writeTable(FileNames.Kind.LIVE, 2, 0.7));
+    byte marker = 77;
+    List<Long> expected = new ArrayList<>();
+    for (RecordTable table : tables) {
+      for (long key = 1; key <= MAX_KEY; key++) {
+        if (((byte) key == marker || key >> 8 == marker) && table.findRecord(key) != null) {
+          expected.add(key);
+        }
+      }
+    }
+    List<Long> actual = new ArrayList<>();
+    new TableStore(new byte[0], tables, List.of(), false)
+        .forEachLiveRecord(
+            new NodeStore.RecordVisitor() {
+              @Override
+              public int findCandidate(byte[] bytes, int from, int to) {
+                return IntStream.range(from, to)
+                    .filter(index -> bytes[index] == marker)
+                    .findFirst()
+                    .orElse(to);
+              }
+
+              @Override
+              public boolean isAlwaysVisited(byte firstByte) {
+                return false;
+              }
+
+              @Override
+              public boolean visitRecord(long key, byte[] bytes, int from, int to) {
+                assertThat(ByteBuffer.wrap(bytes).getLong(from + Short.BYTES)).isEqualTo(key);
+                return actual.add(key);
+              }
+            });
+    assertThat(actual).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected);
   }
 
   /** Has each key with {@code probability}. Some records are indexed, and some exceed a block. */

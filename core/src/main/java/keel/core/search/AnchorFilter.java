@@ -105,7 +105,8 @@ public final class AnchorFilter {
           || (codePoint >= 0 && anchor.indexOf(SearchText.foldCharacter((char) codePoint)) >= 0);
     }
     for (int offset = 0; offset < anchor.length(); offset++) {
-      if (start + offset == to || (bytes[start + offset] | 0x20) != (anchor.charAt(offset) | 0x20)) {
+      if (start + offset == to
+          || (bytes[start + offset] | 0x20) != (anchor.charAt(offset) | 0x20)) {
         return false;
       }
     }

@@ -90,7 +90,9 @@ public final class NodeTable extends NodeSource {
     Node node = cache.get(id);
     if (node == null) {
       node = backing.loadNode(id);
-      if (node != null && node.getChildCount() > Node.MAX_FLAT_CHILD_COUNT && !pendingStates.contains(id)) {
+      if (node != null
+          && node.getChildCount() > Node.MAX_FLAT_CHILD_COUNT
+          && !pendingStates.contains(id)) {
         // An open page reads its long table again after each keystroke.
         cache.put(id, node);
         enqueueNode(node, protectedQueue);

@@ -30,8 +30,7 @@ class TermFilterTest {
       random.nextBytes(record);
       System.arraycopy(encoded, 0, record, 3, encoded.length);
       List<String> terms = SearchText.parseTerms(query.toString());
-      assertThat(
-              new AnchorFilter(terms).findAnchor(record, random.nextInt(4), encoded.length + 3))
+      assertThat(new AnchorFilter(terms).findAnchor(record, random.nextInt(4), encoded.length + 3))
           .as("anchor of query %s in text %s", query, text)
           .isBetween(0, encoded.length + 2);
       TermFilter filter = new TermFilter(terms);
@@ -43,9 +42,13 @@ class TermFilterTest {
 
   @Test
   void anchorSkipsTextWithoutTheTerm() {
-    byte[] bytes = ("Öl für die Pumpe. ".repeat(9) + "Bilge" + " ".repeat(20)).getBytes(StandardCharsets.UTF_8);
-    assertThat(new AnchorFilter(List.of("bil")).findAnchor(bytes, 0, bytes.length)).isEqualTo(bytes.length - 25);
-    assertThat(new AnchorFilter(List.of("die", "deck")).findAnchor(bytes, 0, bytes.length)).isEqualTo(bytes.length);
+    byte[] bytes =
+        ("Öl für die Pumpe. ".repeat(9) + "Bilge" + " ".repeat(20))
+            .getBytes(StandardCharsets.UTF_8);
+    assertThat(new AnchorFilter(List.of("bil")).findAnchor(bytes, 0, bytes.length))
+        .isEqualTo(bytes.length - 25);
+    assertThat(new AnchorFilter(List.of("die", "deck")).findAnchor(bytes, 0, bytes.length))
+        .isEqualTo(bytes.length);
   }
 
   @Test
