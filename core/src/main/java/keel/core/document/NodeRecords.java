@@ -36,7 +36,7 @@ final class NodeRecords {
   private final NodeDecoder decoder;
   private NodeStore store;
   private RecordCursor cursor;
-  private Long2ObjectOpenHashMap<byte[]> changes;
+  private final Long2ObjectOpenHashMap<byte[]> changes;
 
   /** The states that replace those in the records, both changed and stored. */
   private StateOverlay states = new StateOverlay();
@@ -197,18 +197,14 @@ final class NodeRecords {
    */
   @SuppressWarnings("ReferenceEquality") // A record that was saved again is another array.
   void installCheckpoint(NodeRecords saved, LongList outdatedIds, NodeStore newStore) {
-    Long2ObjectOpenHashMap<byte[]> remaining = new Long2ObjectOpenHashMap<>();
+    // A copy into a growing table, in the order of this one, would take quadratic time.
     changes
         .long2ObjectEntrySet()
-        .fastForEach(
-            change -> {
-              if (change.getValue() != saved.changes.get(change.getLongKey())) {
-                remaining.put(change.getLongKey(), change.getValue());
-              }
-            });
-    outdatedIds.forEach(remaining::remove);
+        .removeIf(change -> change.getValue() == saved.changes.get(change.getLongKey()));
+    outdatedIds.forEach(changes::remove);
+    changes.trim();
     StateOverlay remainingStates = states.subtract(saved.states);
-    for (long id : remaining.keySet().toLongArray()) {
+    for (long id : changes.keySet().toLongArray()) {
       OverlayState state = states.get(id);
       if (state != null) {
         remainingStates.put(id, state);
@@ -216,7 +212,6 @@ final class NodeRecords {
     }
     states = remainingStates;
     savedStateCount -= saved.savedStateCount;
-    changes = remaining;
     store = newStore;
     cursor = newStore.openCursor();
   }
