@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
+import keel.core.ByteReader;
 import keel.core.NodeRecord;
 import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
+import keel.core.codec.NodeDecoder;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
+import keel.core.state.OverlayState;
 import keel.storage.disk.LocalDisk;
 
 /**
@@ -32,25 +36,33 @@ final class TransferSizeBenchmark {
   public static void main(String[] arguments) throws IOException {
     TableStore store = Checkpoint.read(new LocalDisk(Path.of(arguments[0]))).store();
     TokenDictionary dictionary = LiveChunks.createDictionary(store.liveTables().getLast());
+    System.out.printf("dictionary: %d bytes%n", Compression.compress(dictionary.getList()).length);
+    measureRecords("all", store, dictionary, _ -> true);
+    measureRecords(
+        "not pinned",
+        store,
+        dictionary,
+        record -> !NodeDecoder.hasState(new ByteReader(record.bytes()), OverlayState.PINNED));
+  }
+
+  private static void measureRecords(
+      String name, TableStore store, TokenDictionary dictionary, Predicate<NodeRecord> filter) {
     TransferSizeBenchmark benchmark = new TransferSizeBenchmark();
     ColumnSet columns = new ColumnSet();
     long recordCount = 0;
-    long byRecordBytes = 0;
-    for (Iterator<NodeRecord> records = store.scanRecords(false).toIterator();
-        records.hasNext(); ) {
+    Iterator<NodeRecord> records = store.scanRecords(false).toIterator();
+    while (records.hasNext()) {
       List<NodeRecord> chunk = readChunk(records);
+      chunk.removeIf(filter.negate());
       recordCount += chunk.size();
-      byRecordBytes += CompressedRecords.encode(chunk).length;
       RecordColumns.encodeRecords(RecordScan.fromIterator(chunk.iterator()), dictionary, columns);
       benchmark.columnIndex = 0;
       columns.forEachColumn(benchmark::addColumn);
     }
-    System.out.printf(
-        "%d records; %d bytes in the memory area's format%n", recordCount, byRecordBytes);
-    System.out.printf("dictionary: %d bytes%n", Compression.compress(dictionary.getList()).length);
+    System.out.printf("%s: %d records%n", name, recordCount);
     for (int group = 0; group < GROUPS.size(); group++) {
       System.out.printf(
-          "%s: %d bytes, entropy %.0f%n",
+          "  %s: %d bytes, entropy %.0f%n",
           GROUPS.get(group), benchmark.sentBytes[group], benchmark.entropyBytes[group]);
     }
   }

@@ -14,6 +14,9 @@ final class FieldCopier {
 
   private static final int CACHE_MISS = 255;
 
+  /** A timestamp is milliseconds times 1,000 plus a small count, and is stored times 2. */
+  private static final int STORED_MILLISECOND = 2000;
+
   private final boolean isEncoding;
   private final BitStream bits;
   private final IdModel ids;
@@ -124,19 +127,30 @@ final class FieldCopier {
     return value;
   }
 
-  /** Copies a varint whose unit is mostly {@code unit}, as its distance from {@code prediction}. */
-  long copyScaledVarint(Column column, Column remainders, long prediction, int unit) {
-    long value;
+  /**
+   * Copies a stored timestamp. Its symbol is 0 for none, 1 for {@code prediction}, or else 2 plus
+   * the distance from that in milliseconds, which the count within the millisecond follows.
+   */
+  long copyTimestamp(Column column, Column remainders, long prediction) {
+    long predictedMillis = prediction / STORED_MILLISECOND;
     if (isEncoding) {
-      value = record.readVarint();
-      bits.writeNumber(
-          column, NodeEncoder.encodeZigzag(Math.floorDiv(value, unit) - prediction / unit));
-      bits.writeNumber(remainders, Math.floorMod(value, unit));
-    } else {
-      long quotient = prediction / unit + EntryDecoder.decodeZigzag(bits.readNumber(column));
-      value = quotient * unit + bits.readNumber(remainders);
-      record.writeVarint(value);
+      long value = record.readVarint();
+      if (value == 0 || value == prediction) {
+        column.writeByte(value == 0 ? 0 : 1);
+      } else {
+        long millis = Math.floorDiv(value, STORED_MILLISECOND);
+        bits.writeNumber(column, 2 + NodeEncoder.encodeZigzag(millis - predictedMillis));
+        bits.writeNumber(remainders, value - millis * STORED_MILLISECOND);
+      }
+      return value;
     }
+    long code = bits.readNumber(column);
+    long value = code * prediction;
+    if (code >= 2) {
+      long millis = predictedMillis + EntryDecoder.decodeZigzag(code - 2);
+      value = millis * STORED_MILLISECOND + bits.readNumber(remainders);
+    }
+    record.writeVarint(value);
     return value;
   }
 

@@ -15,12 +15,9 @@ final class NodeTranscoder {
   private static final int CHILD_WINDOW = 1 << 12;
 
   /** The ids of one site that differ only in these low bits were spent at about the same time. */
-  private static final int TIMESTAMP_RANGE_BITS = 16;
+  private static final int TIMESTAMP_RANGE_BITS = 18;
 
   private static final int TIMESTAMP_SLOT_COUNT = 1 << 10;
-
-  /** A timestamp is milliseconds times 1,000 plus a small count, and is stored times 2. */
-  private static final int STORED_MILLISECOND = 2000;
 
   /** The columns of one kind of order key. */
   private record KeyColumns(
@@ -41,6 +38,7 @@ final class NodeTranscoder {
   private final Column types;
   private final Column families;
   private final Column entryCounts;
+  private final Column movedEntryCounts;
   private final Column entryKinds;
   private final Column entryIds;
   private final Column timestamps;
@@ -79,6 +77,7 @@ final class NodeTranscoder {
     types = set.nextColumn();
     families = set.nextColumn();
     entryCounts = set.nextColumn();
+    movedEntryCounts = set.nextColumn();
     entryKinds = set.nextColumn();
     entryIds = set.nextColumn();
     timestamps = set.nextColumn();
@@ -119,7 +118,9 @@ final class NodeTranscoder {
     boolean hasRuns = (flags & NodeEncoder.HAS_RUNS) != 0;
     long changeCount = hasRuns ? fields.copyVarint(changeCounts) : 0;
     long entryId = id;
-    for (long count = fields.copyVarint(entryCounts); count > 0; count--) {
+    for (long count = fields.copyVarint(isUnmoved ? entryCounts : movedEntryCounts);
+        count > 0;
+        count--) {
       entryId = copyEntry(id, entryId);
     }
     if (!isUnmoved) {
@@ -224,9 +225,11 @@ final class NodeTranscoder {
     long range = id >>> TIMESTAMP_RANGE_BITS;
     int slot = (int) Hashes.mix(range) & (TIMESTAMP_SLOT_COUNT - 1);
     long prediction = timestampRanges[slot] == range ? recentTimestamps[slot] : 0;
-    recentTimestamps[slot] =
-        fields.copyScaledVarint(timestamps, timestampRemainders, prediction, STORED_MILLISECOND);
-    timestampRanges[slot] = range;
+    long timestamp = fields.copyTimestamp(timestamps, timestampRemainders, prediction);
+    if (timestamp != 0) {
+      recentTimestamps[slot] = timestamp;
+      timestampRanges[slot] = range;
+    }
   }
 
   /** See {@link EntryEncoder#writeKey}. */
