@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.Id;
@@ -14,7 +15,7 @@ import keel.storage.disk.Disk;
 final class ArchiveFile implements EditSegment.Blocks {
   /** Receives a pair of the node index. */
   interface PairConsumer {
-    void accept(int fingerprint, int block);
+    void accept(int fingerprint, int slice);
   }
 
   private final BlockFile file;
@@ -60,8 +61,32 @@ final class ArchiveFile implements EditSegment.Blocks {
   }
 
   @Override
-  public BitSet findBlocks(Disk disk, List<Id> nodes) throws IOException {
-    BitSet blocks = new BitSet();
+  public void forEachEditOfNodes(Disk disk, List<Id> nodes, Consumer<Edit> consumer)
+      throws IOException {
+    BitSet slices = findSlices(disk, nodes);
+    for (int slice = slices.nextSetBit(0); slice >= 0; ) {
+      int block = slice / ArchiveWriter.SLICE_COUNT;
+      byte[] frame = file.readBlock(disk, block);
+      Failures.decode(file.getName(), () -> parseSlices(frame, block, slices)).forEach(consumer);
+      slice = slices.nextSetBit(ArchiveWriter.getSlice(block + 1, 0));
+    }
+  }
+
+  private static List<Edit> parseSlices(byte[] frame, int block, BitSet slices) {
+    List<Edit> edits = new ArrayList<>();
+    for (ByteReader reader = new ByteReader(Compression.decompress(frame));
+        reader.hasRemaining(); ) {
+      if (slices.get(ArchiveWriter.getSlice(block, reader.getPosition()))) {
+        edits.add(Edit.parse(Encodings.readField(reader)));
+      } else {
+        reader.advance(reader.readCount());
+      }
+    }
+    return edits;
+  }
+
+  private BitSet findSlices(Disk disk, List<Id> nodes) throws IOException {
+    BitSet slices = new BitSet();
     for (Id node : nodes) {
       int target = NodeFingerprints.computeFingerprint(node);
       for (int index = 0;
@@ -71,15 +96,15 @@ final class ArchiveFile implements EditSegment.Blocks {
           readPairs(
               disk,
               index,
-              (fingerprint, block) -> {
+              (fingerprint, slice) -> {
                 if (fingerprint == target) {
-                  blocks.set(block);
+                  slices.set(slice);
                 }
               });
         }
       }
     }
-    return blocks;
+    return slices;
   }
 
   int getMaxPairCount() {
@@ -101,7 +126,7 @@ final class ArchiveFile implements EditSegment.Blocks {
     ByteReader reader = new ByteReader(file.readBlock(disk, editBlockCount + 1 + index));
     for (int fingerprint = firstFingerprints[index]; reader.hasRemaining(); ) {
       fingerprint += reader.readInt(Integer.MAX_VALUE - fingerprint);
-      consumer.accept(fingerprint, reader.readInt(editBlockCount - 1));
+      consumer.accept(fingerprint, reader.readInt(ArchiveWriter.getSlice(editBlockCount, 0) - 1));
     }
   }
 

@@ -16,12 +16,13 @@ import keel.storage.disk.Disk;
  * <p>Layout: a {@link BlockFileWriter} file. First come the edit blocks, each a Zstandard frame of
  * length-prefixed edits. One frame with the length-prefixed {@link SiteRanges} of each edit block
  * follows. The remaining blocks are the node index: pairs of a {@link NodeFingerprints fingerprint}
- * (as the difference from the previous one) and an edit block that names the node, in ascending
- * order. The metadata holds the number of edit blocks, the length-prefixed ranges of the whole
- * file, and the first fingerprint of each index block.
+ * (as the difference from the previous one) and a {@link #getSlice slice} that names the node, in
+ * ascending order. The metadata holds the number of edit blocks, the length-prefixed ranges of the
+ * whole file, and the first fingerprint of each index block.
  */
 final class ArchiveWriter implements AutoCloseable {
   private static final int EDIT_BLOCK_BYTES = 128 << 10;
+  static final int SLICE_COUNT = 64;
   static final int INDEX_BLOCK_PAIR_COUNT = 2048;
 
   private final Disk disk;
@@ -30,7 +31,7 @@ final class ArchiveWriter implements AutoCloseable {
   private final ByteWriter summaries = new ByteWriter(256);
   private final SiteRanges ranges = new SiteRanges();
 
-  /** Each element is a fingerprint in the high half and a block index in the low half. */
+  /** Each element is a fingerprint in the high half and a slice in the low half. */
   private final LongArrayList pairs = new LongArrayList();
 
   private int blockCount;
@@ -41,18 +42,34 @@ final class ArchiveWriter implements AutoCloseable {
     file = new BlockFileWriter(disk, name + FileNames.TEMPORARY_SUFFIX, FileFormat.EDIT_SEGMENT);
   }
 
+  /**
+   * Returns the number of the slice with the edit that starts at {@code offset} of {@code block}. A
+   * reader decompresses a whole block, but decodes only the slices that the node index names.
+   */
+  static int getSlice(int block, int offset) {
+    return block * SLICE_COUNT
+        + Math.min(offset / (EDIT_BLOCK_BYTES / SLICE_COUNT), SLICE_COUNT - 1);
+  }
+
   void addEdits(List<Edit> edits) throws IOException {
     for (int start = 0, end; start < edits.size(); start = end) {
       end = Encodings.findRunEnd(edits, start, EDIT_BLOCK_BYTES);
       List<Edit> run = edits.subList(start, end);
       ByteWriter block = new ByteWriter(Encodings.estimateFieldBytes(run));
       SiteRanges summary = new SiteRanges();
-      for (Edit edit : run) {
-        Encodings.writeField(block, edit.bytes());
-        summary.addEdit(edit);
-      }
-      for (int fingerprint : NodeFingerprints.collectFingerprints(run)) {
-        addPair(fingerprint, blockCount);
+      int sliceStart = 0;
+      int slice = getSlice(blockCount, 0);
+      for (int index = 0; index < run.size(); index++) {
+        Encodings.writeField(block, run.get(index).bytes());
+        summary.addEdit(run.get(index));
+        if (index + 1 == run.size() || getSlice(blockCount, block.size()) != slice) {
+          for (int fingerprint :
+              NodeFingerprints.collectFingerprints(run.subList(sliceStart, index + 1))) {
+            addPair(fingerprint, slice);
+          }
+          sliceStart = index + 1;
+          slice = getSlice(blockCount, block.size());
+        }
       }
       addBlock(Compression.compress(block.toByteArray()), summary.encode());
     }
@@ -69,12 +86,12 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   private void addFile(ArchiveFile source) throws IOException {
-    int firstBlock = blockCount;
+    int firstSlice = getSlice(blockCount, 0);
     List<byte[]> sourceSummaries = source.readSummaries(disk);
     for (int index = 0; index < sourceSummaries.size(); index++) {
       addBlock(source.readFrame(disk, index), sourceSummaries.get(index));
     }
-    source.forEachPair(disk, (fingerprint, block) -> addPair(fingerprint, firstBlock + block));
+    source.forEachPair(disk, (fingerprint, slice) -> addPair(fingerprint, firstSlice + slice));
   }
 
   /** Makes the file appear under its name, atomically and durably. */
@@ -117,7 +134,7 @@ final class ArchiveWriter implements AutoCloseable {
     blockCount++;
   }
 
-  private void addPair(int fingerprint, int block) {
-    pairs.add((long) fingerprint << Integer.SIZE | block);
+  private void addPair(int fingerprint, int slice) {
+    pairs.add((long) fingerprint << Integer.SIZE | slice);
   }
 }

@@ -1,8 +1,8 @@
 package keel.storage;
 
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.storage.disk.Disk;
@@ -32,8 +32,8 @@ interface EditSegment {
     /** Returns the encoded {@link SiteRanges} of each block. */
     List<byte[]> readSummaries(Disk disk) throws IOException;
 
-    /** Returns at least the blocks with an edit that names one of {@code nodes}. */
-    BitSet findBlocks(Disk disk, List<Id> nodes) throws IOException;
+    /** Reports, in stored order, at least the edits that name one of {@code nodes}. */
+    void forEachEditOfNodes(Disk disk, List<Id> nodes, Consumer<Edit> consumer) throws IOException;
 
     List<Edit> readBlock(Disk disk, int index) throws IOException;
   }

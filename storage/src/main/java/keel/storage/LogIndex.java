@@ -2,8 +2,8 @@ package keel.storage;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.storage.disk.Disk;
@@ -40,10 +40,11 @@ final class LogIndex {
 
     /** A log is short, and has no node index. */
     @Override
-    public BitSet findBlocks(Disk disk, List<Id> nodes) {
-      BitSet all = new BitSet();
-      all.set(0, summaries.size());
-      return all;
+    public void forEachEditOfNodes(Disk disk, List<Id> nodes, Consumer<Edit> consumer)
+        throws IOException {
+      for (int index = 0; index < summaries.size(); index++) {
+        readBlock(disk, index).forEach(consumer);
+      }
     }
 
     @Override

@@ -2,7 +2,6 @@ package keel.storage;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -58,11 +57,18 @@ public final class StoredEdits {
    */
   public void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer) {
     SiteRanges reported = new SiteRanges();
+    Consumer<Edit> reportOnce =
+        edit -> {
+          if (edit.lastCounter() > reported.getLastCounter(edit.site())) {
+            reported.addEdit(edit);
+            consumer.accept(edit);
+          }
+        };
     runRelocating(
         () -> {
           for (EditSegment segment : segments) {
             if (segment.first().sequence() > gapSequence) {
-              reportEdits(segment.openBlocks(disk), nodes, reported, consumer);
+              segment.openBlocks(disk).forEachEditOfNodes(disk, nodes, reportOnce);
             } else if (segment.last().sequence() > gapSequence) {
               throw new ArchiveUnavailableException("old edits arrived during the search; retry");
             }
@@ -81,20 +87,6 @@ public final class StoredEdits {
               remaining.subSet(new Id(edit.site(), edit.firstCounter()), true, edit.getId(), true);
           included.forEach(id -> found.put(id, edit));
           included.clear();
-        }
-      }
-    }
-  }
-
-  private void reportEdits(
-      EditSegment.Blocks blocks, List<Id> nodes, SiteRanges reported, Consumer<Edit> consumer)
-      throws IOException {
-    BitSet indexes = blocks.findBlocks(disk, nodes);
-    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-      for (Edit edit : blocks.readBlock(disk, index)) {
-        if (edit.lastCounter() > reported.getLastCounter(edit.site())) {
-          reported.addEdit(edit);
-          consumer.accept(edit);
         }
       }
     }

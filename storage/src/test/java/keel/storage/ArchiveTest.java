@@ -62,6 +62,23 @@ class ArchiveTest {
   }
 
   @Test
+  void decodesOnlyTheSlicesOfABlockThatNameNode() {
+    Id chapter = getChapter(replica, 2);
+    List<Id> expected = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      for (int count = 0; count < 500; count++) {
+        var _ = submitInsert(replica, "text".repeat(10), null);
+      }
+      expected.add(save(runtime, replica, new Operation.Relabel(chapter, "L" + index)).edit());
+    }
+    runtime.await(replica.writeCheckpoint());
+    saveCheckpoints(replica, 20); // The file is merged with others.
+    List<Id> reported = new ArrayList<>();
+    replica.getStoredEdits().forEachEditOfNodes(List.of(chapter), e -> reported.add(e.getId()));
+    assertThat(reported).containsSubsequence(expected).hasSizeLessThan(200);
+  }
+
+  @Test
   void readsOnlyTheBlocksThatNameNode() {
     Id chapter = getChapter(replica, 2);
     List<Id> expected = new ArrayList<>();

@@ -12,7 +12,7 @@ import keel.core.state.StepSink;
 
 /**
  * Short hashes of node ids, by which the edit archive indexes its blocks. They are stored, so the
- * function is part of that format. A collision only makes a reader decode one more block.
+ * function is part of that format. A collision only makes a reader decode more edits.
  */
 public final class NodeFingerprints implements StepSink {
   private static final int BIT_COUNT = 28;
