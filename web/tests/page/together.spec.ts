@@ -309,3 +309,20 @@ test("a warning inserted between paragraphs that someone joins is a conflict", a
   await expectTexts(page, ["Intro", "Hot", TEXT]);
   await expect(page.locator("[data-action=review]")).toHaveCount(0);
 });
+
+test("the empty paragraph between two equal splits is a conflict", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const peers = await startPeers(MANUAL);
+  const node = await peers[0].findNodeId(TEXT);
+  const page = await openEditor(peers[0], "Ann", node);
+  await peers[1].api.setOnline(false);
+  for (const peer of peers.slice(0, 2))
+    await peer.submitEdit("Bo", { op: "splitText", node, offset: 7 });
+  await peers[1].api.setOnline(true);
+  await expectTexts(page, ["Intro", "Torque ", "", "the bolts"]);
+  await page.locator("[data-action=review]").click();
+  await page.getByRole("button", { name: "Delete the empty paragraph" }).click();
+  await expectTexts(page, ["Intro", "Torque ", "the bolts"]);
+});

@@ -12,7 +12,7 @@ const CONFLICT_NAMES: Record<ConflictKind, string> = {
   concurrent_attribute: "Property set twice",
   concurrent_move: "Moved twice",
   rejected_move: "Move not applied",
-  concurrent_split: "Split while moved or deleted",
+  concurrent_split: "Split while rearranged",
   concurrent_join: "Joined while rearranged",
   moved_while_deleted: "Moved while deleted",
   edited_while_deleted: "Edited while deleted",

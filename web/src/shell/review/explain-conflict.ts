@@ -110,6 +110,18 @@ export function explainConflict(
         resolutions: [{ label: "Keep it here", operations: [] }],
       };
     case "concurrent_split":
+      if (sides.every(({ action }) => action === "split")) {
+        const operations: Operation[] = [{ op: "delete", node: sides[0]!.target! }];
+        return {
+          headline: "Split twice at the same point",
+          outcome: `That left an empty ${thing} after this one.`,
+          sides: sides.map(() => ({ deed: "split it" })),
+          resolutions: [
+            { label: `Delete the empty ${thing}`, operations },
+            { label: "Keep as it is", operations: [] },
+          ],
+        };
+      }
       return {
         headline: `Split while it was ${deletedNode === null ? "moved" : "deleted"}`,
         outcome: "Check that both halves are where they belong.",

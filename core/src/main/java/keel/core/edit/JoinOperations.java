@@ -1,5 +1,7 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
@@ -87,8 +89,10 @@ final class JoinOperations {
     moveChildren(node, target);
     NodeText text = NodeText.of(nodes, target);
     insertJoin(node, moves.deleteNode(node), text);
+    LongSet members = new LongOpenHashSet();
+    text.segments().forEach(segment -> members.add(segment.member().id));
     for (Entry.JoinMarker marker : target.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
-      if (text.findSegment(marker.member()) < 0) {
+      if (!members.contains(marker.member())) {
         edit.removeEntry(target.id, marker.id());
       }
     }

@@ -3,6 +3,7 @@ package keel.core.history;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -46,6 +47,7 @@ public final class NodeHistory {
   private final Version version;
   private final SiteTable sites;
   private final LongSet sourceIds = new LongLinkedOpenHashSet();
+  private final LongSet joinedIds = new LongLinkedOpenHashSet();
   private final NodeTable replayed;
   private final StepSink sink;
   private @Nullable NodeVersion latest;
@@ -88,7 +90,7 @@ public final class NodeHistory {
     replayed.commit();
     Node node = replayed.findNode(currentNode.id);
     Node family = replayed.findNode(currentNode.textFamily);
-    if (node == null || family == null) {
+    if (node == null || family == null || hasMissingJoinedNode()) {
       return null;
     }
     NodeText shown = NodeText.of(replayed, node);
@@ -145,6 +147,11 @@ public final class NodeHistory {
     return new Reversion(current, currentNode, earlier);
   }
 
+  /** Returns whether a replayed join names a node whose creation is in a gap of the history. */
+  private boolean hasMissingJoinedNode() {
+    return joinedIds.longStream().anyMatch(id -> replayed.findNode(id) == null);
+  }
+
   private static void addChange(Set<Change> changes, Change change, Object before, Object after) {
     if (!Objects.equals(before, after)) {
       changes.add(change);
@@ -172,6 +179,10 @@ public final class NodeHistory {
     @Override
     public void insertEntry(long nodeId, Entry entry) {
       Node node = touchNode(nodeId);
+      if (node != null && entry instanceof Entry.Join join) {
+        joinedIds.addAll(
+            LongList.of(join.member(), join.family(), current.getNode(join.member()).textFamily));
+      }
       if (node != null && entry.kind() != EntryKind.WORD_CHANGE) { // No version shows them.
         node.insertEntry(~Arrays.binarySearch(node.getEntries(), entry, order), entry);
       }

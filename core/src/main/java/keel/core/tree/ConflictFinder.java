@@ -212,12 +212,7 @@ public final class ConflictFinder {
               && node.state != NodeState.LIVE
               && !Deletions.covers(node, marker.id());
       if (missedMove || missedDelete) {
-        sides.add(
-            new Conflict.Side(
-                Conflict.Action.SPLIT,
-                sites.unpack(marker.id()),
-                null,
-                sites.unpack(marker.sibling())));
+        sides.add(createSplitSide(marker));
       }
       wasMoved |= missedMove;
       wasDeleted |= missedDelete;
@@ -230,7 +225,38 @@ public final class ConflictFinder {
     }
     if (!sides.isEmpty()) {
       addConflict(Conflict.Kind.CONCURRENT_SPLIT, sides);
+    } else {
+      addEqualSplitConflict();
     }
+  }
+
+  /**
+   * Two splits at one offset leave an empty part between them, which nobody asked for. A split
+   * removes the markers that it saw, so those of one node are concurrent.
+   */
+  private void addEqualSplitConflict() {
+    List<Entry.SplitMarker> markers = node.getList(EntryKind.SPLIT);
+    for (Entry.SplitMarker first : markers.size() > 1 ? markers : List.<Entry.SplitMarker>of()) {
+      Node part = nodes.findVisibleNode(first.sibling());
+      if (part == null
+          || part.getChildCount() > 0
+          || !NodeText.of(nodes, part).getCharacters().isEmpty()) {
+        continue;
+      }
+      long nextMember = Joins.findNextMember(nodes.getTextFamily(part), part.id);
+      for (Entry.SplitMarker second : markers) {
+        if (second.sibling() == nextMember && nodes.findVisibleNode(nextMember) != null) {
+          addConflict(
+              Conflict.Kind.CONCURRENT_SPLIT,
+              List.of(createSplitSide(first), createSplitSide(second)));
+        }
+      }
+    }
+  }
+
+  private Conflict.Side createSplitSide(Entry.SplitMarker marker) {
+    return new Conflict.Side(
+        Conflict.Action.SPLIT, sites.unpack(marker.id()), null, sites.unpack(marker.sibling()));
   }
 
   /** The node survives a deletion of itself or of an ancestor, which did not see its move. */

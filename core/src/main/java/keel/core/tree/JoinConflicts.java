@@ -20,12 +20,14 @@ final class JoinConflicts {
   private final NodeSource nodes;
   private final SiteTable sites;
   private final Node host;
+  private final Joins resolver;
   private final Set<Conflict.Side> sides = new LinkedHashSet<>();
 
   private JoinConflicts(NodeSource nodes, Node host) {
     this.nodes = nodes;
     this.sites = nodes.sites;
     this.host = host;
+    resolver = new Joins(nodes);
   }
 
   /** Returns the sides of the one conflict about the joins in {@code text}, or none. */
@@ -45,7 +47,7 @@ final class JoinConflicts {
   }
 
   private void addCompetingJoins(Node member) {
-    List<Entry.Join> joins = Joins.listCandidates(nodes, member);
+    List<Entry.Join> joins = resolver.listCandidates(member);
     if (joins.stream().anyMatch(join -> !Joins.hasSameTarget(join, joins.getLast()))) {
       joins.reversed().forEach(join -> addJoinSide(join.id(), member));
     }

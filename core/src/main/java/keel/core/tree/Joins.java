@@ -1,5 +1,7 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -23,15 +25,20 @@ import org.jspecify.annotations.Nullable;
  * <p>The nodes and families that a join names are never archived, so no method needs the archive.
  */
 public final class Joins {
-  private Joins() {}
+  private final NodeSource nodes;
+  private final Long2ObjectMap<JoinIndex> indexes = new Long2ObjectOpenHashMap<>(2);
+
+  /** An instance serves one query, for which it indexes each family once. */
+  Joins(NodeSource nodes) {
+    this.nodes = nodes;
+  }
 
   /**
    * Returns the join in effect for {@code member}, or null. A concurrent move or deletion of the
    * member overrides its joins.
    */
   public static Entry.@Nullable Join findJoin(NodeSource nodes, Node member) {
-    List<Entry.Join> joins = listCandidates(nodes, member);
-    return joins.isEmpty() ? null : joins.getLast();
+    return mayBeJoined(nodes, member) ? new Joins(nodes).findJoin(member) : null;
   }
 
   /**
@@ -39,21 +46,13 @@ public final class Joins {
    * of concurrent joins, whose nodes are all deleted, it is the first node that is reached twice.
    */
   public static long findHost(NodeSource nodes, long member) {
-    LongSet visited = null;
-    long host = member;
-    for (Entry.Join join = findJoin(nodes, host); join != null; join = findJoin(nodes, host)) {
-      visited = visited == null ? new LongOpenHashSet() : visited;
-      if (!visited.add(host)) {
-        break;
-      }
-      host = findTarget(nodes.getNode(join.family()), join);
-    }
-    return host;
+    Node node = findRecord(nodes, member);
+    return node != null && mayBeJoined(nodes, node) ? new Joins(nodes).followJoins(member) : member;
   }
 
   /** Returns whether another node shows the text of {@code node}. */
   public static boolean isJoined(NodeSource nodes, Node node) {
-    return findJoin(nodes, node) != null && findHost(nodes, node.id) != node.id;
+    return mayBeJoined(nodes, node) && findHost(nodes, node.id) != node.id;
   }
 
   /** Returns whether a join, in effect or not, names {@code node} or its text family. */
@@ -94,19 +93,52 @@ public final class Joins {
     return index < members.size() ? members.getLong(index) : PackedIds.NONE;
   }
 
-  /** Returns the nodes that are joined directly to {@code member}, in their former order. */
-  static List<Node> listJoinedTo(NodeSource nodes, Node family, long member) {
-    List<Node> joined = new ArrayList<>();
-    long nextMember = findNextMember(family, member);
-    for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
-      if (join.family() == family.id && join.nextMember() == nextMember) {
-        Node node = findRecord(nodes, join.member());
-        Entry.Join effective = node == null ? null : findJoin(nodes, node);
-        if (effective != null
-            && hasSameTarget(effective, join)
-            && joined.stream().noneMatch(other -> other.id == join.member())) {
-          joined.add(node);
+  /** Returns the segment of {@code node}, and in preorder those of the nodes joined to it. */
+  List<NodeText.Segment> listSegments(Node node, Node textFamily) {
+    indexes.put(textFamily.id, new JoinIndex(textFamily));
+    List<NodeText.Segment> segments = new ArrayList<>();
+    for (List<Node> stack = new ArrayList<>(List.of(node)); !stack.isEmpty(); ) {
+      Node member = stack.removeLast();
+      TextSlice slice = getIndex(member.textFamily).getSlice(member.id, nodes.sites);
+      segments.add(new NodeText.Segment(member, slice));
+      for (Node joined : listJoinedTo(member).reversed()) {
+        if (joined.id != node.id) { // A node has one target, so only the first can repeat.
+          stack.add(joined);
         }
+      }
+    }
+    return segments;
+  }
+
+  /** Returns the joins of {@code member} that could be in effect; the last one is. */
+  List<Entry.Join> listCandidates(Node member) {
+    if (!isDeletedByItself(member)) {
+      return List.of();
+    }
+    List<Entry.Join> joins = new ArrayList<>(getIndex(member.textFamily).listJoinsOf(member.id));
+    joins.removeIf(join -> member.findEntry(join.markerId()) < 0);
+    for (Entry marker : member.getList(EntryKind.DELETE)) {
+      if (joins.stream().noneMatch(join -> join.markerId() == marker.id())) {
+        return List.of();
+      }
+    }
+    return joins;
+  }
+
+  static boolean hasSameTarget(Entry.Join first, Entry.Join second) {
+    return first.family() == second.family() && first.nextMember() == second.nextMember();
+  }
+
+  /** Returns the nodes that are joined directly to {@code target}, in their former order. */
+  private List<Node> listJoinedTo(Node target) {
+    List<Node> joined = new ArrayList<>(1);
+    for (Entry.Join join : getIndex(target.textFamily).listJoinsTo(target.id)) {
+      Node member = nodes.getNode(join.member());
+      Entry.Join effective = findJoin(member);
+      if (effective != null
+          && hasSameTarget(effective, join)
+          && joined.stream().noneMatch(other -> other.id == member.id)) {
+        joined.add(member);
       }
     }
     joined.sort(
@@ -115,39 +147,35 @@ public final class Joins {
     return joined;
   }
 
-  /** Returns the joins of {@code member} that could be in effect; the last one is. */
-  static List<Entry.Join> listCandidates(NodeSource nodes, Node member) {
-    if (member.state.isVisible() || !member.hasKind(EntryKind.DELETE)) {
-      return List.of();
-    }
-    List<Entry.Join> joins = new ArrayList<>();
-    LongSet markerIds = new LongOpenHashSet(0);
-    for (Entry.Join join : listFamilyJoins(nodes, member)) {
-      if (join.member() == member.id && member.findEntry(join.markerId()) >= 0) {
-        joins.add(join);
-        markerIds.add(join.markerId());
+  private long followJoins(long member) {
+    long host = member;
+    for (LongSet visited = new LongOpenHashSet(); visited.add(host); ) {
+      Node node = findRecord(nodes, host);
+      Entry.Join join = node == null ? null : findJoin(node);
+      if (join != null) {
+        host = getIndex(join.family()).getTarget(join);
       }
     }
-    return markerIds.size() == member.getList(EntryKind.DELETE).size()
-            && Deletions.isObserved(member, member)
-        ? joins
-        : List.of();
+    return host;
   }
 
-  static boolean hasSameTarget(Entry.Join first, Entry.Join second) {
-    return first.family() == second.family() && first.nextMember() == second.nextMember();
+  private Entry.@Nullable Join findJoin(Node member) {
+    List<Entry.Join> joins = listCandidates(member);
+    return joins.isEmpty() ? null : joins.getLast();
   }
 
-  /** Returns the member of {@code family} whose range {@code join} follows. */
-  static long findTarget(Node family, Entry.Join join) {
-    LongArrayList members = TextSlice.listMembers(family);
-    int index = members.indexOf(join.nextMember());
-    return members.getLong(index > 0 ? index - 1 : members.size() - 1);
+  private JoinIndex getIndex(long family) {
+    return indexes.computeIfAbsent(family, _ -> new JoinIndex(nodes.getNode(family)));
   }
 
-  private static Entry.@Nullable Join findJoin(NodeSource nodes, long id) {
-    Node member = findRecord(nodes, id);
-    return member == null ? null : findJoin(nodes, member);
+  private static boolean mayBeJoined(NodeSource nodes, Node member) {
+    return isDeletedByItself(member) && hasJoinInFamily(nodes, member);
+  }
+
+  private static boolean isDeletedByItself(Node member) {
+    return !member.state.isVisible()
+        && member.hasKind(EntryKind.DELETE)
+        && Deletions.isObserved(member, member);
   }
 
   private static List<Entry.Join> listFamilyJoins(NodeSource nodes, Node node) {

@@ -31,23 +31,10 @@ public record NodeText(List<Segment> segments) {
 
   /** As above, for a caller that has loaded the text family of {@code node}. */
   public static NodeText of(NodeSource nodes, Node node, Node textFamily) {
-    Segment own = new Segment(node, TextSlice.of(textFamily, node.id, nodes.sites));
-    if (!textFamily.hasKind(EntryKind.JOIN)) {
-      return new NodeText(List.of(own));
-    }
-    List<Segment> segments = new ArrayList<>();
-    List<Segment> stack = new ArrayList<>(List.of(own));
-    while (!stack.isEmpty()) {
-      Segment segment = stack.removeLast();
-      segments.add(segment);
-      Node family = segment.slice().family();
-      for (Node joined : Joins.listJoinedTo(nodes, family, segment.member().id).reversed()) {
-        if (joined.id != node.id) { // A node has one target, so only the first can repeat.
-          stack.add(new Segment(joined, TextSlice.of(nodes, joined)));
-        }
-      }
-    }
-    return new NodeText(segments);
+    return new NodeText(
+        textFamily.hasKind(EntryKind.JOIN)
+            ? new Joins(nodes).listSegments(node, textFamily)
+            : List.of(new Segment(node, TextSlice.of(textFamily, node.id, nodes.sites))));
   }
 
   public Node getNode() {

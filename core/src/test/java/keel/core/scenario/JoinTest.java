@@ -106,6 +106,23 @@ class JoinTest {
   }
 
   @Test
+  void emptyPartBetweenTwoEqualSplitsIsAConflictUntilItIsDeleted() {
+    Scenario.parseTree("P(q'Set 50 Nm. ')")
+        .editOffline(peer -> peer.splitText("q", "50", "x"))
+        .editOffline(peer -> peer.splitText("q", "50", "y"))
+        .assertConvergesTo("P(q'Set ' x y'50 Nm. ')", "P(q'Set ' y x'50 Nm. ')")
+        .assertConflicts("concurrent_split:q")
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              Id empty = peer.document.listConflicts().getFirst().sides().getFirst().target();
+              assertThat(peer.document.getNode(empty).text()).isEmpty();
+              peer.apply(new Operation.Delete(empty));
+              assertThat(peer.describeConflicts()).isEmpty();
+            });
+  }
+
+  @Test
   void chainedJoinsGiveOneParagraphInAnyOrder() {
     String expected = "P(p'Open it. Set 50 Nm. Close it.')";
     Consumer<Peer> joinLast = peer -> peer.joinText("r", "q");
