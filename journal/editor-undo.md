@@ -5,7 +5,8 @@
 A randomized browser test on an imported S1000D module undid all its steps and compared the export with the original. A
 typed character had stayed, and an inline object had lost its markup. Both histories held a split that had been undone.
 
-A boundary is never removed, so undoing a split copies the tail back. The undo of an earlier edit must then act on the copy.
+A boundary is never removed, so undoing a split copied the tail back, until [joins](#joining-instead-of-copying) replaced that.
+The undo of an earlier edit had to act on the copy.
 `UndoPropertiesTest` checks that: one author makes up to 27 replacements, objects, splits, undos and redos in four characters,
 and every undo must return exactly to the earlier state. The simplest failure was to select the end of a paragraph, press
 Enter and undo. The text came back in the deleted tail, where nobody saw it.
@@ -47,8 +48,6 @@ may be those of removed characters, and a join lost them.
 | Among marks with one extent, prefer the expected keys | 13 of 200,000 |
 | Skip joined text in the remainders of a removed mark; move every mark that overlaps the tail | 0 of 200,000 |
 
-To repeat both runs: `mvn -pl core test -Dtest=UndoPropertiesTest -Dkeel.undoSeedCount=200000`.
-
 ## Undo out of order
 
 Two peers that undid their edits in any order found two more cases.
@@ -60,10 +59,11 @@ Two peers that undid their edits in any order found two more cases.
 
 These histories have no expected text, so they were checked for convergence and errors only.
 
-## Removing the boundary
+## Joining instead of copying
 
-Removing the boundary instead would make all of this unnecessary. It was not tried, because the merge rules and their proof
-assume that boundaries stay.
+Undoing a split is now a [join](paragraph-join.md), which keeps every key. All the steps above became unnecessary and were
+deleted, with the refusal. The generator gained joins, inserted paragraphs, restarts and a check that one author never gets
+a conflict. To run it longer: `mvn -pl core test -Dtest=UndoPropertiesTest -Dkeel.undoSeedCount=200000`.
 
 ## Table commands
 
@@ -72,10 +72,31 @@ every original row then moved one column to the left. Pins are now edits of thei
 
 ## After a restart
 
-The peer's inverses are in memory. Two ways to keep undo were considered, and neither was built.
+Inverses were closures over one process's site table, so a restart or an installed checkpoint ended undo, and so did 2,000
+keystrokes.
 
-- The browser knows the identities of what it typed, so it could remove that. But it could restore deleted text only as new
-  characters, and two people who undo one deletion would get it twice.
-- The peer could derive inverses from the log. A checkpoint from another peer replaces the state that they need.
+| Option | Verdict |
+| --- | --- |
+| The browser removes what it typed | It could restore deleted text only as new characters, so two undos of one deletion would double it. |
+| Derive inverses from the log | A checkpoint from another peer replaces the state that they need. |
+| Give the inverse to the client | It holds order keys, so it would need a signature, and a retry would have to return it too. |
+| A file of its own | Another write for each save, and it could lose the newest step at a power loss. |
+| **Encode it with the reply to the idempotency key** | Chosen. It is in the edit's own log record, and the reply tables already survive checkpoints, expire and stay off the heap. |
 
-The editor undoes the steps since the restart, and then says that undo ends there and drops the older steps.
+Restarts in the property test exposed an older fault. Two marks by different sites counted as one if they showed the same
+characters, which all emptied marks do. Deleting text that two people had formatted, and undoing that, lost a mark. They now
+count as one only with equal keys and different devices.
+
+Longer reach made two more wrong reversions likely. Undoing an insert deleted what others had since typed into the node, and
+undoing a delete restored a node that someone else had restored and deleted again. Both now leave the node alone. Deleting
+only the author's part of a subtree was rejected, because it would shift the cells of a table.
+
+## Keys before the result
+
+The page cannot predict an undo, so a key that followed Ctrl+Z at once acted on the old text: typing did not replace the
+restored selection, and Backspace removed the wrong character. The random browser test had to wait after each undo.
+
+A prediction from snapshots would fail for table commands and after others' edits, so input would have to wait in those cases
+anyway. A synchronous request would order all input natively, but would hang the tab on a paused peer. Input is therefore kept
+and run on the result. The browser's own action cannot be deferred, so caret and deletion keys are repeated with
+`Selection.modify`. The wait ends if the peer is down or silent for 5 seconds, because kept input is neither shown nor stored.

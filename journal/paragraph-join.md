@@ -1,0 +1,61 @@
+# Joining paragraphs
+
+## Problem
+
+Backspace at the start of a paragraph copied its text to the previous one and deleted it. Two engineers who did that
+while apart got the text twice, with no conflict. Reading the code showed worse neighbours. A word that one engineer
+deleted came back through the other's copy, also silently. Concurrent typing stayed behind in the deleted paragraph.
+Undoing a split was the same copy.
+
+## Options
+
+Only the last was built. The others were rejected by working through the cases of [Merge rules](../docs/merge-rules.md#joins).
+
+| Option | Why not |
+| --- | --- |
+| Derive the copy's keys from the source, so that equal joins coincide | A character is shown while any copy exists, and an edit removes only the copies that it has seen. If both join and one then changes `50` to `55`, the other's `0` survives. Chained joins in another order derive other keys, and concurrent typing is still left behind. |
+| The same, with equal ids for both copies | The proof needs every id to be spent once, and so does the merge of two states. |
+| Hide the later copy, or remove it by a repair edit | Its author's edits of the copy go with it. Peers that know different edits can remove both copies. |
+| Remove the boundary of a split | It covers only paragraphs of one family, with no deleted member between them. |
+| An attribute "continues the previous paragraph" | The merge is right, but the export, the search, the history and every client would each have to fold nodes. |
+| **Delete the node, and show its key range in the target** | Chosen. |
+
+## Design
+
+A join is a delete marker and a `Join` entry, which both text families hold. The tree code sees an ordinary deletion, so
+no theorem changed. The Lean `split` gained the family as an argument, and `View.lean` the composed text.
+
+- The entry names the boundary that *ends* the target's range, not a key. A key would let later typing, and then a split,
+  get behind it.
+- A join is in effect only while all delete markers of the node are joins and have seen its moves. That one rule decides
+  the races with delete, move and restore.
+- Only the last join in entry order counts, so no text has two hosts.
+- A node that is inserted between the two paragraphs ends up after the second one's text. For a warning before a step that
+  is dangerous, so it is a conflict. Later inserts take keys behind the joined node's old position, which tells them from
+  concurrent ones.
+
+The copies had needed about 500 lines that followed an earlier edit into them. Those are gone; see [undo](editor-undo.md).
+
+## What the random tests found
+
+| Failure | Fix |
+| --- | --- |
+| A node that had survived a concurrent delete still had that marker, so a join hid its text | The join first restores the node |
+| An undo restored a node between two paragraphs that the undo of a split had joined, which raised a conflict for a single author | A restore removes the join marker that it passes |
+| The memory area's listing differed between peers: it hid a joined node without *listed* children | It asks for all children |
+
+## Cost
+
+One paragraph of 1,000 characters is split at a random offset and joined again N times. The times are means of one run on
+two busy cores, for reading the revision and replacing a character.
+
+| N | Scanning the family's entries for each segment | With `JoinIndex` |
+| --- | --- | --- |
+| 0 | 28 µs | 27 µs |
+| 10 | 62 µs | 59 µs |
+| 100 | 422 µs | 261 µs |
+| 1,000 | 19,694 µs | 1,388 µs |
+
+A joined node's record is never archived. Archiving it with its host would need a rewrite of a whole chain whenever a
+concurrent join changes that host; a missed case would make visible text unreadable on a new peer. The editor deletes an
+empty paragraph instead of joining it, so Enter and Backspace at the end of a paragraph leave no such record.
