@@ -57,7 +57,8 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <!-- The first call of 1.6 takes 0.3 s of CPU time; see journal/history-restart.md. -->
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>com.fasterxml.woodstox</groupId>
