@@ -27,7 +27,7 @@ import keel.storage.DataDirectory;
  * makes each edit and another integrates it; both start from the same checkpoint.
  *
  * <pre>
- * table|nesting|parts DIR SIZE
+ * table|deleted-table|nesting|parts DIR SIZE
  * </pre>
  *
  * <p>SIZE is the number of rows, the depth, or the number of nodes in a part. The manual is created
@@ -36,6 +36,7 @@ import keel.storage.DataDirectory;
 public final class TreeBenchmark {
   private static final int EDIT_COUNT = 10_000;
   private static final int RETAINED_EDIT_COUNT = 50;
+  private static final int SPLIT_COUNT = 10;
   private static final int PART_COUNT = 8;
   private static final int PART_EDIT_COUNT = 48;
 
@@ -72,12 +73,15 @@ public final class TreeBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     if (arguments.length != 3) {
-      throw new IllegalArgumentException("expected: table|nesting|parts DIR SIZE");
+      throw new IllegalArgumentException("expected: table|deleted-table|nesting|parts DIR SIZE");
     }
     Path directory = Path.of(arguments[1]);
     int size = Integer.parseInt(arguments[2]);
     switch (arguments[0]) {
       case "table" -> new TreeBenchmark(directory, createTable(size)).timeTable();
+      case "deleted-table" ->
+          new TreeBenchmark(directory, createParent("set", List.of(createTable(size))))
+              .timeDeletedTable();
       case "nesting" -> new TreeBenchmark(directory, createNesting(size)).timeNesting();
       case "parts" -> new TreeBenchmark(directory, createParts(size)).timeParts();
       default -> throw new IllegalArgumentException("unknown shape " + arguments[0]);
@@ -112,6 +116,37 @@ public final class TreeBenchmark {
         "delete row of a retained table",
         RETAINED_EDIT_COUNT,
         _ -> new Operation.Delete(author.getChildren(table).getFirst()));
+  }
+
+  /** Splits a table, then inserts rows while the receiver has deleted it in a retained book. */
+  private void timeDeletedTable() {
+    Id book = author.getChildren(author.getRootId()).getFirst();
+    List<Id> rows = author.getChildren(author.getChildren(book).getFirst());
+    timeEdits(
+        "split after the first row",
+        SPLIT_COUNT,
+        index ->
+            new Operation.Split(author.getChildren(book).getLast(), rows.get(index + 1), null));
+    Id table = author.getChildren(book).getLast();
+    Edit move =
+        commitEdit(
+            author, new Operation.Move(author.getChildren(book).getFirst(), book, Position.FIRST));
+    List<Edit> deletes =
+        List.of(
+            commitEdit(receiver, new Operation.Delete(table)),
+            commitEdit(receiver, new Operation.Delete(book)));
+    receiver.integrate(List.of(move));
+    long[] nanos = new long[EDIT_COUNT / 20];
+    for (int index = 0; index < nanos.length; index++) {
+      nanos[index] =
+          timeIntegration(
+              commitEdit(
+                  author,
+                  new Operation.Insert(table, new Position.After(pickId(rows)), PARAGRAPH)));
+    }
+    author.integrate(deletes);
+    checkTreeHashes("inserts in a deleted table");
+    System.out.printf("insert row in a deleted table: remote %s%n", formatTimes(nanos));
   }
 
   private void timeNesting() {
@@ -160,10 +195,7 @@ public final class TreeBenchmark {
           commitEdit(
               receiver,
               new Operation.Move(receiver.getChildren(part).getLast(), part, Position.FIRST));
-      Edit delete = commitEdit(author, new Operation.Delete(part));
-      long startNanos = System.nanoTime();
-      receiver.integrate(List.of(delete));
-      nanos[index] = System.nanoTime() - startNanos;
+      nanos[index] = timeIntegration(commitEdit(author, new Operation.Delete(part)));
       author.integrate(List.of(move));
     }
     checkTreeHashes("racing deletes");
@@ -185,13 +217,18 @@ public final class TreeBenchmark {
       long startNanos = System.nanoTime();
       Edit edit = commitEdit(author, edited);
       localNanos[index] = System.nanoTime() - startNanos;
-      startNanos = System.nanoTime();
-      receiver.integrate(List.of(Edit.parse(edit.bytes())));
-      remoteNanos[index] = System.nanoTime() - startNanos;
+      remoteNanos[index] = timeIntegration(edit);
     }
     checkTreeHashes(name);
     System.out.printf(
         "%s: local %s; remote %s%n", name, formatTimes(localNanos), formatTimes(remoteNanos));
+  }
+
+  /** Returns the nanoseconds that the receiver takes to parse and integrate {@code edit}. */
+  private long timeIntegration(Edit edit) {
+    long startNanos = System.nanoTime();
+    receiver.integrate(List.of(Edit.parse(edit.bytes())));
+    return System.nanoTime() - startNanos;
   }
 
   private void checkTreeHashes(String name) {

@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +59,12 @@ public final class Node {
 
   /** About the index of a visible child, where a search for one starts; not stored. */
   public int visibleChildHint;
+
+  /**
+   * At least the visible children of a retained node, or null if they are unknown; not stored.
+   * Copies of the node share the set, so no id is ever removed from it.
+   */
+  public @Nullable LongSet visibleChildCandidates;
 
   /** Whether the tree has yet to be brought in line with this node's entries; not stored. */
   public boolean isPending;
@@ -141,6 +148,7 @@ public final class Node {
     childKeys = source.childKeys;
     chunkedChildren = source.chunkedChildren;
     childCount = source.childCount;
+    visibleChildCandidates = source.visibleChildCandidates;
   }
 
   /** Returns the entries before the word changes, in {@link EntryOrder}; not to be modified. */

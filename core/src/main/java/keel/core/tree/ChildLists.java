@@ -1,6 +1,9 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import keel.core.NodeState;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
@@ -8,9 +11,13 @@ import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each listed node in the child list of its parent, in key order. */
 public final class ChildLists {
+  /** Finding one child by its key costs about as much as reading the state of this many. */
+  private static final int SEARCH_COST = 8;
+
   private final NodeTable nodes;
 
   ChildLists(NodeTable nodes) {
@@ -19,6 +26,11 @@ public final class ChildLists {
 
   /** Returns the visible children of a visible node, in order. */
   public static LongArrayList getVisibleChildren(NodeSource nodes, Node parent) {
+    LongSet candidates = parent.visibleChildCandidates;
+    if (candidates != null
+        && candidates.size() <= SEARCH_COST + parent.getChildCount() / SEARCH_COST) {
+      return selectVisibleChildren(nodes, parent, candidates);
+    }
     LongArrayList children = new LongArrayList(parent.getChildCount());
     for (int index = 0; index < parent.getChildCount(); index++) {
       // A live node lists no deleted child.
@@ -26,7 +38,33 @@ public final class ChildLists {
         children.add(parent.getChild(index));
       }
     }
+    if (parent.state == NodeState.RETAINED) {
+      parent.visibleChildCandidates = new LongOpenHashSet(children);
+    }
     return children;
+  }
+
+  private static LongArrayList selectVisibleChildren(
+      NodeSource nodes, Node parent, LongSet candidates) {
+    IntArrayList indexes = new IntArrayList();
+    for (long id : candidates.toLongArray()) {
+      int index = nodes.findVisibleNode(id) == null ? -1 : findChild(nodes, parent, id);
+      if (index >= 0) {
+        indexes.add(index);
+      }
+    }
+    return LongArrayList.toList(indexes.intStream().sorted().mapToLong(parent::getChild));
+  }
+
+  /**
+   * Keeps {@link Node#visibleChildCandidates} of the retained {@code parent} valid when a child may
+   * have appeared or disappeared. {@code visibleChild} is that child if it is visible.
+   */
+  static void onChildStateChanged(NodeTable nodes, Node parent, @Nullable Node visibleChild) {
+    nodes.touch(parent); // A set that is computed from now on does not hold after a rollback.
+    if (visibleChild != null && parent.visibleChildCandidates != null) {
+      parent.visibleChildCandidates.add(visibleChild.id);
+    }
   }
 
   /** Returns the key of a listed child, and keeps it in {@code parent} if it had to be read. */
@@ -90,14 +128,18 @@ public final class ChildLists {
     nodes.touch(owner);
     nodes.touch(member);
     int start = getRank(nodes, owner, key, PackedIds.NONE);
-    for (int index = start; index < owner.getChildCount(); index++) {
-      Node child = nodes.getNode(owner.getChild(index));
-      nodes.touch(child); // The executed form moves it.
-      member.insertChild(index - start, child.id, child.placement.key());
+    copyChildren(owner, start, owner.getChildCount(), member);
+    copyChildren(owner, 0, start, owner);
+  }
+
+  private static void copyChildren(Node source, int start, int end, Node target) {
+    long[] ids = new long[end - start];
+    int[][] keys = new int[ids.length][];
+    for (int index = 0; index < ids.length; index++) {
+      ids[index] = source.getChild(start + index);
+      keys[index] = source.findChildKey(start + index);
     }
-    while (owner.getChildCount() > start) {
-      owner.removeChild(owner.getChildCount() - 1);
-    }
+    target.setChildren(ids, keys);
   }
 
   /** Only a malformed edit repeats a key. The id then decides, so that peers still agree. */

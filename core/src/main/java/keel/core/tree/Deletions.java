@@ -75,6 +75,19 @@ final class Deletions {
   }
 
   /**
+   * Returns whether {@code reaching} ends with the last deletion of {@code reachingAncestor} or
+   * with one below that ancestor.
+   */
+  static boolean hasInnermost(Node[] reaching, Node[] reachingAncestor) {
+    for (int index = 0; index < reachingAncestor.length - 1 && reaching.length > 0; index++) {
+      if (reachingAncestor[index].id == reaching[reaching.length - 1].id) {
+        return false;
+      }
+    }
+    return reaching.length > 0;
+  }
+
+  /**
    * Returns whether the subtree of {@code root} is deleted whatever happens to its ancestors. Its
    * parent then need not list it, and a retained parent does not keep it in the live tier.
    */

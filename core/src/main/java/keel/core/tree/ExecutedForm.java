@@ -60,7 +60,9 @@ public final class ExecutedForm {
     ExecutedForm form = new ExecutedForm(nodes, revisions);
     // Loading a node with a pending state touches it. A deleted one needs no change of its own.
     nodes.pendingStates.listLiveNodes().forEach(nodes::getNode);
+    LongArrayList uncachedDeletes = form.collectChangedChildren();
     List<Node> touchedNodes = List.copyOf(nodes.getTouchedNodes());
+    uncachedDeletes.removeIf(id -> !nodes.pendingStates.contains(id));
     form.addArrivals(touchedNodes);
     for (Node node : touchedNodes) {
       Node old = NodeTable.getBefore(node);
@@ -68,28 +70,38 @@ public final class ExecutedForm {
         form.addTextChanges(old, node);
         if (old.state.isVisible() && node.state.isVisible()) {
           form.addValueChanges(old, node);
-          form.addUncachedDeletes(node);
         } else if (old.state.isVisible()
             && nodes.getNode(form.before.getOwner(old.placement).id).state.isVisible()) {
           form.changes.add(new TreeChange.Delete(nodes.sites.unpack(node.id)));
         }
       }
     }
+    uncachedDeletes.forEach(id -> form.changes.add(new TreeChange.Delete(nodes.sites.unpack(id))));
     return form.changes;
   }
 
-  /** Deletes the children of a retained node that lost their state without being touched. */
-  private void addUncachedDeletes(Node parent) {
-    for (int index = 0;
-        parent.state == NodeState.RETAINED
-            && !after.pendingStates.isEmpty()
-            && index < parent.getChildCount();
-        index++) {
-      long child = parent.getChild(index);
-      if (after.pendingStates.contains(child) && before.isVisible(child)) {
-        changes.add(new TreeChange.Delete(sites.unpack(child)));
+  /**
+   * Touches the children that a split has given a new parent. Returns the formerly visible children
+   * of the retained nodes, which may have been deleted without being touched.
+   */
+  private LongArrayList collectChangedChildren() {
+    LongArrayList formerChildren = new LongArrayList();
+    List<Node> touchedNodes = after.getTouchedNodes();
+    for (int index = 0; index < touchedNodes.size(); index++) {
+      Node node = touchedNodes.get(index);
+      Node old = NodeTable.getBefore(node);
+      if (old == null && node.childFamily != node.id) {
+        for (int child = 0; child < node.getChildCount(); child++) {
+          after.touch(after.getNode(node.getChild(child)));
+        }
+      } else if (old != null
+          && old.state.isVisible()
+          && node.state == NodeState.RETAINED
+          && !after.pendingStates.isEmpty()) {
+        formerChildren.addAll(ChildLists.getVisibleChildren(before, old));
       }
     }
+    return formerChildren;
   }
 
   private void addArrivals(List<Node> touchedNodes) {

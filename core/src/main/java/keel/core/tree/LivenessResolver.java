@@ -61,7 +61,7 @@ final class LivenessResolver {
       }
     }
     for (int index = 0; index < formerParents.size(); index++) {
-      updateAncestors(formerParents.get(index), false);
+      updateAncestors(formerParents.get(index), null);
     }
     pins.resolve(nonLiveNodes, toggledParents);
   }
@@ -81,8 +81,10 @@ final class LivenessResolver {
     } else if (isParentLive && !hasRevisitedNode) {
       updateSubtree(node, Deletions.NONE, tentativeStamp);
     } else {
-      updateSubtree(node, Deletions.findReaching(nodes, parent), finalStamp);
-      updateAncestors(parent, node.state.isVisible());
+      if (!updateSubtree(node, Deletions.findReaching(nodes, parent), finalStamp)) {
+        attachAncestors(parent);
+      }
+      updateAncestors(parent, node.state.isVisible() ? node : null);
     }
   }
 
@@ -94,9 +96,11 @@ final class LivenessResolver {
 
   /**
    * Makes each node that a deletion reaches deleted, then retains the ancestors of the visible
-   * nodes below them, up to {@code root}.
+   * nodes below them, up to {@code root}. Returns whether each node is reached by the innermost
+   * deletion of {@code reachingRootParent} or by one within the subtree.
    */
-  private void updateSubtree(Node root, Node[] reachingRootParent, int stamp) {
+  private boolean updateSubtree(Node root, Node[] reachingRootParent, int stamp) {
+    boolean isDeletedWithParent = true;
     List<Node> survivors = new ArrayList<>();
     List<Visit> stack = new ArrayList<>();
     stack.add(new Visit(root, reachingRootParent));
@@ -107,6 +111,7 @@ final class LivenessResolver {
         hasRevisitedNode |= node.visitStamp == tentativeStamp;
         node.visitStamp = stamp;
         Node[] reaching = Deletions.descend(visit.reachingParent(), node);
+        isDeletedWithParent &= Deletions.hasInnermost(reaching, reachingRootParent);
         if (updateNode(node, reaching)) {
           uncached.updateDescendants(node, reaching, stack);
         }
@@ -125,6 +130,7 @@ final class LivenessResolver {
         setState(node, NodeState.RETAINED);
       }
     }
+    return isDeletedWithParent;
   }
 
   /** Returns false if no deletion reached or reaches {@code node}, so nothing below it changes. */
@@ -149,19 +155,40 @@ final class LivenessResolver {
   }
 
   /**
-   * Updates {@code first} and its ancestors up to a live one, after one of its children changed.
+   * Lists {@code first} and its ancestors. A descendant may now be deleted only because of one of
+   * those, whose restoration must find it. A live ancestor does not end the walk, as it may be
+   * pending under a deleted one.
    */
-  private void updateAncestors(@Nullable Node first, boolean isFirstChildVisible) {
-    boolean isChildVisible = isFirstChildVisible;
+  private void attachAncestors(@Nullable Node first) {
+    for (Node node = first; node != null; node = nodes.getParent(node)) {
+      if (!node.isListed) {
+        childLists.attach(node);
+        nonLiveNodes.add(node);
+      }
+    }
+  }
+
+  /**
+   * Updates the states of {@code first} and its ancestors, after one of its children changed.
+   *
+   * @param changedChild that child if it is visible and still a child, otherwise null
+   */
+  private void updateAncestors(@Nullable Node first, @Nullable Node changedChild) {
+    Node visibleChild = changedChild;
     for (Node node = first;
         node != null && node.state != NodeState.LIVE;
         node = nodes.getParent(node)) {
-      isChildVisible =
-          isChildVisible || (node.state == NodeState.RETAINED && hasVisibleChild(node));
-      setState(node, isChildVisible ? NodeState.RETAINED : NodeState.DELETED);
-      // It may now be deleted only because of an ancestor, whose restoration must find it.
-      childLists.attach(node);
+      if (node.state == NodeState.RETAINED) {
+        ChildLists.onChildStateChanged(nodes, node, visibleChild);
+      }
+      boolean isRetained =
+          visibleChild != null || (node.state == NodeState.RETAINED && hasVisibleChild(node));
+      if (isRetained == (node.state == NodeState.RETAINED)) {
+        return;
+      }
+      setState(node, isRetained ? NodeState.RETAINED : NodeState.DELETED);
       nonLiveNodes.add(node);
+      visibleChild = isRetained ? node : null;
     }
   }
 
@@ -190,6 +217,7 @@ final class LivenessResolver {
     }
     node.state = state;
     node.isPinned = false;
+    node.visibleChildCandidates = null;
   }
 
   /** The tier of a family's record depends on its members, so it is written again with them. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MemoryNodeStore;
@@ -22,7 +23,9 @@ import org.junit.jupiter.api.Test;
 /** Compares a child list that is long enough to be chunked with a plain list. */
 class LongChildListTest {
   private static final NodeContent ROW = NodeContent.of("row", "", "");
+  private static final int MAX_READ_COUNT = 20;
 
+  private final AtomicInteger readCount = new AtomicInteger();
   private final Random random = new Random(1);
   private final Document author = Document.open(MemoryNodeStore.EMPTY, 0, random);
   private final Document receiver = Document.open(MemoryNodeStore.EMPTY, 1, random);
@@ -96,9 +99,7 @@ class LongChildListTest {
       if (step % 10 == 0) {
         Operation operation =
             step % 20 == 0 ? new Operation.Delete(table) : new Operation.Restore(table);
-        PendingEdit pending = receiver.prepareEdit("receiver", List.of(operation), 1);
-        pending.commit();
-        concurrentEdits.add(pending.getEdit());
+        concurrentEdits.add(commitOnReceiver(operation));
       }
       commitEdit(author.prepareEdit("author", operations, 1));
       installCheckpoint();
@@ -107,6 +108,70 @@ class LongChildListTest {
       assertThat(mirror.exportSubtree(root)).isEqualTo(Dumps.exportSubtree(author, root));
     }
     assertThat(receiver.getTreeHash()).isEqualTo(author.getTreeHash());
+  }
+
+  /** The search for a moved row reads siblings whose deletion is only a pending state. */
+  @Test
+  void editThatMovesRowsOutAndRetainsTheTableReportsEachDeletedRow() {
+    MirrorTree mirror = new MirrorTree();
+    author.setChangeListener(mirror);
+    Id table = createTable(0);
+    Id root = author.getRootId();
+    for (int index = 0; index <= Node.MAX_FLAT_CHILD_COUNT + 1; index++) {
+      applyOperation(new Operation.Insert(table, Position.LAST, ROW));
+    }
+    List<Id> rows = author.getChildren(table);
+    Edit concurrentEdit =
+        commitOnReceiver(
+            new Operation.Move(rows.get(100), root, Position.FIRST),
+            new Operation.Move(rows.get(400), root, Position.FIRST),
+            new Operation.Move(rows.get(200), root, Position.FIRST),
+            new Operation.Delete(table));
+    applyOperation(new Operation.Move(rows.getLast(), table, Position.FIRST));
+    installCheckpoint();
+
+    author.integrate(List.of(concurrentEdit));
+
+    assertThat(author.getChildren(table)).containsExactly(rows.getLast());
+    assertThat(mirror.exportSubtree(root)).isEqualTo(Dumps.exportSubtree(author, root));
+  }
+
+  @Test
+  void insertIntoADeletedTableOfARetainedSectionReadsFewRows() {
+    Id table = createTable(2 * Node.MAX_FLAT_CHILD_COUNT);
+    Id root = author.getRootId();
+    NodeContent emptySection = NodeContent.of("section", "", "");
+    Id section = applyOperation(new Operation.Insert(root, Position.LAST, emptySection)).getFirst();
+    Id other = applyOperation(new Operation.Insert(root, Position.LAST, emptySection)).getFirst();
+    applyOperation(new Operation.Move(table, section, Position.LAST));
+    Edit move = commitOnReceiver(new Operation.Move(other, section, Position.LAST));
+    Edit insert = commitOnReceiver(new Operation.Insert(table, Position.LAST, ROW));
+    applyOperation(new Operation.Delete(table));
+    applyOperation(new Operation.Delete(section));
+    author.integrate(List.of(move));
+    installCheckpoint();
+
+    assertThat(countReads(() -> author.integrate(List.of(insert)))).isBetween(1, MAX_READ_COUNT);
+    assertThat(author.getChildren(section)).containsExactly(other);
+    assertThat(author.getTreeHash()).isEqualTo(receiver.getTreeHash());
+  }
+
+  @Test
+  void onlyTheFirstMoveInARetainedTableReadsAllRows() {
+    author.setChangeListener(new MirrorTree());
+    Id table = createTable(2 * Node.MAX_FLAT_CHILD_COUNT);
+    List<Id> rows = author.getChildren(table);
+    Edit delete = commitOnReceiver(new Operation.Delete(table));
+    applyOperation(new Operation.Move(rows.get(100), table, Position.LAST));
+    author.integrate(List.of(delete));
+    installCheckpoint();
+    applyOperation(new Operation.Move(rows.get(200), table, Position.LAST));
+    author.prepareEdit("author", List.of(new Operation.Delete(rows.get(100))), 1).abort();
+
+    Operation move = new Operation.Move(rows.get(300), table, Position.FIRST);
+    assertThat(countReads(() -> applyOperation(move))).isBetween(1, MAX_READ_COUNT);
+    assertThat(author.getChildren(table))
+        .containsExactly(rows.get(300), rows.get(100), rows.get(200));
   }
 
   @Test
@@ -124,7 +189,20 @@ class LongChildListTest {
   private void installCheckpoint() {
     DocumentSnapshot snapshot = author.createSnapshot();
     store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
-    author.installCheckpoint(snapshot, store);
+    author.installCheckpoint(snapshot, new CountingStore(store, readCount));
+  }
+
+  /** Returns the number of records that the author reads from its checkpoint in {@code action}. */
+  private int countReads(Runnable action) {
+    readCount.set(0);
+    action.run();
+    return readCount.get();
+  }
+
+  private Edit commitOnReceiver(Operation... operations) {
+    PendingEdit pending = receiver.prepareEdit("receiver", List.of(operations), 1);
+    pending.commit();
+    return pending.getEdit();
   }
 
   private Id createTable(int rowCount) {

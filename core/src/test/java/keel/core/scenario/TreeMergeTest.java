@@ -35,6 +35,26 @@ class TreeMergeTest {
         .assertConvergesTo("P(C*(a(D)))");
   }
 
+  /** When Z is resolved, X is still live but already under the deleted A. */
+  @Test
+  void batchRetainsTheDeletedNewAncestorOfAMovedNode() {
+    List<Peer> peers = Scenario.createPeers("P(A X(W(Z)))", 3);
+    Peer deleter = peers.get(0);
+    Peer mover = peers.get(1);
+    Peer receiver = peers.get(2);
+    deleter.deleteNode("A");
+    deleter.deleteNode("W");
+    receiver.receiveEdits(deleter.log);
+    mover.moveNode("Z", "W", 0);
+    deleter.moveNode("X", "A", 0);
+    deleter.deleteNode("X");
+    mover.receiveEdits(deleter.log);
+
+    receiver.receiveEdits(mover.log);
+
+    assertThat(receiver.renderTree()).isEqualTo("P(A*(X*(W*(Z))))");
+  }
+
   @Test
   void insertFollowsItsSuccessorAcrossSplit() {
     race(TreeMergeTest::splitAtB, peer -> peer.insertNode("C", 3, "warning"))
