@@ -221,9 +221,31 @@ number of batches. One run then took 10.6 s (the connected peers 8.6 s). That ru
 threshold at 320 KB a second instead of 1.5 MB, from a misreading of the default log size. It would postpone
 checkpoints under a steady 3,000 edits a second, so it was put back, and the result was not measured again.
 
-The promise of 10 s is therefore still broken on these machines. Not tried: why some edits arrive late
-(`UploadGate` and `ExchangeGate` can delay a stream by 4.5 s together); giving the laptops a checkpoint
-that already includes the other laptops' edits, so that they do not merge 300,000 after installing one.
+That broke the promise of 10 s. Three more causes were then found.
+
+| cause | change | gain by itself |
+| --- | --- | --- |
+| A catch-up used the join's encoding, which saves bytes at the price of CPU time on both ends: 1.3 s on the source and 0.7 s on the laptop, on a loaded machine | Send the table files as they are, with zstd level 1 | On a quieter machine, 0.45 to 0.5 s of each side's storage threads became 0.3 s. The traffic of a heal rose by a fifth. |
+| A link's queue overflowed at 4 MB, so a relay read from storage, and compressed again, batches that it had just held | Keep up to 32 MB of batches, shared by all links | Simulated with 150 peers: the median peer read 250,000 edits from storage instead of 1,000,000, and received 18 MB instead of 24 |
+| `ExchangeGate` and `UploadGate` delayed the very link on which a laptop would learn of the checkpoint | Neither delays a link whose ends differ by 700,000 ids | Simulated, with assumed CPU costs: the slowest laptop took 4.4 to 4.6 s instead of 4.9 to 5.1 |
+
+As the download is cheaper, a checkpoint is now advised when it saves a third of the tables' size.
+Commits `720a42e` and `7333345`, alternately on an otherwise idle 32-core machine, with two cores for each peer.
+Changes to the merge lie between them too. All checks passed.
+
+    bin/keel-bench run heavy-shift --peers 14 --cores-per-peer 2 --offline-peers 6 --bulk-rate 25000 \
+      --heals 1 --hold-seconds 5 --warmup-seconds 2 --export-count 1
+
+| | before | after |
+| --- | --- | --- |
+| slowest laptop, s | 7.03, 6.44, 5.74 | 4.75, 4.48, 3.14 |
+| slowest other peer, s | 3.85, 3.51, 3.52 | 3.49, 3.34, 2.79 |
+| peak resident memory of the worst peer, MB | 638, 597, 584 | 449, 410, 400 |
+| traffic during the heal, MB | 328, 353, 329 | 410, 403, 363 |
+
+Replays on a shared machine were useless for this: the same build and data healed in 5.4 to 6.3 s at a load
+average of 39, and in 1.5 to 2.8 s at 20. Not built: a checkpoint that already includes the other laptops' edits.
+A laptop would wait for the source's merge instead of doing its own, which takes as long.
 
 ## 150 to 1,000 peers
 
