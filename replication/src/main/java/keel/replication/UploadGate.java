@@ -14,6 +14,12 @@ final class UploadGate {
   private static final long MAX_DELAY_MILLIS = 3000;
   private static final long POLL_MILLIS = 50;
 
+  /**
+   * Waiting streams start this long after the relay has confirmed most of the backlog, since it has
+   * yet to receive the rest and to pass it on.
+   */
+  private static final long RELAY_MILLIS = 500;
+
   /** A neighbour with fewer links may be returning too, and have no one to relay to. */
   private static final int MIN_RELAY_NEIGHBOR_COUNT = 3;
 
@@ -22,6 +28,7 @@ final class UploadGate {
   private final Timer timer;
   private final List<Connection> waiting = new ArrayList<>();
   private @Nullable Connection relay;
+  private long releaseMillis;
 
   UploadGate(Context context, UnsentEdits unsentEdits) {
     this.context = context;
@@ -31,10 +38,14 @@ final class UploadGate {
 
   /** Starts the stream to a neighbour, now or later. A stream that has started restarts now. */
   void startStream(Connection connection) {
-    waiting.remove(connection);
+    boolean wasWaiting = waiting.remove(connection);
+    boolean hasBacklog = unsentEdits.getEditCount() >= Merger.BULK_EDIT_COUNT;
+    if (hasBacklog) {
+      releaseMillis = context.getMillis() + RELAY_MILLIS;
+    }
     if (connection.outbox.hasStarted()
         || connection.neighborCount < MIN_RELAY_NEIGHBOR_COUNT
-        || unsentEdits.getEditCount() < Merger.BULK_EDIT_COUNT
+        || !(hasBacklog || (wasWaiting && context.getMillis() < releaseMillis))
         || context.getMillis() - connection.stateMillis >= MAX_DELAY_MILLIS) {
       connection.outbox.startExchange();
     } else if (isBetterRelay(connection)) {

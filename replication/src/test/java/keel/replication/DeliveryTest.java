@@ -14,6 +14,7 @@ import keel.replication.simulation.SimulatedLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link FakeReplica} checks causal order at every delivery of these tests. */
 class DeliveryTest {
@@ -93,9 +94,11 @@ class DeliveryTest {
     }
   }
 
-  @Test
-  void offlineEditsAreUploadedAboutOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 125, 250, 375})
+  void offlineEditsAreUploadedAboutOnce(int heartbeatPhaseMillis) {
     SimulatedCluster cluster = createClusterWithOfflineEdits();
+    cluster.network.runFor(heartbeatPhaseMillis);
     SimulatedPeer laptop = cluster.peers.getLast();
     cluster.network.delayMicros = 25_000;
     long before = laptop.replicator.getStatus().sentByteCount();
