@@ -20,14 +20,21 @@ import org.jspecify.annotations.Nullable;
  * peer is not flooded with handshakes.
  */
 final class Overlay {
-  /** With fewer neighbours, a peer dials random members. */
+  /** With fewer neighbours, a peer dials random members at once. */
   static final int MIN_NEIGHBOR_COUNT = 4;
 
-  /** With more, it closes links to neighbours that can spare one. */
-  static final int MAX_NEIGHBOR_COUNT = 6;
+  /**
+   * The limit of {@link #getTargetNeighborCount}. At 150 peers, 4 saves a third of the traffic and
+   * adds about 10 ms of latency; see journal/replication-dissemination.md.
+   */
+  static final int MAX_TARGET_NEIGHBOR_COUNT =
+      Math.max(MIN_NEIGHBOR_COUNT, Integer.getInteger("keel.replication.links", 7));
+
+  /** With more links above its target, a peer closes some to neighbours that can spare one. */
+  static final int MAX_SPARE_LINK_COUNT = 2;
 
   /** With this many, it refuses links, except from isolated peers that hold the manual. */
-  private static final int REFUSAL_NEIGHBOR_COUNT = 12;
+  private static final int REFUSAL_SPARE_LINK_COUNT = 8;
 
   /** After several links fell silent, most members may be unreachable, so more are dialed. */
   private static final int PARTITION_DIAL_FACTOR = 2;
@@ -44,6 +51,7 @@ final class Overlay {
   private static final long URGENT_PROBE_MILLIS = 250;
   private static final long MAX_PROBE_MILLIS = 1000;
   private static final long SHUFFLE_MILLIS = 60_000;
+  private static final long GROWTH_MILLIS = 3000;
   private static final long MIN_LINK_AGE_MILLIS = 5000;
   private static final long GOODBYE_BACKOFF_MILLIS = 1500;
   private static final int GREETING_MEMBER_COUNT = 256;
@@ -59,6 +67,7 @@ final class Overlay {
   private final IdentityHashMap<Link, Connection> connectionsByLink = new IdentityHashMap<>();
   private long probeMillis = -MAX_PROBE_MILLIS;
   private long shuffleMillis;
+  private long growthMillis;
   private long trimMillis;
 
   Overlay(Context context, Consumer<Connection> onNeighborRemoved) {
@@ -158,7 +167,8 @@ final class Overlay {
         table.encodeSample(
             GREETING_MEMBER_COUNT, context.scheduler.getWallClockMillis(), context.random));
     boolean isIsolated = connection.hasManual && connection.neighborCount == 0;
-    int limit = isIsolated ? HARD_NEIGHBOR_LIMIT : REFUSAL_NEIGHBOR_COUNT;
+    int limit =
+        isIsolated ? HARD_NEIGHBOR_LIMIT : getTargetNeighborCount() + REFUSAL_SPARE_LINK_COUNT;
     if ((connection.dialed == null && context.neighbors.size() >= limit)
         || (!connection.hasManual && !context.replica.hasManual())) {
       dismiss(connection);
@@ -212,6 +222,19 @@ final class Overlay {
     return count;
   }
 
+  /**
+   * Returns the binary logarithm of the member count, which keeps the hop count nearly constant.
+   */
+  private int getTargetNeighborCount() {
+    int logarithm = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(table.getMembers().size());
+    return Math.clamp(logarithm, MIN_NEIGHBOR_COUNT, MAX_TARGET_NEIGHBOR_COUNT);
+  }
+
+  /** Delays the next link above {@link #MIN_NEIGHBOR_COUNT}, which would slow a catch-up. */
+  void postponeGrowth() {
+    growthMillis = context.getMillis() + GROWTH_MILLIS;
+  }
+
   /** Discounts the time for which this process, not its neighbours, was silent. */
   void discountPause(long pauseMillis) {
     for (Connection connection : connections) {
@@ -243,7 +266,9 @@ final class Overlay {
     }
     // A single silent link still counts, so that one slow peer causes no new link.
     expectedCount += suspects.size() == 1 ? 1 : 0;
-    if (expectedCount < MIN_NEIGHBOR_COUNT || now >= shuffleMillis) {
+    if (expectedCount < (now < growthMillis ? MIN_NEIGHBOR_COUNT : getTargetNeighborCount())
+        || now >= shuffleMillis) {
+      postponeGrowth();
       // The occasional extra link keeps the graph random, and joins a split that nobody noticed.
       shuffleMillis = now + context.addJitter(SHUFFLE_MILLIS);
       List<Member> candidates = listCandidates(member -> !member.isUnreachable, true);
@@ -390,7 +415,8 @@ final class Overlay {
   }
 
   private void trimLinks(long now) {
-    if (now < trimMillis || countResponsiveNeighbors() <= MAX_NEIGHBOR_COUNT) {
+    if (now < trimMillis
+        || countResponsiveNeighbors() <= getTargetNeighborCount() + MAX_SPARE_LINK_COUNT) {
       return;
     }
     List<Connection> candidates = new ArrayList<>(context.neighbors);

@@ -281,7 +281,7 @@ public final class Replicator implements LinkListener {
   private void handleOverlayMessage(Connection connection, MessageType type, ByteReader reader) {
     switch (type) {
       case HELLO -> onHello(connection, reader);
-      case HEARTBEAT -> heartbeats.readHeartbeat(connection, reader);
+      case HEARTBEAT -> onHeartbeat(connection, reader);
       case GOODBYE -> overlay.onGoodbye(connection);
       case MEMBERS -> onMembers(reader);
       default -> throw new IllegalArgumentException(type + " is not an overlay message");
@@ -301,6 +301,19 @@ public final class Replicator implements LinkListener {
       if (!directory.hasSavedMembers()) {
         timer.scheduleAt(0);
       }
+    }
+  }
+
+  /**
+   * A heartbeat in the second half of the interval brings this peer's own forward. All peers then
+   * send at the same moment, so an idle one wakes for one burst and not for each link.
+   */
+  private void onHeartbeat(Connection connection, ByteReader reader) {
+    heartbeats.readHeartbeat(connection, reader);
+    long now = context.getMillis();
+    if (now < heartbeatMillis && heartbeatMillis - now < HEARTBEAT_MILLIS / 2) {
+      heartbeatMillis = now;
+      timer.scheduleAt(0);
     }
   }
 
@@ -332,7 +345,11 @@ public final class Replicator implements LinkListener {
       directory.gossipMembers(now);
       sendHeartbeats();
       deferredEdits.scheduleSlice(); // For those of a log replay or an installed checkpoint.
-      history.maintainDownload(isCatchingUp());
+      boolean isCatchingUp = isCatchingUp();
+      history.maintainDownload(isCatchingUp);
+      if (isCatchingUp) {
+        overlay.postponeGrowth();
+      }
     }
     timer.scheduleAt(heartbeatMillis);
     if (isOnline) {

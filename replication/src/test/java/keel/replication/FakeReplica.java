@@ -49,6 +49,7 @@ final class FakeReplica implements Replica {
   long estimatedEditBytes;
   long checkpointBytes;
   boolean defersEdits;
+  boolean recordsDependencies = true;
   int deferredNodeCount;
 
   private final int deviceId;
@@ -85,7 +86,9 @@ final class FakeReplica implements Replica {
 
   Edit createEdit(long site, int idCount, byte[] body) {
     Edit edit = encodeEdit(site, version.getCounter(site) + 1, idCount, body);
-    dependencies.put(edit.getId(), List.copyOf(edits.subList(authoredIndex, edits.size())));
+    dependencies.put(
+        edit.getId(),
+        recordsDependencies ? List.copyOf(edits.subList(authoredIndex, edits.size())) : List.of());
     applyEdit(edit);
     authoredIndex = edits.size();
     return edit;

@@ -1,7 +1,5 @@
 package keel.replication;
 
-import java.util.ArrayList;
-import java.util.List;
 import keel.core.Edit;
 
 /**
@@ -13,8 +11,6 @@ final class OverlayBenchmark {
   private static final int PEER_COUNT = 150;
   private static final int SEED_COUNT = 5;
   private static final int SAMPLE_INTERVAL_MILLIS = 10;
-
-  private record Sample(Edit edit, long millis, List<SimulatedPeer> waitingPeers) {}
 
   private OverlayBenchmark() {}
 
@@ -35,37 +31,25 @@ final class OverlayBenchmark {
       cluster.peers.get(index).side = index % sideCount;
     }
     long handshakeCount = cluster.network.handshakeCount;
-    String latencies = measureVisibility(cluster);
+    VisibilityMeter.Latency latency = measureVisibility(cluster);
     System.out.printf(
-        "%s, %d handshakes%n", latencies, cluster.network.handshakeCount - handshakeCount);
+        "%s, %d handshakes%n", latency, cluster.network.handshakeCount - handshakeCount);
   }
 
   /** Returns the delays until each peer on the author's side shows the edits of the next 5 s. */
-  private static String measureVisibility(SimulatedCluster cluster) {
-    List<Sample> samples = new ArrayList<>();
-    List<Long> delays = new ArrayList<>();
-    for (long millis = 0; millis < 5000 || !samples.isEmpty(); millis++) {
+  private static VisibilityMeter.Latency measureVisibility(SimulatedCluster cluster) {
+    VisibilityMeter meter = new VisibilityMeter(cluster.network);
+    for (long millis = 0; millis < 5000 || meter.hasPendingSamples(); millis++) {
       SimulatedPeer author = cluster.pickPeer();
       Edit edit = author.makeEdit(30);
       if (millis < 5000 && millis % SAMPLE_INTERVAL_MILLIS == 0) {
-        List<SimulatedPeer> side = new ArrayList<>(cluster.peers);
-        side.removeIf(peer -> peer.side != author.side || peer == author);
-        samples.add(new Sample(edit, millis, side));
+        meter.addSample(
+            edit.getId(), cluster.peers.stream().filter(peer -> peer.side == author.side).toList());
       }
       cluster.network.runFor(1);
-      for (Sample sample : samples) {
-        int waitingCount = sample.waitingPeers.size();
-        sample.waitingPeers.removeIf(peer -> peer.replica.version.contains(sample.edit.getId()));
-        for (int count = sample.waitingPeers.size(); count < waitingCount; count++) {
-          delays.add(millis + 1 - sample.millis);
-        }
-      }
-      samples.removeIf(sample -> sample.waitingPeers.isEmpty());
+      meter.recordArrivals();
     }
-    long[] sorted = delays.stream().mapToLong(Long::longValue).sorted().toArray();
-    return "p50 %d ms, p99 %d ms, max %d ms"
-        .formatted(
-            sorted[sorted.length / 2], sorted[sorted.length / 100 * 99], sorted[sorted.length - 1]);
+    return meter.computeLatency();
   }
 
   /** One peer returns with 1 MB of incompressible edits, over round trips of 50 ms. */

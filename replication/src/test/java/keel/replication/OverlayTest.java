@@ -77,6 +77,31 @@ class OverlayTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, 4", "40, 5", "150, 7"})
+  void linkCountGrowsWithTheMemberCount(int peerCount, int targetCount) {
+    SimulatedCluster cluster = new SimulatedCluster(2, peerCount);
+    // A peer may have just lost a link, or accepted one that it has not trimmed yet.
+    assertThat(cluster.peers)
+        .allSatisfy(
+            peer ->
+                assertThat(peer.replicator.getStatus().connectedPeerCount())
+                    .isBetween(targetCount - 1, targetCount + Overlay.MAX_SPARE_LINK_COUNT + 1));
+  }
+
+  @Test
+  void idlePeersSendTheirHeartbeatsTogether() {
+    SimulatedCluster cluster = new SimulatedCluster(2, 30);
+    int activeIntervalCount = 0;
+    for (int millis = 0; millis < 5000; millis += 25) {
+      long packetCount = cluster.network.packetCount;
+      cluster.network.runFor(25);
+      activeIntervalCount += cluster.network.packetCount > packetCount ? 1 : 0;
+    }
+    // Ten bursts, each of which may span two intervals.
+    assertThat(activeIntervalCount).isBetween(10, 20);
+  }
+
   @Test
   void joinerRedialsAnInviterThatLostPowerDuringTheHandshake() {
     SimulatedCluster cluster = new SimulatedCluster(9, 1);

@@ -80,6 +80,7 @@ public final class SimulatedLink implements Link {
   public void flush() {
     if (!unflushed.isEmpty() && remote != null) {
       inFlight.add(List.copyOf(unflushed));
+      network.packetCount++;
       long queueMicros = reserveBandwidth(unflushed);
       unflushed.clear();
       if (backoffMicros == 0) {

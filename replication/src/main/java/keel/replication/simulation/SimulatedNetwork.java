@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
 
   public long attemptCount;
   public long handshakeCount;
+  public long packetCount;
 
   private final Map<PeerAddress, SimulatedProcess> processes = new HashMap<>();
   private final PriorityQueue<Event> events = new PriorityQueue<>();
