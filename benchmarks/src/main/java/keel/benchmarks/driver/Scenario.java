@@ -7,6 +7,7 @@ import java.util.Locale;
 enum Scenario {
   IDLE,
   USUAL,
+  EXPORT,
   LAPTOP,
   LAPTOPS,
   CREW,
@@ -47,6 +48,7 @@ enum Scenario {
   boolean requiresPartitions() {
     return this != IDLE
         && this != USUAL
+        && this != EXPORT
         && this != BURST
         && this != DEATHS
         && this != JOIN

@@ -1,6 +1,8 @@
 package keel.benchmarks.driver;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -68,6 +70,7 @@ final class ScenarioRunner {
         !List.of(
                 Scenario.IDLE,
                 Scenario.USUAL,
+                Scenario.EXPORT,
                 Scenario.DEATHS,
                 Scenario.LONG_HISTORY,
                 Scenario.TRACE)
@@ -121,6 +124,7 @@ final class ScenarioRunner {
         Testbed.sleepSeconds(options.durationSeconds);
       }
       case USUAL -> runUsualLoad();
+      case EXPORT -> runExports();
       case LAPTOP -> runShift(isolateLastPeers(1), 20_000, 60_000);
       case LAPTOPS -> runShift(isolateLastPeers(Math.min(30, peerCount / 5)), 20_000, 60_000);
       case CREW -> runShift(separateGroup(Math.min(8, peerCount / 3)), 20_000, 60_000);
@@ -150,6 +154,30 @@ final class ScenarioRunner {
     testbed
         .startStream(options.mix, testbed.listEditingPeers(), options.liveRate, editLimit)
         .awaitCompletion();
+  }
+
+  private void runExports() throws Exception {
+    testbed.getReport().beginPhase("exporting");
+    EditStream liveLoad = startLiveLoad();
+    long startNanos = System.nanoTime();
+    List<Integer> peers = testbed.listEditingPeers();
+    List<Integer> exportCounts =
+        Tasks.mapConcurrently(
+            peers,
+            peers.size(),
+            peer -> {
+              int exportCount = 0;
+              for (;
+                  Tasks.measureMillisSince(startNanos) < 1000 * options.durationSeconds;
+                  exportCount++) {
+                try (InputStream export = cluster.openExport(peer, "all")) {
+                  export.transferTo(OutputStream.nullOutputStream());
+                }
+              }
+              return exportCount;
+            });
+    liveLoad.stopAndDrain();
+    testbed.getReport().putValue("exports", exportCounts.stream().mapToLong(count -> count).sum());
   }
 
   private void runShift(Partition partition, int offlineEdits, int onlineEdits) throws Exception {

@@ -32,7 +32,7 @@ class RunCommandTest {
   void realPeersConvergeAfterPartitionsAndCrashes(@TempDir Path directory) throws Exception {
     Path jsonFile = directory.resolve("results.json");
     String options =
-        "run source-crash move-storm crashes deaths --seconds 1 --export-count 1 --peers 3 --nodes 3000 --heals 1 --scale 0.01 --rate 100"
+        "run source-crash move-storm crashes deaths export --seconds 1 --export-count 1 --peers 3 --nodes 3000 --heals 1 --scale 0.01 --rate 100"
             + " --bulk-rate 800 --hold-seconds 0.5 --warmup-seconds 0 --heal-limit-seconds 120";
     List<String> arguments = new ArrayList<>(List.of(options.split(" ", -1)));
     arguments.add("--keel=" + Launcher.findCheckout().resolve("bin/keel"));
@@ -47,6 +47,7 @@ class RunCommandTest {
     assertThat(results.at("/source-crash/phases/backlog/acknowledgedEdits").asInt())
         .isGreaterThanOrEqualTo(800);
     assertThat(results.at("/crashes/healToIdenticalMs/all")).hasSize(1);
+    assertThat(results.at("/export/exports").asInt()).isGreaterThanOrEqualTo(3);
   }
 
   @Test
