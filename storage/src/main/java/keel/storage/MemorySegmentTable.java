@@ -2,7 +2,6 @@ package keel.storage;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import keel.core.NodeRecord;
 import keel.core.RecordScan;
 import keel.storage.disk.Disk;
@@ -12,30 +11,22 @@ import org.jspecify.annotations.Nullable;
 final class MemorySegmentTable extends RecordTable {
   static final int BLOCK_BYTES = 8 << 10;
 
-  /** Holds the deleted chapters that a merge keeps returning to; see journal/merge-speed.md. */
-  private static final int CACHED_BLOCK_COUNT = 256;
-
   /** Each read maps up to 64 KB, so this bounds the resident pages of a segment. */
   private static final int MAX_UNRELEASED_READ_COUNT = 128;
 
-  private record CachedBlock(int index, CompressedRecords records) {}
-
-  /** A direct-mapped cache of decoded blocks, which is emptied once a second. */
-  private final AtomicReferenceArray<@Nullable CachedBlock> cache =
-      new AtomicReferenceArray<>(CACHED_BLOCK_COUNT);
+  private final DecodedBlockCache cache;
 
   /** A race only changes when the pages are released. */
   private int unreleasedReadCount;
 
   MemorySegmentTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.MEMORY_SEGMENT);
+    cache = new DecodedBlockCache(firstKeys.length);
   }
 
   @Override
   void limitResidentPages() {
-    for (int index = 0; index < CACHED_BLOCK_COUNT; index++) {
-      cache.setRelease(index, null);
-    }
+    cache.endInterval();
     releaseReadPages();
   }
 
@@ -66,8 +57,8 @@ final class MemorySegmentTable extends RecordTable {
 
   @Override
   byte @Nullable [] searchBlock(int blockIndex, long key) {
-    CachedBlock block = cache.get(blockIndex % CACHED_BLOCK_COUNT);
-    if (block == null || block.index() != blockIndex) {
+    CompressedRecords block = cache.findBlock(blockIndex);
+    if (block == null) {
       byte[] encoded = readBlock(blockIndex);
       if (++unreleasedReadCount >= MAX_UNRELEASED_READ_COUNT) {
         releaseReadPages();
@@ -75,9 +66,9 @@ final class MemorySegmentTable extends RecordTable {
       if (!CompressedRecords.containsKey(encoded, key)) {
         return null;
       }
-      block = new CachedBlock(blockIndex, new CompressedRecords(encoded));
-      cache.set(blockIndex % CACHED_BLOCK_COUNT, block);
+      block = new CompressedRecords(encoded);
+      cache.addBlock(blockIndex, block);
     }
-    return block.records().findRecord(key);
+    return block.findRecord(key);
   }
 }
