@@ -21,12 +21,11 @@ final class EntryIntegrator {
   }
 
   void insertEntry(Node node, Entry entry) {
-    EntryKind kind = entry.kind();
+    EntryKind kind = Entry.getKind(entry);
     int index =
         entry instanceof Entry.WordChange change
             ? ~node.wordChanges.search(change, order)
-            : ~Arrays.binarySearch(
-                node.getEntries(), node.getStart(kind), node.getEnd(kind), entry, order);
+            : ~searchEntries(node, entry, kind);
     if (index < 0 || kind == EntryKind.INITIAL) {
       throw new MalformedDataException(
           "entry " + order.sites().unpack(entry.id()) + " duplicates another");
@@ -40,6 +39,16 @@ final class EntryIntegrator {
     if (observer != null) {
       observer.accept(new Step(true, node.id, index, entry));
     }
+  }
+
+  /** Returns the index of {@code entry}, or the complement of the index that it would get. */
+  private int searchEntries(Node node, Entry entry, EntryKind kind) {
+    int start = node.getStart(kind);
+    // Most lists have the latest entry first, and most new entries are the latest.
+    if (!node.hasKind(kind) || order.compare(entry, node.getEntries()[start]) < 0) {
+      return ~start;
+    }
+    return Arrays.binarySearch(node.getEntries(), start, node.getEnd(kind), entry, order);
   }
 
   /**

@@ -12,6 +12,16 @@ public sealed interface Entry {
 
   EntryKind kind();
 
+  /** As {@link #id}, but the first compiler tier needs no interface call for a placement. */
+  static long getId(Entry entry) {
+    return entry instanceof Placement placement ? placement.id : entry.id();
+  }
+
+  /** As {@link #kind}; see {@link #getId}. */
+  static EntryKind getKind(Entry entry) {
+    return entry instanceof Placement placement ? placement.kind : entry.kind();
+  }
+
   /**
    * A position in the key space of the children of {@code family}.
    *

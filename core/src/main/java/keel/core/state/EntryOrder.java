@@ -14,6 +14,10 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
         && a.kind() == b.kind()) {
       return compareTimes(b.timestamp(), b.id(), a.timestamp(), a.id());
     }
+    if (first instanceof Entry.WordChange a && second instanceof Entry.WordChange b) {
+      int order = OrderKeys.compare(a.first(), b.first(), sites);
+      return order != 0 ? order : sites.compareIds(a.id(), b.id());
+    }
     int order = first.kind().compareTo(second.kind());
     if (order != 0) {
       return order;
@@ -22,9 +26,7 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
       order = a.name().compareTo(b.name());
       return order != 0 ? order : compareTimes(b.timestamp(), b.id(), a.timestamp(), a.id());
     }
-    if (first instanceof Entry.WordChange a && second instanceof Entry.WordChange b) {
-      order = OrderKeys.compare(a.first(), b.first(), sites);
-    } else if (first instanceof Entry.Boundary a && second instanceof Entry.Boundary b) {
+    if (first instanceof Entry.Boundary a && second instanceof Entry.Boundary b) {
       order = OrderKeys.compare(a.key(), b.key(), sites);
     } else if (first instanceof Entry.CodeUnit a && second instanceof Entry.CodeUnit b) {
       order = OrderKeys.compare(a.key(), b.key(), sites);

@@ -238,7 +238,7 @@ public final class Node {
   /** Returns the index of the entry {@code entryId}, or -1. */
   public int findEntry(long entryId) {
     for (int index = 0; index < entries.length; index++) {
-      if (entries[index].id() == entryId) {
+      if (Entry.getId(entries[index]) == entryId) {
         return index;
       }
     }
@@ -340,7 +340,10 @@ public final class Node {
   }
 
   private int countKindsBelow(int ordinal) {
-    int low = 0;
+    if ((kindMask & ((1 << ordinal) - 1)) == 0) {
+      return 0;
+    }
+    int low = kindMask >>> ordinal == 0 ? entries.length : 1;
     int high = entries.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
@@ -354,6 +357,6 @@ public final class Node {
   }
 
   private int getKindAt(int index) {
-    return entries[index].kind().ordinal();
+    return Entry.getKind(entries[index]).ordinal();
   }
 }

@@ -69,9 +69,9 @@ public final class WordChanges {
   /** Returns the index of {@code change}, or the complement of the index that it would get. */
   public int search(WordChange change, EntryOrder order) {
     if (tree == null) {
-      return Arrays.binarySearch(array, change, (first, second) -> compare(first, second, order));
+      return Arrays.binarySearch(array, change, order);
     }
-    Location<WordChange> last = tree.findLast(other -> compare(other, change, order) <= 0);
+    Location<WordChange> last = tree.findLast(other -> order.compare(other, change) <= 0);
     if (last == null) {
       return ~0;
     }
@@ -122,7 +122,7 @@ public final class WordChanges {
     ListCursor<WordChange> current = openCursor();
     ListCursor<WordChange> old = earlier.openCursor();
     for (current.skipShared(old); !current.isAtEnd(); current.skipShared(old)) {
-      int comparison = old.isAtEnd() ? -1 : compare(current.getElement(), old.getElement(), order);
+      int comparison = old.isAtEnd() ? -1 : order.compare(current.getElement(), old.getElement());
       if (comparison < 0) {
         added.add(current.getElement());
       } else {
@@ -188,11 +188,5 @@ public final class WordChanges {
     result.changesById = changesById;
     changesById = null;
     return result;
-  }
-
-  /** Agrees with {@code order}, and skips its dispatch on the kind unless the keys are equal. */
-  private static int compare(WordChange first, WordChange second, EntryOrder order) {
-    int comparison = OrderKeys.compare(first.first(), second.first(), order.sites());
-    return comparison != 0 || first.id() == second.id() ? comparison : order.compare(first, second);
   }
 }
