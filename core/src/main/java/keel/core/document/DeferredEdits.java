@@ -22,9 +22,9 @@ import keel.core.state.PackedIds;
  */
 final class DeferredEdits {
   /** Bounds the work of reading one node. */
-  private static final int MAX_CHAIN_LENGTH = 31;
+  private static final int MAX_CHAIN_LENGTH = 127;
 
-  private static final int CHAIN_LENGTH_BITS = 5;
+  private static final int CHAIN_LENGTH_BITS = 7;
   private static final int CHUNK_BITS = 15;
   private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
   private static final int MAX_EDIT_BYTES = 2 << 10;

@@ -42,8 +42,8 @@ public final class Document extends StateView {
   /** Smaller batches are live traffic, whose edits would not share a record's rewrite. */
   public static final int MIN_DEFERRED_BATCH_SIZE = 48;
 
-  /** Above this size, each batch first applies deferred edits. */
-  private static final int MAX_DEFERRED_BYTES = 24 << 20;
+  /** Above this size, about 800,000 typed words, each batch first applies deferred edits. */
+  private static final int MAX_DEFERRED_BYTES = 64 << 20;
 
   private final DeferringBacking backing;
   private final NodeTable nodes;

@@ -109,19 +109,26 @@ class DeferredEditPropertiesTest {
     pair.advanceCheckpoint();
     pair.advanceCheckpoint();
     List<Id> paragraphs = author.getChildren(author.getRootId());
-    for (int batchIndex = 0; batchIndex < 500; batchIndex++) { // 55 MB of edits.
+    int maxRewrittenCount = 0;
+    for (int batchIndex = 0; batchIndex < 500; batchIndex++) { // 90 MB of edits.
       List<Edit> batch = new ArrayList<>();
       for (int index = 0; index < 100; index++) {
-        // The skew fills some chains to their limit.
         Id node = paragraphs.get(random.nextInt(1 + random.nextInt(paragraphs.size())));
-        String label = (batchIndex + "." + index + " ").repeat(random.nextInt(400));
+        // The longest labels are too large to be deferred.
+        String label = batchIndex + "." + index + "x".repeat(1500 + random.nextInt(540));
         batch.add(commitEdit(author, new Operation.Relabel(node, label)));
       }
+      int previousCount = pair.deferring.getDeferredNodeCount();
       pair.integrate(batch);
+      maxRewrittenCount =
+          Math.max(maxRewrittenCount, previousCount - pair.deferring.getDeferredNodeCount());
       if (batchIndex == 430 || batchIndex == 460) {
         pair.advanceCheckpoint();
       }
     }
+    assertThat(maxRewrittenCount)
+        .as("nodes that the bound had rewritten in one batch")
+        .isGreaterThan(100);
     assertThat(pair.deferring.getDeferredNodeCount()).isPositive();
     pair.assertSameState();
     assertThat(pair.deferring.getTreeHash()).isEqualTo(author.getTreeHash());
@@ -137,7 +144,7 @@ class DeferredEditPropertiesTest {
     pair.advanceCheckpoint();
     // The chain fills more than one chunk. The edit that exceeds its limit loads the node.
     List<Edit> batch = new ArrayList<>();
-    for (int index = 0; index < 48; index++) {
+    for (int index = 0; index < 150; index++) {
       String label = index + "x".repeat(1500);
       batch.add(commitEdit(author, new Operation.Relabel(author.getRootId(), label)));
     }
