@@ -3,6 +3,8 @@
 #   merge.sh build                   compiles the benchmark
 #   merge.sh prepare TRACE FIXTURES  encodes 1/1, 1/10, 1/30 and 1/100 of the trace's edits
 #   merge.sh indexed FIXTURES        times the integrator that peers run
+#   merge.sh scale TRACE FIXTURE     encodes a long trace whole, unless FIXTURE exists, and times it
+#   merge.sh control FIXTURES        times it alternately with only its memory accesses
 #   merge.sh pairwise FIXTURES       times the pairwise integrator on the prefixes
 set -eu
 
@@ -58,12 +60,20 @@ case $#:${1:-} in
     for divisor in 10 30 100; do print_result C1 "$peer_options" indexed "$2/$divisor"; done
     for divisor in 1 10; do print_result single "$peer_options -Drounds=6" indexed "$2/$divisor" 1; done
     ;;
+  3:scale)
+    fixtures=$3
+    [ -d "$3" ] || run_benchmark -XX:+UseParallelGC prepare "$2" "$3"
+    print_result C1 "$peer_options -Drounds=6" indexed "$3"
+    ;;
+  2:control)
+    run_benchmark "$peer_options" control "$2/1"
+    ;;
   2:pairwise)
     fixtures=$2
     for divisor in 10 30 100; do print_result C2 -XX:+UseSerialGC pairwise "$2/$divisor"; done
     ;;
   *)
-    echo "usage: merge.sh build | prepare TRACE FIXTURES | indexed FIXTURES | pairwise FIXTURES" >&2
+    echo "usage: merge.sh build | (prepare | scale) TRACE FIXTURES | (indexed | control | pairwise) FIXTURES" >&2
     exit 2
     ;;
 esac

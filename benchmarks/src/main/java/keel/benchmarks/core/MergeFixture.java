@@ -24,6 +24,7 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.core.document.LocalSite;
 import keel.core.document.PendingEdit;
 import keel.formats.Formats;
 import keel.storage.DataDirectory;
@@ -99,31 +100,29 @@ record MergeFixture(Path directory) {
 
   /** Each peer sees all earlier edits of its branch, as the trace assumes. */
   private List<Edit> replayBranch(Path file) throws IOException {
-    Map<Integer, Document> peers = new HashMap<>();
-    Map<Integer, Integer> heldCounts = new HashMap<>();
+    Map<Integer, LocalSite> sites = new HashMap<>();
     Map<Integer, Id> ids = new HashMap<>();
-    Document base = getOfflinePeer().openReadOnly().document();
-    base.walkSubtree(base.getRootId(), (node, _) -> ids.put(ids.size(), node.id()) == null);
+    Document document = getOfflinePeer().openReadOnly().document();
+    document.walkSubtree(document.getRootId(), (node, _) -> ids.put(ids.size(), node.id()) == null);
     List<Edit> edits = new ArrayList<>();
     ObjectMapper json = new ObjectMapper();
     for (String text : Files.readAllLines(file)) {
       JsonNode line = json.readTree(text);
       int peerIndex = line.get("peer").asInt();
-      Document peer =
-          peers.computeIfAbsent(peerIndex, _ -> getOfflinePeer().openReadOnly().document());
-      peer.integrate(edits.subList(heldCounts.getOrDefault(peerIndex, 0), edits.size()));
+      LocalSite site =
+          sites.computeIfAbsent(
+              peerIndex, _ -> document.createLocalSite(0, new SplittableRandom(peerIndex)));
       // Both branches span the same period, so that their moves interleave in time.
       long wallClockMillis =
           System.currentTimeMillis() / 86_400_000 * 86_400_000
               + 86_400_000
               + edits.size() * (peerIndex == 0 ? 3L : 1L);
       PendingEdit pending =
-          peer.prepareEdit(
-              "engineer " + peerIndex, List.of(createOperation(line, ids)), wallClockMillis);
+          document.prepareEdit(
+              site, "engineer " + peerIndex, List.of(createOperation(line, ids)), wallClockMillis);
       pending.commit();
       pending.getCreated().forEach(id -> ids.put(line.get("key").asInt(), id));
       edits.add(pending.getEdit());
-      heldCounts.put(peerIndex, edits.size());
     }
     return edits;
   }

@@ -109,15 +109,26 @@ public final class Document extends StateView {
     return EditedNodes.list(edit);
   }
 
+  /** Returns a further site, so that one document can replay the trace of many connected peers. */
+  public LocalSite createLocalSite(int deviceId, RandomGenerator random) {
+    return new LocalSite(header, deviceId, random);
+  }
+
   /**
    * Applies {@code operations} as one tentative edit.
    *
    * @throws InvalidOperationException if an operation is invalid; nothing has changed
    */
   public PendingEdit prepareEdit(String author, List<Operation> operations, long wallClockMillis) {
+    return prepareEdit(localSite, author, operations, wallClockMillis);
+  }
+
+  /** As {@link #prepareEdit(String, List, long)}, under a site of {@link #createLocalSite}. */
+  public PendingEdit prepareEdit(
+      LocalSite site, String author, List<Operation> operations, long wallClockMillis) {
     checkNoPendingEdit();
     long timestamp = Math.max(header.clock + 1, Math.multiplyExact(wallClockMillis, 1000));
-    int siteIndex = localSite.prepareSite(timestamp);
+    int siteIndex = site.prepareSite(timestamp);
     boolean isPrepared = false;
     try {
       transaction.rememberCounter(siteIndex);

@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 import keel.core.Edit;
 
 /** Chooses the site under which a document makes its own edits. */
-final class LocalSite {
+public final class LocalSite {
   /** A site is replaced at this counter, which leaves the other half for a single edit. */
   private static final int RENEWAL_COUNTER = Edit.MAX_COUNTER / 2;
 
