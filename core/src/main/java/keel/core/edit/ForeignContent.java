@@ -1,7 +1,6 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -22,7 +21,7 @@ record ForeignContent(EditContext edit) {
     ChildLists.pushChildren(root, ids);
     while (!ids.isEmpty()) {
       Node node = nodes.getNode(ids.popLong());
-      if (isForeign(node.id) || isInNode(node)) {
+      if (isForeign(node.id) || isForeign(node.placement.id()) || isInNode(node)) {
         return true;
       }
       ChildLists.pushChildren(node, ids);
@@ -30,14 +29,15 @@ record ForeignContent(EditContext edit) {
     return isInNode(root);
   }
 
-  /** Returns whether others have written a label or some text of {@code node}. */
+  /** Returns whether others have written a label of {@code node}, or typed or joined its text. */
   boolean isInNode(Node node) {
-    for (Entry label : node.getList(EntryKind.LABEL)) {
-      if (isForeign(label.id())) {
-        return true;
-      }
+    if (hasForeignEntry(node, EntryKind.LABEL)) {
+      return true;
     }
     for (NodeText.Segment segment : NodeText.of(edit.nodes, node).segments()) {
+      if (segment.member().id != node.id && hasForeignEntry(segment.member(), EntryKind.DELETE)) {
+        return true;
+      }
       for (Run run : segment.slice().getText().getRuns()) {
         boolean isInitial = run.getSiteIndex() == SiteTable.INITIAL_SITE;
         if (isForeign(isInitial ? segment.member().textFamily : run.getNewestId())) {
@@ -50,5 +50,9 @@ record ForeignContent(EditContext edit) {
 
   boolean isForeign(long id) {
     return !edit.keys.isOwnSite(PackedIds.getSiteIndex(id));
+  }
+
+  private boolean hasForeignEntry(Node node, EntryKind kind) {
+    return node.getList(kind).stream().anyMatch(entry -> isForeign(entry.id()));
   }
 }

@@ -148,6 +148,28 @@ class UndoTest {
   }
 
   @Test
+  void undoOfAnInsertKeepsAnOwnNodeThatAnotherPeerHasMovedIntoIt() {
+    first.insertNode("D", 0, "imported'Drain it.'");
+    Id insert = first.insertNode("D", 0, "x");
+    Peer.synchronize(peers);
+    second.moveNode("imported", "x", 0);
+    Peer.synchronize(peers);
+    first.undoEdit(insert);
+    assertThat(first.renderTree()).isEqualTo(second.renderTree());
+  }
+
+  @Test
+  void undoOfAnInsertKeepsAnOwnTextThatAnotherPeerHasJoinedToIt() {
+    first.insertNode("D", 0, "imported'Drain it.'");
+    Id insert = first.insertNode("D", 0, "x'Then: '");
+    Peer.synchronize(peers);
+    second.joinText("imported", "x");
+    Peer.synchronize(peers);
+    first.undoEdit(insert);
+    assertThat(first.renderTree()).isEqualTo(second.renderTree());
+  }
+
+  @Test
   void undoOfASplitKeepsTheSectionThatAnotherPeerHasNamed() {
     Id split = first.splitNode("C", "b", "N");
     Peer.synchronize(peers);
