@@ -10,12 +10,24 @@ import java.util.List;
  */
 public final class SearchText {
   /** Latin, Greek and Cyrillic. */
-  private static final char[] FOLDED = createFoldingTable(0x530);
+  private static final char[] FOLDED = createFoldingTable(0, 0x530);
+
+  private static final int EXTENDED_START = 0x1e00;
+
+  /** The further accented Latin and Greek letters, as in Vietnamese, and the narrow spaces. */
+  private static final char[] EXTENDED_FOLDED = createFoldingTable(EXTENDED_START, 0x2060);
 
   private SearchText() {}
 
   public static char foldCharacter(char character) {
-    return character < FOLDED.length ? FOLDED[character] : Character.toLowerCase(character);
+    return character < FOLDED.length ? FOLDED[character] : foldExtendedCharacter(character);
+  }
+
+  private static char foldExtendedCharacter(char character) {
+    int index = character - EXTENDED_START;
+    return index >= 0 && index < EXTENDED_FOLDED.length
+        ? EXTENDED_FOLDED[index]
+        : Character.toLowerCase(character);
   }
 
   private static String foldText(String text) {
@@ -67,12 +79,12 @@ public final class SearchText {
     return terms;
   }
 
-  private static char[] createFoldingTable(int size) {
-    char[] table = new char[size];
-    for (char character = 0; character < size; character++) {
+  private static char[] createFoldingTable(int from, int to) {
+    char[] table = new char[to - from];
+    for (char character = (char) from; character < to; character++) {
       char base = Normalizer.normalize(String.valueOf(character), Normalizer.Form.NFD).charAt(0);
       boolean isSpace = Character.isWhitespace(base) || Character.isSpaceChar(base);
-      table[character] = isSpace ? ' ' : Character.toLowerCase(Character.toUpperCase(base));
+      table[character - from] = isSpace ? ' ' : Character.toLowerCase(Character.toUpperCase(base));
     }
     return table;
   }
