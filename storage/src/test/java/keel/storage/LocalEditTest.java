@@ -186,6 +186,18 @@ class LocalEditTest {
   }
 
   @Test
+  void acceptsTheUndoOfAnEditWithoutEffectAfterARestart() {
+    Operation restore = new Operation.Restore(Fixtures.getChapter(replica, 0));
+    Id edit = runtime.await(replica.submitEdit("", List.of(restore), "key")).edit();
+    runtime.await(replica.close());
+    Replica reopened = Fixtures.open(runtime, disk);
+
+    EditReceipt undo = Fixtures.save(runtime, reopened, new Operation.Undo(edit));
+
+    assertThat(reopened.getSendableVersion().contains(undo.edit())).isTrue();
+  }
+
+  @Test
   void dropsExpiredReplies() {
     EditReceipt receipt = runtime.await(submitInsert(replica, "a", "old"));
     runtime.await(replica.writeCheckpoint());

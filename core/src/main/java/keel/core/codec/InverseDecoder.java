@@ -27,7 +27,7 @@ public final class InverseDecoder extends EntryDecoder {
   public static List<Inverse> decode(byte[] bytes, SiteTable sites) {
     InverseDecoder decoder = new InverseDecoder(bytes, sites);
     List<Inverse> inverses = new ArrayList<>();
-    while (decoder.input.hasRemaining()) {
+    for (int count = decoder.input.readCount(); count > 0; count--) {
       inverses.add(decoder.readInverse());
     }
     return inverses;

@@ -10,9 +10,10 @@ import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the inverses of one edit for {@link InverseDecoder}: of each a tag, and its components in
- * the order of their declaration. A site is spelled out at its first use, so the result does not
- * depend on the site table. The file that stores it has the magic number and the version.
+ * Encodes the inverses of one edit for {@link InverseDecoder}: their count, so that the result is
+ * never empty, and of each a tag and its components in the order of their declaration. A site is
+ * spelled out at its first use, so the result does not depend on the site table. The file that
+ * stores it has the magic number and the version.
  */
 public final class InverseEncoder extends EntryEncoder {
   static final int DELETE_NODE = 0;
@@ -34,6 +35,7 @@ public final class InverseEncoder extends EntryEncoder {
 
   public static byte[] encode(List<Inverse> inverses, SiteTable sites) {
     InverseEncoder encoder = new InverseEncoder(sites);
+    encoder.output.writeVarint(inverses.size());
     inverses.forEach(encoder::writeInverse);
     return encoder.output.toByteArray();
   }

@@ -55,12 +55,23 @@ final class Clients {
           Operation operation =
               random.nextInt(150) == 0
                   ? generator.createLargeInsert(tree)
-                  : generator.createOperation(document, tree, peer.ownEdits);
+                  : generator.createOperation(
+                      document, tree, listUndoableEdits(peer, document, tree));
           submitFirst(peer, operation);
           if (operation instanceof Operation.Move move && random.nextBoolean()) {
             opposeMove(move);
           }
         });
+  }
+
+  /** An edit of an earlier process needs its stored reply, and may need the memory area. */
+  private static List<Id> listUndoableEdits(SimulatedPeer peer, Document document, TreeView tree) {
+    DiskRecord disk = peer.machine.diskRecord;
+    List<Id> edits = new ArrayList<>(peer.ownEdits);
+    if (!disk.hasDamagedReplies && tree.hasMemoryArea()) {
+      disk.acknowledgedEdits.stream().filter(document.getVersion()::contains).forEach(edits::add);
+    }
+    return edits;
   }
 
   private interface PeerAction {
@@ -184,7 +195,11 @@ final class Clients {
     switch (request.operation) {
       case Operation.Move move when after.isLive(move.node()) -> moved.add(move.node());
       case Operation.Delete delete -> removed.add(delete.node());
-      case Operation.Undo _ -> simulation.countBranch(Branch.UNDO_APPLIED);
+      case Operation.Undo undo ->
+          simulation.countBranch(
+              peer.ownEdits.contains(undo.edit())
+                  ? Branch.UNDO_APPLIED
+                  : Branch.UNDO_AFTER_RESTART);
       case Operation.Dismiss _ -> simulation.countBranch(Branch.CONFLICT_DISMISSED);
       default -> {}
     }
@@ -219,6 +234,7 @@ final class Clients {
   private void acceptReceipt(Request request, EditReceipt receipt) {
     EditRecord record = simulation.ledger.getRecord(receipt.edit());
     request.disk.addPromise(record);
+    request.disk.acknowledgedEdits.add(receipt.edit());
     if (!record.key().equals(request.key)
         || (request.receipt != null && !request.receipt.equals(receipt))) {
       simulation.reportViolation("P1", request.key + " got " + request.receipt + " and " + receipt);

@@ -1,6 +1,9 @@
 package keel.testkit.simulation;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import keel.core.Id;
 import org.jspecify.annotations.Nullable;
 
 /** What one data directory has promised, across all processes that have used it. */
@@ -19,6 +22,9 @@ final class DiskRecord {
 
   /** The edits that it has shown together with the memory area. */
   final BitSet shownCompletely = new BitSet();
+
+  /** The edits that it made and acknowledged, which its later processes can undo. */
+  final List<Id> acknowledgedEdits = new ArrayList<>();
 
   int flippedBitCount;
 
@@ -64,6 +70,7 @@ final class DiskRecord {
     DiskRecord copy = new DiskRecord();
     copy.promised.or(promised);
     copy.damaged.or(damaged);
+    copy.acknowledgedEdits.addAll(acknowledgedEdits);
     copy.flippedBitCount = flippedBitCount;
     copy.hasDamagedReplies = hasDamagedReplies;
     copy.hasUnmirroredDamage = hasUnmirroredDamage;

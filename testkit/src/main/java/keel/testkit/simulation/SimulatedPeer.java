@@ -269,7 +269,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   @Override
   public void onDocumentReplaced() {
     observation = null;
-    ownEdits.clear();
     simulation.countBranch(Branch.CHECKPOINT_CATCH_UP);
     simulation.trace(machine, "installed a checkpoint");
   }
