@@ -21,6 +21,11 @@ public final class Operations {
     return "{\"op\":\"insert\"" + formatPosition(parent, after) + ",\"node\":" + content + "}";
   }
 
+  /** Formats an insert after the last child. */
+  public static String formatAppend(String parent, String content) {
+    return "{\"op\":\"insert\",\"parent\":" + quote(parent) + ",\"node\":" + content + "}";
+  }
+
   /** Formats the {@code content} of an insert; {@code children} are contents joined by commas. */
   public static String formatContent(String type, String label, String text, String children) {
     return ("{\"type\":" + quote(type) + ",\"label\":" + quote(label))
@@ -46,6 +51,23 @@ public final class Operations {
 
   public static String formatRestore(String node) {
     return formatPrefix("restore", node) + "}";
+  }
+
+  public static String formatSplitText(String node, int offset) {
+    return formatPrefix("splitText", node) + ",\"offset\":" + offset + "}";
+  }
+
+  public static String formatJoinText(String node, String target) {
+    return formatPrefix("joinText", node) + ",\"target\":" + quote(target) + "}";
+  }
+
+  public static String formatUndo(String edit) {
+    return "{\"op\":\"undo\",\"edit\":" + quote(edit) + "}";
+  }
+
+  /** Makes the offsets of the formatted {@code operation} refer to {@code revision}. */
+  public static String addRevision(String operation, String revision) {
+    return "{\"revision\":" + quote(revision) + "," + operation.substring(1);
   }
 
   private static String formatPrefix(String operation, String node) {

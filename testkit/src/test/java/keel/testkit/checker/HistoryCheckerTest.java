@@ -12,6 +12,7 @@ import keel.testkit.checker.history.EditRecord;
 import keel.testkit.checker.history.EditRecord.Outcome;
 import keel.testkit.checker.history.Fault;
 import keel.testkit.checker.history.History;
+import keel.testkit.checker.history.History.PageRead;
 import keel.testkit.checker.history.Intent;
 import keel.testkit.checker.history.Snapshot;
 import keel.testkit.checker.rules.HistoryChecker;
@@ -225,6 +226,25 @@ class HistoryCheckerTest {
   void replayDifferenceIsReported() {
     history.replays().add(new History.Replay(0, 1000, 5, "a node differs"));
     assertViolations(Rule.EVENT_REPLAY);
+  }
+
+  @Test
+  void pageViolationIsReportedUnderTheRuleOfItsContent() {
+    history.pageReads().add(new PageRead(0, 1000, "s", PageRead.Content.PARAGRAPHS, ""));
+    history.pageReads().add(new PageRead(0, 1000, "s", PageRead.Content.TABLE, "shifted"));
+    assertViolations(Rule.TABLE_COLUMNS);
+    history.pageReads().add(new PageRead(0, 1000, "s", PageRead.Content.PARAGRAPHS, "doubled"));
+    assertViolations(Rule.TABLE_COLUMNS, Rule.PARAGRAPH_TEXT);
+  }
+
+  @Test
+  void undoMustRemoveTheTokenOfItsEdit() {
+    addEdit(0, 0, TYPING);
+    addEdit(1, 0, Intent.ofUndo("", List.of(0)));
+    addFinalExport(Map.of(), 1);
+    assertViolations();
+    addFinalExport(Map.of(), 0, 1);
+    assertViolations(Rule.NO_LOST_EDIT);
   }
 
   /** Adds an edit that is sent at second {@code token + 1} and acknowledged at once. */

@@ -28,6 +28,7 @@ public record History(
     List<String> streamEditIds,
     List<EventSequence> streams,
     List<Replay> replays,
+    List<PageRead> pageReads,
     List<Snapshot> snapshots,
     List<Heal> heals) {
   private static final String FORMAT = "keel-history 1";
@@ -78,6 +79,16 @@ public record History(
   /** Events applied to one export and compared with a later one; no difference is empty. */
   public record Replay(int peer, long endMillis, int eventCount, String difference) {}
 
+  /** A section that a peer showed, and how it violates its invariant; no violation is empty. */
+  public record PageRead(
+      int peer, long startMillis, String section, Content content, String violation) {
+    /** What the section holds, which selects the invariant. */
+    public enum Content {
+      PARAGRAPHS,
+      TABLE
+    }
+  }
+
   /**
    * The exports after a heal.
    *
@@ -97,6 +108,7 @@ public record History(
   public static History createEmpty(List<String> addresses) {
     return new History(
         addresses,
+        createList(),
         createList(),
         createList(),
         createList(),

@@ -5,11 +5,13 @@ import java.util.List;
 /**
  * What an edit asks for besides typing its token.
  *
- * @param node the target; empty for {@link Kind#TYPE} and {@link Kind#INSERT}
+ * @param node the target; empty for {@link Kind#TYPE} and {@link Kind#INSERT}. For {@link
+ *     Kind#UNDO}, the node that it may join, if any
  * @param parent the destination of a move or an insert, else empty
  * @param supersededTokens tokens that the author read and this edit removes: from the text for
- *     {@link Kind#TYPE}, or the old label for {@link Kind#RELABEL}
- * @param createdCount the nodes that the edit creates
+ *     {@link Kind#TYPE} and {@link Kind#UNDO}, or the old label for {@link Kind#RELABEL}
+ * @param createdCount the nodes that the edit creates, without table rows and entries, which must
+ *     come last
  */
 public record Intent(
     Kind kind, String node, String parent, List<Integer> supersededTokens, int createdCount) {
@@ -21,7 +23,9 @@ public record Intent(
     MOVE,
     DELETE,
     RESTORE,
-    SPLIT
+    SPLIT,
+    JOIN,
+    UNDO
   }
 
   public static Intent ofTyping(List<Integer> erasedTokens) {
@@ -34,6 +38,10 @@ public record Intent(
 
   public static Intent ofMove(String node, String parent) {
     return new Intent(Kind.MOVE, node, parent, List.of(), 0);
+  }
+
+  public static Intent ofUndo(String joinedNode, List<Integer> erasedTokens) {
+    return new Intent(Kind.UNDO, joinedNode, "", erasedTokens, 0);
   }
 
   public static Intent ofNode(Kind kind, String node) {

@@ -153,7 +153,7 @@ final class EditingSession {
     int token = context.tokens().allocateToken();
     String operation =
         Operations.formatText(paragraph, start, end - start, context.tokens().formatToken(token));
-    String revised = "{\"revision\":" + node.path("revision") + "," + operation.substring(1);
+    String revised = Operations.addRevision(operation, node.path("revision").asText());
     return createRequest(token, Intent.ofTyping(erasedTokens), Set.of("stale_revision"), revised);
   }
 

@@ -94,8 +94,18 @@ final class InitialManual {
     void addNode(ExportedNode node) {
       runValidation(() -> validator.addNode(node));
       List<Tokens.Occurrence> occurrences = tokens.findTokens(node.text());
-      occurrences.forEach(occurrence -> typedTokens.add(occurrence.token()));
       ExportedNode initial = nodes.get(node.id());
+      // Such a paragraph is deleted only by a join, so a visible one must show its tokens.
+      boolean isJoined =
+          initial == null
+              && node.type().equals(ParagraphSession.PARAGRAPH_TYPE)
+              && node.state().equals("deleted");
+      if (!isJoined) {
+        occurrences.forEach(occurrence -> typedTokens.add(occurrence.token()));
+      }
+      if (initial == null && TableSession.PART_TYPES.contains(node.type())) {
+        return; // Table commands type no token, so no export tells which of them it holds.
+      }
       boolean wasDeleted = initial != null && !initial.state().equals("live");
       boolean isMoved = initial != null && !Objects.equals(initial.parent(), node.parent());
       if (initial != null) {

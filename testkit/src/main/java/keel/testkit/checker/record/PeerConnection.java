@@ -34,8 +34,12 @@ record PeerConnection(int index, String address, String token) {
   }
 
   Reply postEdit(String idempotencyKey, String body) throws IOException {
+    return postJson("/edits", idempotencyKey, body);
+  }
+
+  Reply postJson(String path, String idempotencyKey, String body) throws IOException {
     byte[] bytes = body.getBytes(UTF_8);
-    HttpURLConnection connection = createConnection("/edits", REPLY_TIMEOUT_MILLIS);
+    HttpURLConnection connection = createConnection(path, REPLY_TIMEOUT_MILLIS);
     connection.setRequestProperty("Content-Type", "application/json");
     connection.setRequestProperty("Idempotency-Key", idempotencyKey);
     connection.setDoOutput(true);

@@ -23,6 +23,7 @@ public final class Recorder implements AutoCloseable {
 
   private static final int RACE_SESSION_COUNT = 4;
   private static final double RACES_PER_EDIT = 0.01;
+  private static final int PAGE_STEPS_PER_RACE = 3;
 
   /**
    * The load.
@@ -85,11 +86,17 @@ public final class Recorder implements AutoCloseable {
           new EditingSession(context, context.peers().get(index % peerCount), random.split());
       startPacedThread(session::runStep, settings.editsPerSecond() / sessionCount, random.split());
     }
+    double stepsPerSecond =
+        Math.max(1, settings.editsPerSecond() * RACES_PER_EDIT / RACE_SESSION_COUNT);
     for (int index = 0; index < RACE_SESSION_COUNT; index++) {
-      double stepsPerSecond =
-          Math.max(1, settings.editsPerSecond() * RACES_PER_EDIT / RACE_SESSION_COUNT);
       startPacedThread(
           new RaceSession(context, random.split())::runStep, stepsPerSecond, random.split());
+      for (PageSession session :
+          List.of(
+              new ParagraphSession(context, random.split()),
+              new TableSession(context, random.split()))) {
+        startPacedThread(session::runStep, PAGE_STEPS_PER_RACE * stepsPerSecond, random.split());
+      }
     }
     StreamObserver observer = new StreamObserver(context.history());
     int observerCount = Math.min(settings.observerCount(), peerCount);

@@ -10,6 +10,7 @@ import keel.testkit.checker.history.EditRecord.Outcome;
 import keel.testkit.checker.history.Fault;
 import keel.testkit.checker.history.History;
 import keel.testkit.checker.history.History.EventSequence;
+import keel.testkit.checker.history.Intent;
 import keel.testkit.checker.history.Snapshot;
 import keel.testkit.checker.rules.Verdict.Rule;
 
@@ -34,15 +35,20 @@ public final class HistoryChecker {
     checker.checkSnapshots();
     checker.checkProbes();
     checker.checkReplays();
+    checker.checkPageReads();
     new StreamRules(checker.index, checker.verdict).checkStreams();
     return checker.verdict;
   }
 
   private void checkReplies() {
     Map<Outcome, Integer> outcomeCounts = new TreeMap<>();
+    Map<Intent.Kind, Integer> kindCounts = new TreeMap<>();
     Map<String, Integer> tokensById = new HashMap<>();
     for (EditRecord edit : history.edits()) {
       outcomeCounts.merge(edit.outcome(), 1, Integer::sum);
+      if (edit.outcome() == Outcome.ACKNOWLEDGED) {
+        kindCounts.merge(edit.intent().kind(), 1, Integer::sum);
+      }
       Integer other = edit.editId().isEmpty() ? null : tokensById.put(edit.editId(), edit.token());
       if (other != null) {
         verdict.addViolation(
@@ -55,6 +61,7 @@ public final class HistoryChecker {
     verdict.putFigure("peers", history.addresses().size());
     verdict.putFigure("faults", faultCounts);
     verdict.putFigure("edits", outcomeCounts);
+    verdict.putFigure("acknowledged edits", kindCounts);
     for (History.Retry retry : history.retries()) {
       EditRecord edit = index.findEdit(retry.token());
       if (edit != null) {
@@ -152,6 +159,23 @@ public final class HistoryChecker {
                   .formatted(
                       probe.peer(), probe.startMillis(), probe.token(), probe.dependencyToken()));
         }
+      }
+    }
+  }
+
+  private void checkPageReads() {
+    for (History.PageRead read : history.pageReads()) {
+      Rule rule =
+          switch (read.content()) {
+            case PARAGRAPHS -> Rule.PARAGRAPH_TEXT;
+            case TABLE -> Rule.TABLE_COLUMNS;
+          };
+      verdict.countChecks(rule, 1);
+      if (!read.violation().isEmpty()) {
+        verdict.addViolation(
+            rule,
+            "peer %d at %d: section %s %s"
+                .formatted(read.peer(), read.startMillis(), read.section(), read.violation()));
       }
     }
   }

@@ -44,7 +44,7 @@ final class SnapshotRules {
       EditRecord edit = index.findEdit(token);
       if (edit == null || edit.outcome() == Outcome.REJECTED) {
         report(Rule.NO_EXTRA_EDIT, "has token " + token + ", which was rejected or never sent");
-      } else if (edit.intent().kind() == Intent.Kind.TYPE) {
+      } else if (edit.intent().kind() != Intent.Kind.RELABEL) {
         edit.intent().supersededTokens().forEach(this::addErasedToken);
       }
     }
@@ -129,7 +129,7 @@ final class SnapshotRules {
     long expectedCount = 0;
     for (EditRecord edit : appliedEdits) {
       expectedCount += edit.intent().createdCount();
-      for (String id : edit.createdIds()) {
+      for (String id : edit.createdIds().stream().limit(edit.intent().createdCount()).toList()) {
         if (!snapshot.changedNodes().containsKey(id)) {
           report(Rule.VALID_TREE, "lacks node " + id + " of " + describeEdit(edit));
         }
@@ -180,7 +180,7 @@ final class SnapshotRules {
     for (EditRecord edit : appliedEdits) {
       switch (edit.intent().kind()) {
         case MOVE -> moves.add(List.of(edit.intent().node(), edit.intent().parent()));
-        case DELETE -> deleteTargets.add(edit.intent().node());
+        case DELETE, JOIN, UNDO -> deleteTargets.add(edit.intent().node());
         default -> {}
       }
     }

@@ -22,7 +22,9 @@ public final class Verdict {
     EXPLAINED_STATE("P4 each parent, label and deletion has a current edit"),
     AVAILABILITY("P5 no local edit is refused"),
     MOVE_SURVIVES("P6 a move survives a delete that has not seen it"),
-    EVENT_REPLAY("API replayed events give the export");
+    EVENT_REPLAY("API replayed events give the export"),
+    PARAGRAPH_TEXT("API splits, joins and undo keep each word once, in order"),
+    TABLE_COLUMNS("API each value of a table stays in its column");
 
     private final String description;
 

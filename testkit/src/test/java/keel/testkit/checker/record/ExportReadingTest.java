@@ -36,6 +36,15 @@ class ExportReadingTest {
   }
 
   @Test
+  void tokensOfAJoinedParagraphCountOnlyWhereTheyAreShown() throws IOException {
+    String line = "{'id':'%s','parent':'s','type':'simpara','state':'%s','text':'%s'}\n";
+    String host = line.formatted("h", "live", tokens.formatToken(7));
+    String joined = line.formatted("j", "deleted", tokens.formatToken(7) + tokens.formatToken(8));
+
+    assertThat(readSnapshot(MANUAL + host + joined).tokens()).containsExactly(7);
+  }
+
+  @Test
   void lostDoubledAlteredAndCyclicNodesAreErrors() throws IOException {
     String cycle =
         SECTION.replace("'c'", "'p','state':'deleted'")
