@@ -37,6 +37,15 @@ remove_unused_builds() {
   done
 }
 
+# Extracts this platform's Zstandard library into the directory $1, which holds its jar. zstd-jni
+# otherwise copies it to the temporary directory at each start, which fails on a full disk.
+extract_zstd_library() {
+  platform=$(uname -sm | tr '[:upper:] ' '[:lower:]/' |
+    sed 's,linux/x86_64,linux/amd64,; s,arm64,aarch64,')
+  "$JAVA_HOME/bin/jar" --extract --file "$1"/zstd-jni-*.jar --dir "$staging/zstd" "$platform"
+  [ ! -d "$staging/zstd/$platform" ] || mv "$staging/zstd/$platform"/* "$1/libzstd-jni"
+}
+
 if ! mkdir -p "$builds" 2>/dev/null || [ ! -w "$builds" ]; then
   echo "keel: the build is missing or stale, and $builds is not writable" >&2
   exit 1
@@ -73,6 +82,7 @@ if [ ! -d "$build" ]; then
   fi
   output=$staging/cli/target/launcher
   cp "$staging"/cli/src/main/launcher/*.options "$output/"
+  extract_zstd_library "$output/lib"
   {
     "$JAVA_HOME/bin/java" -cp "$output/lib/keel-cli.jar" keel.cli.ClassFileUpgrader \
       "$output"/lib/picocli-*.jar

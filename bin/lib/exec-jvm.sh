@@ -13,6 +13,8 @@ export MALLOC_ARENA_MAX="${MALLOC_ARENA_MAX:-1}"
 
 aot_cache=$build/keel.aot
 [ -f "$aot_cache" ] || aot_cache=
+zstd_library=$build/lib/libzstd-jni
+[ -f "$zstd_library" ] || zstd_library=
 
 case ${1:-} in
   init | import | export) batch_options=$build/batch.options ;;
@@ -22,4 +24,5 @@ esac
 set -f
 # shellcheck disable=SC2086 # KEEL_JAVA_OPTS is a list of words.
 exec "$JAVA_HOME/bin/java" "@$build/jvm.options" ${batch_options:+"@$batch_options"} \
-  ${aot_cache:+"-XX:AOTCache=$aot_cache"} ${KEEL_JAVA_OPTS:-} -jar "$build/lib/keel-cli.jar" "$@"
+  ${aot_cache:+"-XX:AOTCache=$aot_cache"} ${zstd_library:+"-DZstdNativePath=$zstd_library"} \
+  ${KEEL_JAVA_OPTS:-} -jar "$build/lib/keel-cli.jar" "$@"

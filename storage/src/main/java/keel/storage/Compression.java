@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import keel.core.MalformedDataException;
 
-/** Zstandard frames. The native library loads at the first call, which a restart never makes. */
+/** Zstandard frames. The native library loads at the first call. */
 final class Compression {
   private static final int LEVEL = 3;
   private static final int FAST_LEVEL = 1;

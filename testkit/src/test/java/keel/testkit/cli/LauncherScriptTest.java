@@ -36,13 +36,24 @@ class LauncherScriptTest {
       #!/bin/sh
       case "$*" in *TrainingRun*) exit 1 ;; *batch.options*) printf 'batch|' ;; esac
       main() {
-        while [ "$1" != -jar ]; do shift; done
+        while [ "$1" != -jar ]; do
+          case $1 in -DZstdNativePath=*) library=${1#*=} ;; esac
+          shift
+        done
         jar=$2
         shift 2
         [ "${1:-}" = wait ] && echo started && read -r line
+        [ "${1:-}" = print-library ] && exec cat "$library"
         printf '%s|' "$(cat "$jar")" "$$" "$PWD" "$@"
       }
       main "$@"
+      """;
+
+  /** Its arguments are {@code --extract --file JAR --dir DIRECTORY ENTRY}. */
+  private static final String MOCK_JAR_TOOL =
+      """
+      #!/bin/sh
+      mkdir -p "$5/$6" && printf 'native code' >"$5/$6/library"
       """;
 
   @TempDir Path directory;
@@ -63,6 +74,7 @@ class LauncherScriptTest {
     writeFile(jdk.resolve("release"), "IMPLEMENTOR=\"Mock\"\nJAVA_VERSION=\"25.0.1\"\n");
     writeFile(jdk.resolve("bin/javac"), "");
     writeFile(jdk.resolve("bin/java"), MOCK_JAVA);
+    writeFile(jdk.resolve("bin/jar"), MOCK_JAR_TOOL);
     writeFile(jdk.resolve("bin/mvn"), MOCK_MAVEN);
     launcher =
         Launcher.ofScript(checkout.resolve("bin/keel"))
@@ -92,6 +104,11 @@ class LauncherScriptTest {
       assertThat(launcher.runCommand(command).requireSuccess()).startsWith("batch|first|");
     }
     assertThat(launcher.runCommand("serve", "export").requireSuccess()).startsWith("first|");
+  }
+
+  @Test
+  void jvmGetsTheExtractedZstandardLibrary() throws Exception {
+    assertThat(launcher.runCommand("print-library").requireSuccess()).isEqualTo("native code");
   }
 
   @Test
