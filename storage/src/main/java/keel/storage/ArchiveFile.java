@@ -25,7 +25,7 @@ final class ArchiveFile implements EditSegment.Blocks {
 
   private ArchiveFile(BlockFile file) {
     this.file = file;
-    ByteReader metadata = file.readMetadata();
+    ByteReader metadata = file.takeMetadata();
     editBlockCount = metadata.readInt(file.getBlockCount() - 1);
     summary = Encodings.readField(metadata);
     firstFingerprints = new int[file.getBlockCount() - 1 - editBlockCount];

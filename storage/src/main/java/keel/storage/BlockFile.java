@@ -9,7 +9,9 @@ import keel.core.MalformedDataException;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 
-/** The block index of a file that {@link BlockFileWriter} wrote. Immutable; holds no descriptor. */
+/**
+ * The block index of a file that {@link BlockFileWriter} wrote. Thread-safe; holds no descriptor.
+ */
 final class BlockFile {
   static final int TRAILER_BYTES = 8;
 
@@ -17,7 +19,7 @@ final class BlockFile {
   private final String name;
   private final long[] offsets;
   private final int[] checksums;
-  private final byte[] metadata;
+  private byte[] metadata;
 
   /** The CRC-32C of the bytes outside the blocks. */
   private final int outerChecksum;
@@ -106,8 +108,11 @@ final class BlockFile {
     }
   }
 
-  ByteReader readMetadata() {
-    return new ByteReader(metadata);
+  /** Returns the writer's metadata and frees it. The opener calls this once, before it shares. */
+  ByteReader takeMetadata() {
+    ByteReader reader = new ByteReader(metadata);
+    metadata = new byte[0];
+    return reader;
   }
 
   /** Reads and checks one block through a descriptor of its own. */

@@ -46,13 +46,22 @@ final class BlockReader {
     if (source == null || file.getLength(index) > BUFFER_BYTES) {
       return null;
     }
-    ByteBuffer block = BUFFERS.get().clear().limit(file.getLength(index));
     try {
-      source.readFully(file.getOffset(index), block);
+      return readBlock(source, index);
     } catch (IOException e) {
       closeDescriptor(); // The mapping outlives the descriptor, and reports damage itself.
       return null;
     }
+  }
+
+  /** As {@link #readBlock(int)}, but from {@code source} and regardless of the quota. */
+  ByteBuffer readBlock(DiskFile source, int index) throws IOException {
+    int length = file.getLength(index);
+    ByteBuffer block =
+        length <= BUFFER_BYTES
+            ? BUFFERS.get().clear().limit(length)
+            : ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    source.readFully(file.getOffset(index), block);
     file.checkBlock(index, block.flip());
     return block;
   }

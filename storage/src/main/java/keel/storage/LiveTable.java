@@ -62,8 +62,7 @@ final class LiveTable extends RecordTable {
     if (blockIndex < 0) {
       return null;
     }
-    ByteBuffer block =
-        ByteBuffer.wrap(file.readBlock(source, blockIndex)).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer block = Failures.decode(getName(), () -> reader.readBlock(source, blockIndex));
     return searchSlots(block, 0, block.getInt(0), blockIndex, key);
   }
 

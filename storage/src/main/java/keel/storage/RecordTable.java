@@ -31,7 +31,7 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   RecordTable(Disk disk, String name, FileFormat format) throws IOException {
     file = BlockFile.open(disk, name, format);
     mapping = disk.mapFile(name);
-    ByteReader metadata = file.readMetadata();
+    ByteReader metadata = file.takeMetadata();
     firstKeys = new long[metadata.readInt(file.getBlockCount())];
     lastKeys = new long[firstKeys.length];
     long key = 0;

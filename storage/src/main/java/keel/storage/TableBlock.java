@@ -38,7 +38,12 @@ record TableBlock(
     Builder(FileNames.Kind kind) {
       boolean isCompressed = kind == FileNames.Kind.MEMORY;
       liveWriter = isCompressed ? null : new LiveBlock.Writer();
-      maxByteCount = isCompressed ? MemorySegmentTable.BLOCK_BYTES : LiveTable.BLOCK_BYTES;
+      maxByteCount =
+          switch (kind) {
+            case MEMORY -> MemorySegmentTable.BLOCK_BYTES;
+            case REPLIES -> ReplyIndex.BLOCK_BYTES;
+            default -> LiveTable.BLOCK_BYTES;
+          };
     }
 
     /** Adds the record with the next higher key, and returns whether the block is full. */
