@@ -52,6 +52,10 @@ final class AgingCommand implements Callable<Integer> {
           }
         }
         System.out.print(Report.formatText(compareSamples(fresh, aged), ""));
+        ObjectNode verification = Json.MAPPER.createObjectNode();
+        verification.set("freshVerification", fresh.verifyExports());
+        verification.set("agedVerification", aged.verifyExports());
+        System.out.print(Report.formatText(verification, ""));
       }
     } finally {
       LocalPeers.deleteRecursively(directory);

@@ -1,5 +1,6 @@
 package keel.benchmarks.driver;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import keel.testkit.network.PeerAddresses;
 import keel.testkit.process.Endpoint;
+import keel.testkit.process.Json;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.Polling;
@@ -35,6 +37,7 @@ final class AgingSubject implements AutoCloseable {
   final Map<String, List<Double>> samples = new LinkedHashMap<>();
   private final Launcher launcher;
   private final LocalPeers peers;
+  private final EditLedger ledger = new EditLedger(2);
   private @Nullable Cluster cluster;
   private @Nullable LoadDriver load;
 
@@ -59,9 +62,7 @@ final class AgingSubject implements AutoCloseable {
     cluster =
         new Cluster(List.of(editor, peers.joinPeer(RECEIVER, peers.createInvitation(EDITOR))));
     try (InputStream export = cluster.openExport(EDITOR, "manual")) {
-      load =
-          new LoadDriver(
-              cluster, new EditGenerator(new ManualModel(export, 1), 1), new EditLedger(2));
+      load = new LoadDriver(cluster, new EditGenerator(new ManualModel(export, 1), 1), ledger);
     }
     restartEditor();
   }
@@ -94,6 +95,15 @@ final class AgingSubject implements AutoCloseable {
     addSample("restartAfterBulkLoadMs", restartEditor());
     runLoad(USUAL_RATE, USUAL_EDIT_COUNT);
     addSample("residentAfterThatRestartMB", peers.readMemoryMegabytes(EDITOR, "residentMB"));
+    addSample("receiverResidentAfterThatMB", peers.readMemoryMegabytes(RECEIVER, "residentMB"));
+  }
+
+  /** Checks the exports of the editor and the receiver, and the acknowledged edits. */
+  ObjectNode verifyExports() throws Exception {
+    int createdCount = ledger.listCreatedNodes().size();
+    Verifier.Result result =
+        new Verifier(Objects.requireNonNull(cluster), ledger, 2).verifyCluster();
+    return Json.MAPPER.<ObjectNode>valueToTree(result).put("createdNodes", createdCount);
   }
 
   private PeerClient measureJoin() throws Exception {
@@ -115,7 +125,7 @@ final class AgingSubject implements AutoCloseable {
     running.getClient(EDITOR).setEndpoint(peers.restartPeer(EDITOR));
     running.saveMarker(EDITOR);
     double millis = Tasks.measureMillisSince(startNanos);
-    new Verifier(running, new EditLedger(2), 2).awaitSameVersion();
+    new Verifier(running, ledger, 2).awaitSameVersion();
     return millis;
   }
 

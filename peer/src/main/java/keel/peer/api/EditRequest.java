@@ -10,7 +10,7 @@ import keel.formats.JsonReader;
 import keel.peer.http.HttpException;
 
 /** The body of {@code POST /edits}. */
-record EditRequest(String author, List<Operation> operations) {
+public record EditRequest(String author, List<Operation> operations) {
   static final int MAX_OPERATION_COUNT = 100_000;
   static final int MAX_AUTHOR_LENGTH = 200;
 
@@ -18,7 +18,7 @@ record EditRequest(String author, List<Operation> operations) {
   static final int MAX_JSON_VALUE_COUNT = 1_000_000;
 
   /** Parses {@code body} on any thread; {@code rootId} replaces the alias {@code root}. */
-  static EditRequest parse(InputStream body, Id rootId) throws IOException {
+  public static EditRequest parse(InputStream body, Id rootId) throws IOException {
     try (JsonReader reader = new JsonReader(body, MAX_JSON_VALUE_COUNT)) {
       reader.nextDocument();
       reader.expectObject();

@@ -1,0 +1,22 @@
+#!/bin/sh
+# Runs HistoryGenerator on a new 400,000-node manual, after "merge.sh build". See docs/history.md.
+#   history.sh DIRECTORY EDIT_COUNT   creates DIRECTORY, with the data directory DIRECTORY/data
+set -eu
+
+if [ $# -ne 2 ]; then
+  echo "usage: history.sh DIRECTORY EDIT_COUNT" >&2
+  exit 2
+fi
+script=$(readlink -f "$0")
+checkout=${script%/benchmarks/scripts/history.sh}
+# shellcheck source=bin/lib/find-jdk.sh
+. "$checkout/bin/lib/find-jdk.sh"
+find_jdk
+
+mkdir "$1"
+"$checkout/bin/keel-bench" generate "$1/manual.jsonl"
+"$checkout/bin/keel" init --data "$1/data" --import "$1/manual.jsonl" --admin-key "$1/admin.key"
+"$checkout/bin/keel" export --data "$1/data" >"$1/export.jsonl"
+exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -Xms4g \
+  -cp "$checkout/benchmarks/target/classes:$checkout/benchmarks/target/driver/*" \
+  keel.benchmarks.history.HistoryGenerator "$1/data" "$1/export.jsonl" "$2"
