@@ -24,7 +24,20 @@ final class Compression {
 
   /** Does the work of {@link #compressFast} for many small frames, with one context. */
   static final class FastCompressor implements AutoCloseable {
+    private static final int MIN_HASH_LOG = 6;
+    private static final int LONGEST_MIN_MATCH = 7;
+
     private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(FAST_LEVEL);
+
+    /**
+     * Returns a compressor that finds as few matches as Zstandard allows. Among independent
+     * symbols, a match is accidental and costs more than the Huffman codes that it replaces.
+     */
+    static FastCompressor createForSymbols() {
+      FastCompressor compressor = new FastCompressor();
+      compressor.context.setHashLog(MIN_HASH_LOG).setMinMatch(LONGEST_MIN_MATCH);
+      return compressor;
+    }
 
     /**
      * Puts the frame of the first {@code length} bytes in {@code frame}, and returns its length.

@@ -13,6 +13,7 @@ import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
+import keel.storage.Compression.FastCompressor;
 
 /**
  * The bodies of the transfer chunks that hold live records.
@@ -94,9 +95,11 @@ final class LiveChunks {
     RecordColumns.encodeRecords(records, dictionary, buffers.columns);
     ByteWriter body = buffers.body;
     body.clear();
-    try (Compression.FastCompressor compressor = new Compression.FastCompressor()) {
+    try (FastCompressor text = new FastCompressor();
+        FastCompressor symbols = FastCompressor.createForSymbols()) {
       buffers.columns.forEachColumn(
-          (column, length) -> writeColumn(column, length, compressor, buffers));
+          (column, length, isText) ->
+              writeColumn(column, length, isText ? text : symbols, buffers));
     }
     byte[] encoded = body.toByteArray();
     buffers.release();
@@ -126,7 +129,7 @@ final class LiveChunks {
   }
 
   private static void writeColumn(
-      byte[] column, int length, Compression.FastCompressor compressor, Buffers buffers) {
+      byte[] column, int length, FastCompressor compressor, Buffers buffers) {
     byte[] frame = buffers.reserveFrame(length);
     int frameLength =
         length <= MIN_FRAME_BYTES ? length : compressor.compress(column, length, frame);

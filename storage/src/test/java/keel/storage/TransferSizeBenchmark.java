@@ -3,7 +3,6 @@ package keel.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,6 +14,7 @@ import keel.core.codec.NodeDecoder;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
 import keel.core.state.OverlayState;
+import keel.storage.Compression.FastCompressor;
 import keel.storage.disk.LocalDisk;
 
 /**
@@ -79,10 +79,13 @@ final class TransferSizeBenchmark {
     return chunk;
   }
 
-  private void addColumn(byte[] bytes, int length) {
+  private void addColumn(byte[] bytes, int length, boolean isText) {
     int group = Math.clamp(columnIndex++ - TEXT_COLUMN_COUNT + 1, 0, GROUPS.size() - 1);
-    sentBytes[group] +=
-        Math.min(length, Compression.compressFast(Arrays.copyOf(bytes, length)).length);
+    try (FastCompressor compressor =
+        isText ? new FastCompressor() : FastCompressor.createForSymbols()) {
+      byte[] frame = new byte[Compression.getMaxFrameLength(length)];
+      sentBytes[group] += Math.min(length, compressor.compress(bytes, length, frame));
+    }
     int[] counts = new int[256];
     for (int index = 0; index < length; index++) {
       counts[bytes[index] & 0xff]++;

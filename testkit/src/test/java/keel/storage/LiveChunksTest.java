@@ -100,7 +100,7 @@ class LiveChunksTest {
     ColumnSet set = new ColumnSet();
     RecordColumns.encodeRecords(scanRecords(RECORDS), dictionary, set);
     List<byte[]> columns = new ArrayList<>();
-    set.forEachColumn((bytes, length) -> columns.add(Arrays.copyOf(bytes, length)));
+    set.forEachColumn((bytes, length, _) -> columns.add(Arrays.copyOf(bytes, length)));
     Fuzzer.runCases(
         1000,
         random -> {

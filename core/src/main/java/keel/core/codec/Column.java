@@ -15,6 +15,9 @@ final class Column {
   /** The end of the content that is read. */
   int limit;
 
+  /** See {@link ColumnSet.ColumnConsumer#accept}. */
+  boolean isText;
+
   Column(byte[] bytes) {
     this.bytes = bytes;
   }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnSet {
   /** Receives the content of a column, which is valid only during the call. */
   public interface ColumnConsumer {
-    void accept(byte[] bytes, int length);
+    /**
+     * @param isText whether the bytes are characters, whose sequences repeat, rather than
+     *     independent symbols
+     */
+    void accept(byte[] bytes, int length, boolean isText);
   }
 
   /** Supplies the columns that a {@link ColumnConsumer} has received, in order. */
@@ -31,7 +35,7 @@ public final class ColumnSet {
 
   /** Reports the columns that {@link RecordColumns#encodeRecords} has written, in order. */
   public void forEachColumn(ColumnConsumer consumer) {
-    columns.subList(0, requestedCount).forEach(c -> consumer.accept(c.bytes, c.position));
+    columns.subList(0, requestedCount).forEach(c -> consumer.accept(c.bytes, c.position, c.isText));
   }
 
   boolean isEncoding() {
@@ -59,6 +63,21 @@ public final class ColumnSet {
       source.readColumn(column::resetForReading);
     }
     return column;
+  }
+
+  Column nextTextColumn() {
+    Column column = nextColumn();
+    column.isText = true;
+    return column;
+  }
+
+  /** Returns the columns of one field, of which earlier fields select one for each value. */
+  Column[] nextColumns(int contextCount) {
+    Column[] contexts = new Column[contextCount];
+    for (int index = 0; index < contextCount; index++) {
+      contexts[index] = nextColumn();
+    }
+    return contexts;
   }
 
   /** Throws unless each column was read exactly to its end, and not into an earlier run's bytes. */

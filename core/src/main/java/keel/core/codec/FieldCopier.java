@@ -166,6 +166,12 @@ final class FieldCopier {
     return id;
   }
 
+  void copyIds(Column column, long idCount, long prediction) {
+    for (long count = idCount; count > 0; count--) {
+      copyId(column, prediction);
+    }
+  }
+
   void copyString() {
     if (isEncoding) {
       strings.copyBytes(record, (int) record.readVarint());

@@ -19,46 +19,55 @@ final class NodeTranscoder {
 
   private static final int TIMESTAMP_SLOT_COUNT = 1 << 10;
 
-  /** The columns of one kind of order key. */
-  private record KeyColumns(
-      Column codes, Column lengths, Column tags, Column offsets, Column innerIds, Column lastIds) {
-    KeyColumns(ColumnSet set) {
-      this(
-          set.nextColumn(),
-          set.nextColumn(),
-          set.nextColumn(),
-          set.nextColumn(),
-          set.nextColumn(),
-          set.nextColumn());
-    }
-  }
+  /** The kinds from this one on share their columns. */
+  private static final int MAX_KIND_CONTEXT = EntryKind.ATTRIBUTE.ordinal();
+
+  /** The flags from {@link NodeEncoder#HAS_CHILDREN} on are the <em>shape</em> of a record. */
+  private static final int SHAPE_SHIFT = Integer.numberOfTrailingZeros(NodeEncoder.HAS_CHILDREN);
+
+  private static final int SHAPE_COUNT = 1 << (Byte.SIZE - SHAPE_SHIFT);
 
   private final FieldCopier fields;
-  private final Column nodeFlags;
-  private final Column types;
-  private final Column families;
-  private final Column entryCounts;
-  private final Column movedEntryCounts;
-  private final Column entryKinds;
-  private final Column entryIds;
-  private final Column timestamps;
+
+  /** By whether an earlier record lists the node as a child. */
+  private final Column[] nodeFlags;
+
+  private final Column[] families;
+
+  /** By that, and by the shape. */
+  private final Column[] types;
+
+  /** By the shape. */
+  private final Column[] entryCounts;
+
+  /** By the kind of the previous entry, or else none. */
+  private final Column[] entryKinds;
+
+  /** By the kind of the entry. */
+  private final Column[] entryIds;
+
+  private final Column[] timestamps;
+  private final Column moveTimestamps;
   private final Column timestampRemainders;
   private final Column placementFamilies;
+  private final Column placementIndexes;
+  private final Column moveIds;
+  private final Column memberIds;
   private final Column otherIds;
   private final Column otherNumbers;
   private final Column childCounts;
-  private final Column childIds;
-  private final Column childKeys;
-  private final Column runCounts;
-  private final Column runLengths;
+
+  /** By whether the previous child's id is near the parent's, or else none. */
+  private final Column[] childIds;
+
+  /** By whether the child's id is near the parent's. */
+  private final Column[] childKeys;
+
   private final Column changeCounts;
-  private final Column changeFlags;
-  private final Column changeStarts;
-  private final Column changeDistances;
-  private final KeyColumns initialKeys;
-  private final KeyColumns entryKeys;
-  private final KeyColumns runKeys;
-  private final KeyColumns changeKeys;
+  private final KeyTranscoder initialKeys;
+  private final KeyTranscoder movedKeys;
+  private final KeyTranscoder otherKeys;
+  private final RunTranscoder runs;
 
   /** By the low bits of a child's id: that id, its parent, and the code of its initial key or 0. */
   private final long[] listedChildren = new long[CHILD_WINDOW];
@@ -73,43 +82,42 @@ final class NodeTranscoder {
 
   NodeTranscoder(ColumnSet set, BitStream bits) {
     fields = new FieldCopier(set, bits);
-    nodeFlags = set.nextColumn();
-    types = set.nextColumn();
-    families = set.nextColumn();
-    entryCounts = set.nextColumn();
-    movedEntryCounts = set.nextColumn();
-    entryKinds = set.nextColumn();
-    entryIds = set.nextColumn();
-    timestamps = set.nextColumn();
+    nodeFlags = set.nextColumns(2);
+    families = set.nextColumns(2);
+    types = set.nextColumns(2 * SHAPE_COUNT);
+    entryCounts = set.nextColumns(SHAPE_COUNT);
+    entryKinds = set.nextColumns(MAX_KIND_CONTEXT + 2);
+    entryIds = set.nextColumns(MAX_KIND_CONTEXT + 1);
+    timestamps = set.nextColumns(MAX_KIND_CONTEXT + 1);
+    moveTimestamps = set.nextColumn();
     timestampRemainders = set.nextColumn();
     placementFamilies = set.nextColumn();
+    placementIndexes = set.nextColumn();
+    moveIds = set.nextColumn();
+    memberIds = set.nextColumn();
     otherIds = set.nextColumn();
     otherNumbers = set.nextColumn();
     childCounts = set.nextColumn();
-    childIds = set.nextColumn();
-    childKeys = set.nextColumn();
-    runCounts = set.nextColumn();
-    runLengths = set.nextColumn();
+    childIds = set.nextColumns(3);
+    childKeys = set.nextColumns(2);
     changeCounts = set.nextColumn();
-    changeFlags = set.nextColumn();
-    changeStarts = set.nextColumn();
-    changeDistances = set.nextColumn();
-    initialKeys = new KeyColumns(set);
-    entryKeys = new KeyColumns(set);
-    runKeys = new KeyColumns(set);
-    changeKeys = new KeyColumns(set);
+    initialKeys = new KeyTranscoder(set, fields);
+    movedKeys = new KeyTranscoder(set, fields);
+    otherKeys = new KeyTranscoder(set, fields);
+    runs = new RunTranscoder(set, fields);
   }
 
   /** Copies the current record of {@code scan} to the columns, or the reverse. */
   void copyRecord(RecordScan scan) {
     long id = scan.key;
     fields.startRecord(scan);
-    int flags = fields.copyByte(nodeFlags);
+    int listedBit = listedChildren[(int) id & (CHILD_WINDOW - 1)] == id ? 1 : 0;
+    int flags = fields.copyByte(nodeFlags[listedBit]);
+    int shape = flags >> SHAPE_SHIFT;
     fields.copyString();
-    fields.copyVarint(types);
+    fields.copyVarint(types[2 * shape + listedBit]);
     if ((flags & NodeEncoder.IS_MEMBER) != 0) {
-      fields.copyId(otherIds, id);
-      fields.copyId(otherIds, id);
+      fields.copyIds(otherIds, 2, id);
     }
     boolean isUnmoved = (flags & NodeEncoder.IS_UNMOVED) != 0;
     if (isUnmoved) {
@@ -117,23 +125,15 @@ final class NodeTranscoder {
     }
     boolean hasRuns = (flags & NodeEncoder.HAS_RUNS) != 0;
     long changeCount = hasRuns ? fields.copyVarint(changeCounts) : 0;
-    long entryId = id;
-    for (long count = fields.copyVarint(isUnmoved ? entryCounts : movedEntryCounts);
-        count > 0;
-        count--) {
-      entryId = copyEntry(id, entryId);
-    }
+    copyEntries(id, fields.copyVarint(entryCounts[shape]));
     if (!isUnmoved) {
-      fields.copyVarint(otherNumbers);
+      fields.copyVarint(placementIndexes);
     }
     if ((flags & NodeEncoder.HAS_CHILDREN) != 0) {
       copyChildren(id);
     }
     if (hasRuns) {
-      copyRuns(id);
-      for (; changeCount > 0; changeCount--) {
-        copyWordChange(id);
-      }
+      runs.copyRuns(id, changeCount);
     }
     fields.finishRecord(scan);
   }
@@ -141,73 +141,84 @@ final class NodeTranscoder {
   private void copyInitialPlacement(long id) {
     int slot = (int) id & (CHILD_WINDOW - 1);
     boolean isListed = listedChildren[slot] == id;
-    fields.copyId(families, isListed ? listedParents[slot] : id);
-    copyKey(initialKeys, id, isListed ? listedKeyCodes[slot] : 0);
+    fields.copyId(families[isListed ? 1 : 0], isListed ? listedParents[slot] : id);
+    initialKeys.copyKey(id, isListed ? listedKeyCodes[slot] : 0);
   }
 
   private void copyChildren(long parent) {
     long child = parent;
     long keyCode = -1;
+    int context = 2;
     for (long count = fields.copyVarint(childCounts); count > 0; count--) {
-      child = fields.copyId(childIds, child);
-      long distance = fields.copyVarint(childKeys);
+      long id = fields.copyId(childIds[context], child);
+      boolean isNear = id > parent && id - parent < CHILD_WINDOW;
+      context = isNear ? 1 : 0;
+      long distance = fields.copyVarint(childKeys[context]);
       keyCode += 2 * distance;
-      if (child > parent && child - parent < CHILD_WINDOW) {
-        int slot = (int) child & (CHILD_WINDOW - 1);
-        listedChildren[slot] = child;
+      if (isNear) {
+        child = id;
+        int slot = (int) id & (CHILD_WINDOW - 1);
+        listedChildren[slot] = id;
         listedParents[slot] = parent;
         listedKeyCodes[slot] = distance > 0 ? keyCode : 0;
       }
     }
   }
 
-  /** Returns the id of the entry. */
-  private long copyEntry(long node, long previousId) {
-    EntryKind kind = EntryKind.fromOrdinal(fields.copyByte(entryKinds));
-    long id = fields.copyId(entryIds, kind == EntryKind.ORIGIN ? previousId : node);
+  private void copyEntries(long node, long entryCount) {
+    long id = node;
+    int context = MAX_KIND_CONTEXT + 1;
+    for (long count = entryCount; count > 0; count--) {
+      EntryKind kind = EntryKind.fromOrdinal(fields.copyByte(entryKinds[context]));
+      context = Math.min(kind.ordinal(), MAX_KIND_CONTEXT);
+      id = fields.copyId(entryIds[context], kind == EntryKind.ORIGIN ? id : node);
+      copyEntryFields(kind, id, timestamps[context]);
+    }
+  }
+
+  private void copyEntryFields(EntryKind kind, long id, Column entryTimestamps) {
     switch (kind) {
       case INITIAL -> copyInitialPlacement(id);
       case TARGET, ORIGIN -> {
-        copyTimestamp(id);
+        copyTimestamp(entryTimestamps, id);
         fields.copyId(placementFamilies, id);
-        copyKey(entryKeys, id, 0);
+        movedKeys.copyKey(id, 0);
         if (kind == EntryKind.ORIGIN) {
-          copyTimestamp(fields.copyId(otherIds, id));
+          copyTimestamp(moveTimestamps, fields.copyId(moveIds, id));
         }
       }
       case LABEL, ATTRIBUTE -> {
-        copyTimestamp(id);
+        copyTimestamp(entryTimestamps, id);
         if (kind == EntryKind.ATTRIBUTE) {
           fields.copyVarint(otherNumbers);
         }
         fields.copyString();
       }
       case DELETE -> {
-        copyTimestamp(id);
-        copyIds(fields.copyVarint(otherNumbers), id);
+        copyTimestamp(entryTimestamps, id);
+        fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
-      case SKIP -> copyIds(1, id);
-      case SPLIT, JOIN_MARKER -> copyIds(2, id);
-      case JOIN -> copyIds(4, id);
+      case SKIP -> fields.copyId(otherIds, id);
+      case SPLIT, JOIN_MARKER -> fields.copyIds(otherIds, 2, id);
+      case JOIN -> fields.copyIds(otherIds, 4, id);
       case DISMISSAL -> {
         for (int index = 0; index < Long.BYTES; index++) {
           fields.copyByte(otherNumbers);
         }
       }
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
-        copyKey(entryKeys, id, 0);
-        copyIds(1, id);
+        otherKeys.copyKey(id, 0);
+        fields.copyId(memberIds, id);
       }
       case MARK -> copyMarkup(id);
       case WORD_CHANGE, CHARACTER ->
           throw new MalformedDataException("entry of kind " + kind + " outside the runs");
     }
-    return id;
   }
 
   private void copyMarkup(long id) {
-    copyKey(entryKeys, id, 0);
-    copyKey(entryKeys, id, 0);
+    otherKeys.copyKey(id, 0);
+    otherKeys.copyKey(id, 0);
     fields.copyVarint(otherNumbers);
     for (long count = fields.copyVarint(otherNumbers); count > 0; count--) {
       fields.copyVarint(otherNumbers);
@@ -215,91 +226,14 @@ final class NodeTranscoder {
     }
   }
 
-  private void copyIds(long idCount, long prediction) {
-    for (long count = idCount; count > 0; count--) {
-      fields.copyId(otherIds, prediction);
-    }
-  }
-
-  private void copyTimestamp(long id) {
+  private void copyTimestamp(Column column, long id) {
     long range = id >>> TIMESTAMP_RANGE_BITS;
     int slot = (int) Hashes.mix(range) & (TIMESTAMP_SLOT_COUNT - 1);
     long prediction = timestampRanges[slot] == range ? recentTimestamps[slot] : 0;
-    long timestamp = fields.copyTimestamp(timestamps, timestampRemainders, prediction);
+    long timestamp = fields.copyTimestamp(column, timestampRemainders, prediction);
     if (timestamp != 0) {
       recentTimestamps[slot] = timestamp;
       timestampRanges[slot] = range;
-    }
-  }
-
-  /** See {@link EntryEncoder#writeKey}. */
-  private void copyKey(KeyColumns columns, long id, long predictedCode) {
-    long code = fields.copyPredictedVarint(columns.codes, predictedCode);
-    if ((code & 1) == 0) {
-      if ((code & 2) != 0) {
-        fields.copyVarint(columns.offsets);
-      }
-      copySegments(columns, fields.copyVarint(columns.lengths), id);
-    }
-  }
-
-  private void copySegments(KeyColumns columns, long segmentCount, long id) {
-    for (long count = segmentCount; count > 0; count--) {
-      if ((fields.copyRepeatedVarint(columns.tags) & NodeEncoder.IS_INITIAL_SEGMENT) != 0) {
-        fields.copyVarint(columns.offsets);
-      } else {
-        fields.copyId(count == 1 ? columns.lastIds : columns.innerIds, id);
-      }
-    }
-  }
-
-  private void copyRuns(long id) {
-    for (long count = fields.copyVarint(runCounts); count > 0; count--) {
-      long tag = copyRunKey(runKeys, id);
-      if (count > 1) {
-        fields.copyVarint(runLengths);
-      }
-      if ((tag & 1) != 0) {
-        copyIds(fields.copyVarint(otherNumbers), id);
-      }
-    }
-  }
-
-  /** Returns the tag of the key. */
-  private long copyRunKey(KeyColumns columns, long id) {
-    long tag = fields.copyVarint(columns.codes);
-    long addedCount = tag >> 2 & RunEncoder.MAX_INLINE_SEGMENT_COUNT;
-    if (addedCount == RunEncoder.MAX_INLINE_SEGMENT_COUNT) {
-      addedCount += fields.copyVarint(otherNumbers);
-    }
-    if ((tag & RunEncoder.HAS_OFFSET_DELTA) != 0) {
-      fields.copyVarint(columns.lengths);
-    }
-    copySegments(columns, addedCount, id);
-    return tag;
-  }
-
-  private void copyWordChange(long id) {
-    int flags = fields.copyByte(changeFlags);
-    if ((flags & RunEncoder.FOLLOWS_PREVIOUS) == 0) {
-      fields.copyVarint(changeStarts);
-    }
-    if ((flags & RunEncoder.IS_WHOLE_WORD) == 0) {
-      fields.copyVarint(otherNumbers);
-    }
-    if ((flags & RunEncoder.HAS_FIRST_CHARACTER) == 0) {
-      copyRunKey(changeKeys, id);
-    }
-    if ((flags & RunEncoder.HAS_LAST_CHARACTER) == 0) {
-      copyRunKey(changeKeys, id);
-    }
-    if ((flags & RunEncoder.IS_SHOWN) == 0) {
-      fields.copyString();
-    }
-    if (RunEncoder.getBaseRun(flags) == RunEncoder.NO_BASE_RUN) {
-      copyIds(1, id);
-    } else if ((flags & RunEncoder.HAS_PREDICTED_ID) == 0) {
-      fields.copyVarint(changeDistances);
     }
   }
 }

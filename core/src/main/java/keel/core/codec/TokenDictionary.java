@@ -39,7 +39,7 @@ public final class TokenDictionary {
   /** The four columns of a text. */
   record Columns(Column symbols, Column lowBytes, Column words, Column separators) {
     Columns(ColumnSet set) {
-      this(set.nextColumn(), set.nextColumn(), set.nextColumn(), set.nextColumn());
+      this(set.nextColumn(), set.nextColumn(), set.nextTextColumn(), set.nextTextColumn());
     }
   }
 

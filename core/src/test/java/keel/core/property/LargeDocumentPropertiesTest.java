@@ -254,7 +254,7 @@ class LargeDocumentPropertiesTest {
     ColumnSet set = new ColumnSet();
     RecordColumns.encodeRecords(RecordScan.fromIterator(store.scanRecords()), dictionary, set);
     List<byte[]> columns = new ArrayList<>();
-    set.forEachColumn((bytes, length) -> columns.add(Arrays.copyOf(bytes, length)));
+    set.forEachColumn((bytes, length, _) -> columns.add(Arrays.copyOf(bytes, length)));
     RecordScan decoded =
         RecordColumns.decodeRecords(
             allocator ->
