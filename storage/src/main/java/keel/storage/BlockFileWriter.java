@@ -24,6 +24,7 @@ final class BlockFileWriter implements AutoCloseable {
   private final Disk disk;
   private final String name;
   private final DiskFile file;
+  private final int syncIntervalBytes;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private final ByteWriter blockIndex = new ByteWriter(256);
   private int blockCount;
@@ -32,6 +33,12 @@ final class BlockFileWriter implements AutoCloseable {
   private boolean isFinished;
 
   BlockFileWriter(Disk disk, String name, FileFormat format) throws IOException {
+    this(disk, name, format, SYNC_INTERVAL_BYTES);
+  }
+
+  BlockFileWriter(Disk disk, String name, FileFormat format, int syncIntervalBytes)
+      throws IOException {
+    this.syncIntervalBytes = syncIntervalBytes;
     this.disk = disk;
     this.name = name;
     this.file = disk.createFile(name);
@@ -96,7 +103,7 @@ final class BlockFileWriter implements AutoCloseable {
     file.write(writtenBytes, buffer.array(), buffer.position());
     writtenBytes += buffer.position();
     buffer.clear();
-    if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+    if (writtenBytes - syncedBytes >= syncIntervalBytes) {
       file.sync();
       syncedBytes = writtenBytes;
     }

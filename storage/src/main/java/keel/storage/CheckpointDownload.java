@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointDownload implements CheckpointReceiver {
   /** Commits received tables. After a failure other than {@code FAILED}, none is referenced. */
   interface Target {
+    /** Returns the bytes of live records that are written between two fsyncs. */
+    default int getLiveSyncIntervalBytes() {
+      return BlockFileWriter.SYNC_INTERVAL_BYTES;
+    }
+
     /** Returns the replica if the live part alone makes one, else null. */
     default @Nullable CompletableFuture<Replica> commitLivePart(
         TableStore store, CheckpointDownload download) {
@@ -61,7 +66,7 @@ final class CheckpointDownload implements CheckpointReceiver {
     this.disk = disk;
     this.environment = environment;
     this.target = target;
-    this.decoder = new ChunkDecoder(disk, manualId, fileNumbers);
+    this.decoder = new ChunkDecoder(disk, manualId, fileNumbers, target.getLiveSyncIntervalBytes());
   }
 
   @Override

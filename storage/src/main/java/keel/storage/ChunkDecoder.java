@@ -34,11 +34,13 @@ final class ChunkDecoder implements AutoCloseable {
   private int nextIndex;
   private boolean isComplete;
 
-  ChunkDecoder(Disk disk, UUID manualId, AtomicLong fileNumbers) {
+  ChunkDecoder(Disk disk, UUID manualId, AtomicLong fileNumbers, int liveSyncIntervalBytes) {
     this.disk = disk;
     this.manualId = manualId;
     this.fileNumbers = fileNumbers;
-    liveWriter = new TableWriter(disk, FileNames.Kind.LIVE, fileNumbers.incrementAndGet());
+    liveWriter =
+        new TableWriter(
+            disk, FileNames.Kind.LIVE, fileNumbers.incrementAndGet(), liveSyncIntervalBytes);
     deletedWriter = new TableWriter(disk, FileNames.Kind.MEMORY, fileNumbers.incrementAndGet());
   }
 

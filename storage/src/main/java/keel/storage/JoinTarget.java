@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a download into the first checkpoint of a locked, empty directory. Owner thread. */
 final class JoinTarget implements CheckpointDownload.Target {
+  /** No save can wait behind these writes yet, and each fsync delays the next chunk. */
+  private static final int LIVE_SYNC_INTERVAL_BYTES = 8 << 20;
+
   private final MonitoredDisk disk;
   private final Closeable lock;
   private final StorageEnvironment environment;
@@ -32,6 +35,11 @@ final class JoinTarget implements CheckpointDownload.Target {
     this.environment = environment;
     this.manifest = manifest;
     this.fileNumbers = fileNumbers;
+  }
+
+  @Override
+  public int getLiveSyncIntervalBytes() {
+    return LIVE_SYNC_INTERVAL_BYTES;
   }
 
   @Override

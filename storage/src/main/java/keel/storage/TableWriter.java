@@ -19,6 +19,7 @@ final class TableWriter implements AutoCloseable {
   private final Disk disk;
   private final String name;
   private final boolean isCompressed;
+  private final int syncIntervalBytes;
   private final TableBlock.Builder builder;
   private final ByteWriter keyRanges = new ByteWriter(256);
   private final TableIndexWriter index = new TableIndexWriter();
@@ -27,6 +28,11 @@ final class TableWriter implements AutoCloseable {
   private int blockCount;
 
   TableWriter(Disk disk, FileNames.Kind kind, long number) {
+    this(disk, kind, number, BlockFileWriter.SYNC_INTERVAL_BYTES);
+  }
+
+  TableWriter(Disk disk, FileNames.Kind kind, long number, int syncIntervalBytes) {
+    this.syncIntervalBytes = syncIntervalBytes;
     this.disk = disk;
     this.name = FileNames.format(kind, number);
     this.isCompressed = kind == FileNames.Kind.MEMORY;
@@ -51,7 +57,7 @@ final class TableWriter implements AutoCloseable {
     TableBlock.checkOrder(lastKey, block.firstKey());
     if (file == null) {
       FileFormat format = isCompressed ? FileFormat.MEMORY_SEGMENT : FileFormat.LIVE_TABLE;
-      file = new BlockFileWriter(disk, name, format);
+      file = new BlockFileWriter(disk, name, format, syncIntervalBytes);
     }
     file.addBlock(block.bytes(), block.offset(), block.length());
     block.indexedRecords().forEach(index::addRecord);
