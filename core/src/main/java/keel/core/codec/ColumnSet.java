@@ -14,6 +14,8 @@ public final class ColumnSet {
   /** Receives the content of a column, which is valid only during the call. */
   public interface ColumnConsumer {
     /**
+     * Receives one column.
+     *
      * @param isText whether the bytes are characters, whose sequences repeat, rather than
      *     independent symbols
      */
