@@ -1,18 +1,20 @@
 package keel.storage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import keel.core.codec.NodeDecoder;
 import keel.core.document.Document;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
-import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
@@ -20,38 +22,36 @@ import keel.core.state.SymbolTable;
 import keel.storage.disk.LocalDisk;
 
 /**
- * Prints a lower bound on what the ids of a stopped peer's live part take in any coding. The only
- * argument is the data directory. See journal/join-size-bound.md.
+ * Prints a lower bound on what the ids in a stopped peer's visible manual take in any coding. The
+ * only argument is a data directory of {@code keel-bench run long-history}, whose bursts of edits
+ * choose their nodes independently. See journal/join-size-bound.md.
  *
- * <p>It counts the ids that an edit may have to name. Everything is free but the low bits of an id
- * that is not from the import, has not occurred before, and is far from each earlier id of its
- * node, its parent and its previous sibling.
+ * <p>It counts the ids of nodes, moves, labels and text, which a remote edit may name. An id is
+ * free if it is from the import, or near an earlier one of its node or its parent.
  */
 final class JoinEntropyBenchmark {
   /** The edits of one window of this many bits are so near in time that any order is as likely. */
   private static final int WINDOW_BITS = 20;
 
   /** Ids at a smaller distance may be from one burst of edits. */
-  private static final int BURST_DISTANCE = 1 << 12;
+  private static final int BURST_DISTANCE = 1 << 10;
 
   private static final int IMPORT_SITE = 1;
   private static final int MAX_SYMBOL_COUNT = 10_000;
 
   private enum Role {
     NODE,
-    ENTRY,
-    KEY_PREFIX,
+    MOVE,
+    LABEL,
     TEXT
   }
 
   private final TableStore store;
   private final NodeDecoder decoder;
-  private final LongSet seenIds = new LongOpenHashSet();
-  private final LongArrayList independentIds = new LongArrayList();
-  private final long[] independentCounts = new long[Role.values().length];
+  private final Map<Role, LongArrayList> independentIds = new EnumMap<>(Role.class);
 
-  /** By bit length, the distances of the new ids from the nearest related one. */
-  private final long[] distanceCounts = new long[Long.SIZE + 1];
+  /** By what predicts the window of an id, the count of each window. */
+  private final Map<List<?>, Map<Long, Integer>> windowCounts = new HashMap<>();
 
   private JoinEntropyBenchmark(TableStore store, Document document) {
     this.store = store;
@@ -74,76 +74,87 @@ final class JoinEntropyBenchmark {
     benchmark.printResults();
   }
 
-  /** Returns the ids of the node; {@code context} has those of its parent and previous sibling. */
-  private LongArrayList visitNode(long id, LongArrayList context) {
+  private void visitNode(long id, LongArrayList parentIds) {
     Node node = decoder.decode(id, Objects.requireNonNull(store.readRecord(id)));
+    if (!node.state.isVisible()) {
+      return;
+    }
     LongArrayList ids = new LongArrayList();
-    addId(Role.NODE, id, ids, context);
+    addId(Role.NODE, id, ids, parentIds);
     for (Entry entry : node.getEntries()) {
-      addId(Role.ENTRY, entry.id(), ids, context);
-      if (entry instanceof Entry.Placement placement) {
-        addId(Role.ENTRY, placement.moveId(), ids, context);
+      if (entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.LABEL) {
+        addId(
+            entry.kind() == EntryKind.TARGET ? Role.MOVE : Role.LABEL, entry.id(), ids, parentIds);
       }
     }
-    addKey(Role.KEY_PREFIX, node.placement.key(), ids, context);
     for (Run run : node.text.getRuns()) {
-      addKey(Role.TEXT, run.key(), ids, context);
+      addId(Role.TEXT, run.getNewestId(), ids, parentIds);
     }
     for (Entry change : node.wordChanges.toArray()) {
-      addId(Role.TEXT, change.id(), ids, context);
+      addId(Role.TEXT, change.id(), ids, parentIds);
     }
-    LongArrayList siblingIds = new LongArrayList();
     for (int index = 0; index < node.getChildCount(); index++) {
-      siblingIds.addAll(ids);
-      siblingIds = visitNode(node.getChild(index), siblingIds);
-    }
-    return ids;
-  }
-
-  private void addKey(Role role, int[] key, LongArrayList ids, LongArrayList context) {
-    for (int at = 0; at < key.length; at += OrderKeys.SEGMENT_LENGTH) {
-      addId(role, PackedIds.pack(key[at + 1], Math.abs(key[at + 2]) / 2), ids, context);
+      visitNode(node.getChild(index), ids);
     }
   }
 
-  private void addId(Role role, long id, LongArrayList ids, LongArrayList context) {
-    if (PackedIds.getSiteIndex(id) > IMPORT_SITE && seenIds.add(id)) {
-      long distance = Math.min(findDistance(id, ids), findDistance(id, context));
-      distanceCounts[Long.SIZE - Long.numberOfLeadingZeros(distance)]++;
-      if (distance >= BURST_DISTANCE) {
-        independentCounts[role.ordinal()]++;
-        independentIds.add(id);
-      }
+  private void addId(Role role, long id, LongArrayList ids, LongArrayList parentIds) {
+    if (PackedIds.getSiteIndex(id) > IMPORT_SITE && !isNear(id, ids) && !isNear(id, parentIds)) {
+      independentIds.computeIfAbsent(role, _ -> new LongArrayList()).add(id);
+      LongArrayList related = ids.isEmpty() ? parentIds : ids;
+      List<?> context =
+          List.of(role, related.getLong(0) >> WINDOW_BITS, related.topLong() >> WINDOW_BITS);
+      windowCounts
+          .computeIfAbsent(context, _ -> new HashMap<>())
+          .merge(id >> WINDOW_BITS, 1, Integer::sum);
     }
     ids.add(id);
   }
 
-  private static long findDistance(long id, LongArrayList others) {
-    return others.longStream().map(other -> Math.abs(id - other)).min().orElse(Long.MAX_VALUE);
+  private static boolean isNear(long id, LongArrayList others) {
+    return others.longStream().anyMatch(other -> Math.abs(id - other) < BURST_DISTANCE);
   }
 
   private void printResults() {
-    for (Role role : Role.values()) {
-      System.out.printf("%s: %d independent ids%n", role, independentCounts[role.ordinal()]);
+    LongArrayList allIds = new LongArrayList();
+    independentIds.forEach(
+        (role, ids) -> {
+          printBound(role.name(), ids.toLongArray());
+          allIds.addAll(ids);
+        });
+    printBound("all", allIds.toLongArray());
+    double windowBytes = 0;
+    for (Map<Long, Integer> counts : windowCounts.values()) {
+      double totalCount = counts.values().stream().mapToInt(count -> count).sum();
+      for (int count : counts.values()) {
+        windowBytes += count * countChoiceBytes(totalCount / count);
+      }
     }
-    // The ids of a window are distinct, and the last window of a site is incomplete.
-    long[] ids = independentIds.toLongArray();
+    System.out.printf(
+        "their sites and windows, an estimate and no bound: %.0f bytes%n", windowBytes);
+  }
+
+  private static void printBound(String name, long[] ids) {
     Arrays.sort(ids);
-    double bitCount = 0;
-    double orderBitCount = 0;
+    double idBytes = 0;
+    double orderBytes = 0;
     for (int start = 0, end = 0; start < ids.length; start = end) {
       while (end < ids.length && ids[end] >> WINDOW_BITS == ids[start] >> WINDOW_BITS) {
         end++;
       }
+      // The ids of a window are distinct, and the last window of a site is incomplete.
       for (int index = 0; index < end - start; index++) {
-        bitCount += Math.log((double) (ids[end - 1] - ids[start] + 1 - index)) / Math.log(2);
-        orderBitCount += Math.log(index + 1) / Math.log(2);
+        idBytes += countChoiceBytes((double) (ids[end - 1] - ids[start] + 1 - index));
+        orderBytes += countChoiceBytes(index + 1);
       }
     }
     System.out.printf(
-        "%d ids: %.0f bytes, of which %.0f are their order within a window%n",
-        ids.length, bitCount / Byte.SIZE, orderBitCount / Byte.SIZE);
-    System.out.println(
-        "distances by bit length: " + Arrays.toString(Arrays.copyOf(distanceCounts, 28)));
+        "%s: %d independent ids, at least %.0f bytes, of which %.0f are their order%n",
+        name, ids.length, idBytes, orderBytes);
+  }
+
+  /** Returns the information in a choice among {@code optionCount} equally likely options. */
+  private static double countChoiceBytes(double optionCount) {
+    return Math.log(optionCount) / Math.log(1 << Byte.SIZE);
   }
 }
