@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 public final class NodeTable extends NodeSource {
-  // journal/merge-speed.md has the measurements behind both capacities.
+  // journal/merge-speed.md has the measurements behind these capacities.
   private static final int PROBATION_CAPACITY = 64;
-  private static final int PROTECTED_CAPACITY = 8192;
+  private static final int MIN_PROTECTED_CAPACITY = 8192;
+  private static final int MAX_PROTECTED_CAPACITY = 32_768;
+
+  /** A transaction that changes more nodes raises the protected capacity; any other lowers it. */
+  private static final int BULK_NODE_COUNT = 48;
 
   // Decoding a node up to these sizes again costs less than the collector's copying of its objects.
   private static final int MAX_SMALL_ELEMENT_COUNT = 8;
@@ -33,6 +37,7 @@ public final class NodeTable extends NodeSource {
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
+  private int protectedCapacity = MIN_PROTECTED_CAPACITY;
   private int transactionNumber;
   private int unsavedCount;
   private int visitStamp;
@@ -241,11 +246,16 @@ public final class NodeTable extends NodeSource {
   }
 
   private void endTransaction() {
-    boolean wasLarge = probationQueue.size() > PROTECTED_CAPACITY;
+    boolean wasLarge = probationQueue.size() > MIN_PROTECTED_CAPACITY;
+    protectedCapacity =
+        Math.clamp(
+            (long) protectedCapacity + touchedNodes.size() - BULK_NODE_COUNT,
+            MIN_PROTECTED_CAPACITY,
+            MAX_PROTECTED_CAPACITY);
     touchedNodes.clear();
     pendingStates.clear();
     evictNodes(probationQueue, PROBATION_CAPACITY);
-    evictNodes(protectedQueue, PROTECTED_CAPACITY);
+    evictNodes(protectedQueue, protectedCapacity);
     if (visitStamp > Integer.MAX_VALUE / 2) {
       evictAllNodes(); // This clears the stamps, long before their counter can wrap.
     }
