@@ -26,7 +26,7 @@ final class CollectionSchedule {
   /** The same during a catch-up. It covers the longest heal that is promised. */
   static final int MAX_CATCH_UP_POSTPONEMENT_COUNT = 20;
 
-  /** The interval between collections while the live data itself exceeds the limit. */
+  /** The interval between collections while the live data itself takes half of the headroom. */
   static final int MIN_INTERVAL_POLL_COUNT = 6;
 
   static final int BASELINE_COLLECTION_COUNT = 5;
@@ -42,6 +42,9 @@ final class CollectionSchedule {
   private int remainingBulkPollCount;
   private int postponementCount;
 
+  /** Whether the bulk work has outlasted a collection, as a fetch of old edits does for minutes. */
+  private boolean isBulkSustained;
+
   CollectionSchedule() {
     Arrays.fill(liveSizes, INITIAL_LIVE_BYTES);
   }
@@ -52,6 +55,7 @@ final class CollectionSchedule {
         usedBytes - previousUsedBytes > BULK_GROWTH_BYTES
             ? BULK_POLL_COUNT
             : Math.max(0, remainingBulkPollCount - 1);
+    isBulkSustained &= remainingBulkPollCount > 0 && !isCatchingUp;
     previousUsedBytes = usedBytes;
     pollsSinceCollection = Math.min(pollsSinceCollection + 1, MIN_INTERVAL_POLL_COUNT);
     // The factor keeps the total cost of collections linear while the live data grows.
@@ -59,12 +63,15 @@ final class CollectionSchedule {
       return true;
     }
     long baselineBytes = Arrays.stream(liveSizes).min().orElseThrow();
-    if (usedBytes <= baselineBytes + Math.max(HEADROOM_BYTES, baselineBytes / 2)
-        || pollsSinceCollection < MIN_INTERVAL_POLL_COUNT) {
+    long headroomBytes = Math.max(HEADROOM_BYTES, baselineBytes / 2);
+    if (usedBytes <= baselineBytes + headroomBytes
+        || (liveSizes[0] > baselineBytes + headroomBytes / 2
+            && pollsSinceCollection < MIN_INTERVAL_POLL_COUNT)) {
       return false;
     }
     // A pause during bulk work would add to its time, and find much of its data still live.
     return remainingBulkPollCount == 0
+        || isBulkSustained
         || ++postponementCount
             > (isCatchingUp ? MAX_CATCH_UP_POSTPONEMENT_COUNT : MAX_POSTPONEMENT_COUNT);
   }
@@ -75,5 +82,6 @@ final class CollectionSchedule {
     previousUsedBytes = liveBytes;
     pollsSinceCollection = 0;
     postponementCount = 0;
+    isBulkSustained = remainingBulkPollCount > 0;
   }
 }

@@ -66,6 +66,28 @@ class CollectionScheduleTest {
   }
 
   @Test
+  void bulkWorkPostponesOnlyItsFirstCollection() {
+    collectDuringBulkWork();
+    assertThat(countPollsUntilDue(HEADROOM_BYTES + 1)).isEqualTo(1);
+  }
+
+  @Test
+  void laterBulkWorkPostponesACollectionAgain() {
+    collectDuringBulkWork();
+    assertThat(countPollsUntilDue(0)).isEqualTo(NEVER);
+    assertThat(countPollsUntilDue(HEADROOM_BYTES + 1)).isEqualTo(MAX_POSTPONEMENT_COUNT + 1);
+  }
+
+  @Test
+  void aCatchUpDuringBulkWorkPostponesACollection() {
+    collectDuringBulkWork();
+    isCatchingUp = true;
+    usedBytes = LIMIT_BYTES;
+    assertThat(countPollsUntilDue(2 * BULK_GROWTH_BYTES))
+        .isEqualTo(MAX_CATCH_UP_POSTPONEMENT_COUNT + 1);
+  }
+
+  @Test
   void aCatchUpPostponesACollectionForLonger() {
     isCatchingUp = true;
     usedBytes = LIMIT_BYTES;
@@ -76,6 +98,11 @@ class CollectionScheduleTest {
   @Test
   void aMergeCannotGrowTheHeapWithoutLimit() {
     assertThat(countPollsUntilDue(BULK_HEADROOM_BYTES)).isEqualTo(2);
+  }
+
+  private void collectDuringBulkWork() {
+    countPollsUntilDue(2 * BULK_GROWTH_BYTES);
+    recordCollection(INITIAL_LIVE_BYTES);
   }
 
   private void recordCollection(long liveBytes) {
