@@ -621,6 +621,7 @@ components:
         attributes: { $ref: "#/components/schemas/Attributes" }
         state: { $ref: "#/components/schemas/NodeState" }
         marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
+        joinedTo: { type: string }
     Node:
       allOf: [{ $ref: "#/components/schemas/ExportedNode" }]
       type: object

@@ -23,9 +23,11 @@ final class JsonLinesExporter {
     try (JsonGenerator json = Json.createGenerator(output)) {
       // The first line has no parent, so that a subtree can be imported too.
       document.walkSubtree(
-          root, (node, depth) -> writeLine(json, depth == 0 ? removeParent(node) : node));
+          root,
+          (node, depth) -> writeLine(json, depth == 0 ? removeParent(node) : node, node.id()));
       for (Id memoryRoot : memoryRoots) {
-        document.walkSubtree(memoryRoot, (node, _) -> writeLine(json, node));
+        document.walkSubtree(
+            memoryRoot, (node, _) -> writeLine(json, node, document.findTextHost(node.id())));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -44,10 +46,24 @@ final class JsonLinesExporter {
         node.state());
   }
 
-  private static boolean writeLine(JsonGenerator json, NodeView node) {
+  private static NodeView removeText(NodeView node) {
+    return new NodeView(
+        node.id(),
+        node.parent(),
+        node.type(),
+        node.label(),
+        "",
+        node.attributes(),
+        List.of(),
+        node.state());
+  }
+
+  /** The text of a joined node is written only in the line of its {@code host}. */
+  private static boolean writeLine(JsonGenerator json, NodeView node, Id host) {
     try {
       json.writeStartObject();
-      NodeJson.writeFields(json, node);
+      NodeJson.writeFields(json, host.equals(node.id()) ? node : removeText(node));
+      NodeJson.writeHost(json, node, host);
       json.writeEndObject();
       json.writeRaw('\n');
       return true;

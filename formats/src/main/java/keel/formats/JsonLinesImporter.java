@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonLinesImporter {
   private static final String FIELDS =
-      "id, key, parent, type, label, text, attributes, marks, state";
+      "id, key, parent, type, label, text, attributes, marks, state, joinedTo";
 
   private record Line(@Nullable String id, @Nullable String parent, Node node) {}
 
-  private record Node(NodeContent content, int lineNumber, boolean isDeleted) {}
+  private record Node(NodeContent content, int lineNumber, boolean isDeleted, boolean isJoined) {}
 
   private final Path file;
   private final Map<String, Node> nodesById = new HashMap<>();
@@ -88,6 +88,7 @@ final class JsonLinesImporter {
     Map<String, String> attributes = Map.of();
     List<Mark> marks = List.of();
     boolean isDeleted = false;
+    boolean isJoined = false;
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       switch (name) {
         case "id", "key" -> {
@@ -103,6 +104,7 @@ final class JsonLinesImporter {
         case "attributes" -> attributes = NodeJson.readAttributes(reader);
         case "marks" -> marks = NodeJson.readMarks(reader);
         case "state" -> isDeleted = readIsDeleted(reader);
+        case "joinedTo" -> isJoined = !reader.readOptionalString().isEmpty();
         default -> throw reader.createUnknownFieldError(FIELDS);
       }
     }
@@ -112,7 +114,7 @@ final class JsonLinesImporter {
     NodeContent content =
         new NodeContent(
             reader.requireField("type", type), label, text, attributes, marks, new ArrayList<>());
-    return new Line(id, parent, new Node(content, lineNumber, isDeleted));
+    return new Line(id, parent, new Node(content, lineNumber, isDeleted, isJoined));
   }
 
   private static boolean readIsDeleted(JsonReader reader) throws IOException {
@@ -174,7 +176,7 @@ final class JsonLinesImporter {
           "parent " + JsonReader.quoteValue(parentId) + " is not the id of an earlier line");
     }
     if (node.isDeleted) {
-      if (!parent.isDeleted) {
+      if (!parent.isDeleted || node.isJoined) { // A joined node does not return with its parent.
         deletedRoots.add(node.content);
       }
     } else if (parent.isDeleted) {

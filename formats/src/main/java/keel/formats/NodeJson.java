@@ -34,6 +34,13 @@ public final class NodeJson {
     }
   }
 
+  /** Writes the field {@code joinedTo}, unless {@code node} is its own text {@code host}. */
+  public static void writeHost(JsonGenerator json, NodeView node, Id host) throws IOException {
+    if (!host.equals(node.id())) {
+      json.writeStringField("joinedTo", host.toString());
+    }
+  }
+
   /** Writes the field {@code name} as an array of {@code ids}. */
   public static void writeIds(JsonGenerator json, String name, List<Id> ids) throws IOException {
     json.writeArrayFieldStart(name);

@@ -137,6 +137,18 @@ class JsonLinesTest {
   }
 
   @Test
+  void joinedNodeIsDeletedApartFromItsParent() throws IOException {
+    String lines =
+        """
+        {"id":1,"type":"manual"}
+        {"id":2,"parent":1,"type":"chapter","state":"deleted"}
+        {"id":3,"parent":2,"type":"para","text":"ab","state":"deleted"}
+        {"id":4,"parent":2,"type":"para","state":"deleted","joinedTo":"3"}
+        """;
+    assertThat(importText(lines, UTF_8).deletedIndexes()).containsExactly(1, 3);
+  }
+
+  @Test
   void deepNestingNeedsNoRecursion() throws IOException {
     int depth = 20_000;
     StringBuilder lines = new StringBuilder("{\"key\":0,\"type\":\"section\"}\n");

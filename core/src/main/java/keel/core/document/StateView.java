@@ -23,6 +23,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.ConflictFinder;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeLookup;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
@@ -92,6 +93,11 @@ abstract class StateView implements DocumentView {
   @Override
   public List<Id> getAllChildren(Id id) {
     return unpackIds(listAllChildren(lookUp(id)));
+  }
+
+  @Override
+  public Id findTextHost(Id id) {
+    return header.sites.unpack(Joins.findHost(getNodes(), lookUp(id)));
   }
 
   @Override

@@ -53,11 +53,6 @@ public final class TextComposition {
     return runs;
   }
 
-  /** Returns the node that shows the text of {@code id}: itself, unless it is joined. */
-  public Id findTextHost(Id id) {
-    return sites.unpack(Joins.findHost(nodes, view.lookUp(id).id));
-  }
-
   /** Returns the nodes whose text {@code id} shows after its own. */
   public List<Id> listJoinedNodes(Id id) {
     return NodeText.of(nodes, view.lookUp(id)).listJoinedSegments().stream()

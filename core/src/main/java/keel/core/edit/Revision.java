@@ -1,10 +1,15 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.state.KeyRange;
+import keel.core.state.OrderKeys;
+import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.state.WordChanges;
+import keel.core.tree.CompoundWords;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
 import keel.core.tree.Words;
@@ -32,6 +37,17 @@ record Revision(long node, List<Part> parts) implements CharSequence {
     /** Returns the index in {@code familyText} that is nearest to an offset of the whole text. */
     int getIndex(int textOffset) {
       return Math.clamp((long) start + textOffset - offset, start, end);
+    }
+
+    /** Returns whether a word change lies between the characters on both sides of an offset. */
+    boolean hasErasedWord(int textOffset, SiteTable sites) {
+      int index = getIndex(textOffset);
+      int[] lower = index > start ? familyText.getKey(index - 1) : range.lower();
+      int[] upper = index < end ? familyText.getKey(index) : range.upper();
+      int change = wordChanges.findEndingAfter(lower, 0, sites);
+      return change < wordChanges.size()
+          && (upper == null
+              || OrderKeys.compare(wordChanges.get(change).first(), upper, sites) < 0);
     }
   }
 
@@ -67,13 +83,64 @@ record Revision(long node, List<Part> parts) implements CharSequence {
    * Returns the part that receives an insertion at {@code offset}. Between two parts, it is the one
    * with the word that the insertion changes, so that a concurrent change of it is a conflict.
    */
-  Part findInsertionPart(int offset, boolean isReplacement) {
+  Part findInsertionPart(int offset, boolean isReplacement, SiteTable sites) {
+    if (parts.size() > 1
+        && !isReplacement
+        && !CompoundWords.isInWord(this, offset - 1)
+        && !CompoundWords.isInWord(this, offset)) {
+      for (Part part : parts) {
+        if (part.offset() <= offset
+            && offset <= part.getEndOffset()
+            && part.hasErasedWord(offset, sites)) {
+          return part;
+        }
+      }
+    }
     Part left = findPartEndingAt(offset);
     boolean bindsRight =
         offset == left.getEndOffset()
             && offset < length()
             && (isReplacement || offset == 0 || Words.isSeparator(charAt(offset - 1)));
     return bindsRight ? findPartEndingAt(offset + 1) : left;
+  }
+
+  /**
+   * Returns the offset of one character in each piece of a {@link CompoundWords compound word} that
+   * a replacement of {@code from} to {@code to} by {@code insert} changes and does not remove.
+   */
+  IntList listChangedPieces(int from, int to, String insert) {
+    IntList offsets = new IntArrayList(0);
+    boolean startsWithWord =
+        insert.isEmpty() ? CompoundWords.isInWord(this, to) : !Words.isSeparator(insert.charAt(0));
+    boolean endsWithWord =
+        insert.isEmpty()
+            ? CompoundWords.isInWord(this, from - 1)
+            : !Words.isSeparator(insert.charAt(insert.length() - 1));
+    if (startsWithWord || (from < to && CompoundWords.isInWord(this, from))) {
+      for (int offset = CompoundWords.findStart(this, from); offset < from; offset++) {
+        addIfPieceEnds(offset, offset + 1, offset + 1 < from, offsets);
+      }
+    }
+    if (endsWithWord || (from < to && CompoundWords.isInWord(this, to - 1))) {
+      for (int offset = CompoundWords.findEnd(this, to) - 1; offset >= to; offset--) {
+        addIfPieceEnds(offset, offset - 1, offset > to, offsets);
+      }
+    }
+    return offsets;
+  }
+
+  /**
+   * Adds {@code offset} if its piece ends towards {@code neighbor}. The piece that adjoins a splice
+   * within one part is recorded with the splice itself.
+   */
+  private void addIfPieceEnds(int offset, int neighbor, boolean isNeighborInWord, IntList offsets) {
+    if (neighbor >= 0
+        && neighbor < length()
+        && charAt(offset) != ' '
+        && ((isNeighborInWord && charAt(neighbor) == ' ')
+            || findPartEndingAt(offset + 1).offset() != findPartEndingAt(neighbor + 1).offset())) {
+      offsets.add(offset);
+    }
   }
 
   @Override

@@ -13,6 +13,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +53,36 @@ final class TextOperations {
     Arguments.checkRange(revision, offset, (long) offset + deleteCount);
     Arguments.checkText("insert", insert);
     int end = offset + deleteCount;
-    Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0);
+    Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0, edit.sites);
     splicePart(first, offset, end, insert, revisionName);
     for (Revision.Part part : revision.parts()) {
       if (part.offset() > offset && part.start() < part.getIndex(end)) {
         splicePart(part, offset, end, "", revisionName);
+      }
+    }
+    if (deleteCount > 0 || !insert.isEmpty()) {
+      recordOtherPieces(revision, offset, end, insert, revisionName);
+    }
+  }
+
+  /** Makes a splice collide with a concurrent change of any piece of a compound word. */
+  private void recordOtherPieces(
+      Revision revision, int from, int to, String insert, @Nullable String revisionName) {
+    for (int offset : revision.listChangedPieces(from, to, insert).toIntArray()) {
+      Revision.Part part = revision.findPartEndingAt(offset + 1);
+      Node family = edit.nodes.getNode(part.family());
+      List<Entry.WordChange> unseen =
+          revisionName == null ? List.of() : findUnseenChanges(family, part);
+      if (revisionName != null && !unseen.isEmpty()) {
+        ClientView view = new ClientView(revisionName, family.id);
+        family =
+            createClientView(family, clientTexts.getOrDefault(view, part.familyText()), unseen);
+      }
+      int[] key = part.familyText().getKey(part.getIndex(offset));
+      int index = family.text.getRank(key, edit.sites);
+      if (index < family.text.getRankAfter(key, edit.sites)) {
+        TextDifference retyped = new TextDifference(index, 0, index, 1);
+        new WordChangeRecorder(edit, family, family.text, retyped, ownChanges).record();
       }
     }
   }
@@ -89,12 +115,17 @@ final class TextOperations {
     Text clientAfter = applySplice(clientBefore, removed, insertedRun, insert);
     clientTexts.put(view, clientAfter);
     for (TextDifference splice : TextDifference.compute(clientBefore, clientAfter, edit.sites)) {
-      Node clientView = family.copy();
-      clientView.text = clientAfter;
-      clientView.wordChanges = family.wordChanges.exclude(unseen, new EntryOrder(edit.sites));
+      Node clientView = createClientView(family, clientAfter, unseen);
       new WordChangeRecorder(edit, clientView, clientBefore, splice, ownChanges).record();
     }
     addInverses(family, before, TextDifference.compute(before, family.text, edit.sites));
+  }
+
+  private Node createClientView(Node family, Text text, List<Entry.WordChange> unseen) {
+    Node view = family.copy();
+    view.text = text;
+    view.wordChanges = family.wordChanges.exclude(unseen, new EntryOrder(edit.sites));
+    return view;
   }
 
   /**
@@ -146,12 +177,13 @@ final class TextOperations {
   }
 
   /** Records the changed words, drops emptied marks, and remembers how to revert the change. */
-  private void finishChange(Node family, Text before) {
+  private List<TextDifference> finishChange(Node family, Text before) {
     List<TextDifference> splices = TextDifference.compute(before, family.text, edit.sites);
     for (TextDifference splice : splices) {
       new WordChangeRecorder(edit, family, before, splice, ownChanges).record();
     }
     addInverses(family, before, splices);
+    return splices;
   }
 
   /** Also drops the marks that {@code splices} emptied; an undo restores them after their text. */
@@ -182,7 +214,25 @@ final class TextOperations {
     for (Text part : TextDifference.findCommonParts(before, inserted, edit.sites)) {
       removeCharacters(family, part);
     }
-    finishChange(family, before);
+    for (TextDifference splice : finishChange(family, before)) {
+      recordOtherPiecesOfUndo(family, before, splice);
+    }
+  }
+
+  /** The splice that would repeat the undone change changes the same words. */
+  private void recordOtherPiecesOfUndo(Node family, Text before, TextDifference splice) {
+    long member = WordChangeRecorder.findMember(family, before, splice, edit.sites);
+    NodeText text = NodeText.of(edit.nodes, edit.nodes.getNode(Joins.findHost(edit.nodes, member)));
+    Revision revision = Revision.of(text);
+    Revision.Part part = revision.parts().get(text.findSegment(member));
+    int from =
+        part.offset() + Math.clamp(splice.newIndex(), part.start(), part.end()) - part.start();
+    recordOtherPieces(
+        revision,
+        from,
+        Math.min(from + splice.insertCount(), part.getEndOffset()),
+        before.substring(splice.oldIndex(), splice.oldIndex() + splice.deleteCount()),
+        null);
   }
 
   private void removeCharacters(Node family, Text text) {

@@ -55,12 +55,17 @@ final class WordChangeRecorder {
     this.before = before;
     this.after = family.text;
     this.splice = splice;
+    member = findMember(family, before, splice, sites);
+    slice = TextSlice.of(family, member, sites);
+  }
+
+  /** Returns the member of {@code family} in whose range the applied {@code splice} starts. */
+  static long findMember(Node family, Text before, TextDifference splice, SiteTable sites) {
     int[] key =
         splice.insertCount() > 0
-            ? after.getKey(splice.newIndex())
+            ? family.text.getKey(splice.newIndex())
             : before.getKey(splice.oldIndex());
-    member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, sites);
-    slice = TextSlice.of(family, member, sites);
+    return KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, sites);
   }
 
   void record() {

@@ -180,8 +180,7 @@ public final class NodeHistory {
     public void insertEntry(long nodeId, Entry entry) {
       Node node = touchNode(nodeId);
       if (node != null && entry instanceof Entry.Join join) {
-        joinedIds.addAll(
-            LongList.of(join.member(), join.family(), current.getNode(join.member()).textFamily));
+        joinedIds.addAll(LongList.of(join.member(), current.getNode(join.member()).textFamily));
       }
       if (node != null && entry.kind() != EntryKind.WORD_CHANGE) { // No version shows them.
         node.insertEntry(~Arrays.binarySearch(node.getEntries(), entry, order), entry);

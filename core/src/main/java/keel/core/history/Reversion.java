@@ -10,11 +10,14 @@ import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
+import keel.core.tree.TextSlice;
 import keel.core.tree.Words;
 
 /** Plans the ordinary operations that return a node to an earlier version. Used by one thread. */
@@ -104,10 +107,23 @@ public final class Reversion {
       operations.add(
           new Operation.Splice(
               view.id(), prefix, from.length() - suffix - prefix, insert, revision));
+      for (String type : insert.isEmpty() ? Set.<String>of() : listStoredMarkTypes()) {
+        operations.add(
+            new Operation.RemoveMark(view.id(), prefix, prefix + insert.length(), type, null));
+      }
     }
     for (Mark mark : earlier.marks()) {
       operations.add(new Operation.AddMark(view.id(), mark, null));
     }
+  }
+
+  /** A mark that covers no character of the node now can still cover an insertion. */
+  private Set<String> listStoredMarkTypes() {
+    Set<String> types = new TreeSet<>();
+    for (TextSlice slice : NodeText.of(nodes, node).listSlices()) {
+      slice.family().<Entry.Markup>getList(EntryKind.MARK).forEach(mark -> types.add(mark.type()));
+    }
+    return types;
   }
 
   private static boolean isWordEnd(char character) {

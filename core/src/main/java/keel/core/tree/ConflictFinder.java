@@ -45,8 +45,15 @@ public final class ConflictFinder {
     isJoined = Joins.isJoined(nodes, node);
   }
 
-  /** Returns the conflicts of {@code node}, with the dismissed ones. */
+  /**
+   * Returns the conflicts of {@code node}, with the dismissed ones, and with one for each piece of
+   * a {@link CompoundWords compound word}.
+   */
   public static List<Conflict> findAll(NodeSource nodes, Node node) {
+    return runFinder(nodes, node).conflicts;
+  }
+
+  private static ConflictFinder runFinder(NodeSource nodes, Node node) {
     ConflictFinder finder = new ConflictFinder(nodes, node);
     finder.addMoveConflicts();
     finder.addValueConflicts(EntryKind.LABEL);
@@ -61,16 +68,19 @@ public final class ConflictFinder {
     } else if (node.hasKind(EntryKind.TARGET)) {
       finder.addMoveAgainstDeleteConflict();
     }
-    return finder.conflicts;
+    return finder;
   }
 
   /** Returns the conflicts of {@code node} that nobody has dismissed. */
   public static List<Conflict> findOpen(NodeSource nodes, Node node) {
-    List<Conflict> conflicts = findAll(nodes, node);
+    ConflictFinder finder = runFinder(nodes, node);
+    List<Conflict> conflicts = finder.conflicts;
     for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
       conflicts.removeIf(conflict -> getFingerprint(conflict) == dismissal.fingerprint());
     }
-    return conflicts;
+    return conflicts.isEmpty()
+        ? conflicts
+        : CompoundConflicts.mergePieces(conflicts, finder.text.getCharacters());
   }
 
   /**
@@ -210,7 +220,7 @@ public final class ConflictFinder {
       boolean missedDelete =
           node.hasKind(EntryKind.DELETE)
               && node.state != NodeState.LIVE
-              && !Deletions.covers(node, marker.id());
+              && !Deletions.covers(Joins.excludeJoinDeletions(nodes, node), marker.id());
       if (missedMove || missedDelete) {
         sides.add(createSplitSide(marker));
       }
@@ -289,7 +299,7 @@ public final class ConflictFinder {
       return;
     }
     Node[] reaching = Deletions.findReaching(nodes, node);
-    Node deletion = reaching[reaching.length - 1];
+    Node deletion = Joins.excludeJoinDeletions(nodes, reaching[reaching.length - 1]);
     if (deletion.id != node.id
         && !Deletions.covers(deletion, node.id)
         && !Deletions.covers(deletion, Objects.requireNonNull(nodes.getParent(node)).id)) {
@@ -321,12 +331,10 @@ public final class ConflictFinder {
     }
     LongArrayList ids =
         Deletions.findLateEdits(node, text.segments().getFirst().slice().getText(), deletion);
+    Joins joins = new Joins(nodes);
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       Deletions.addLateText(segment.slice().getText(), deletion, ids);
-      List<Entry> markers = segment.member().getList(EntryKind.DELETE);
-      if (markers.stream().noneMatch(marker -> Deletions.covers(deletion, marker.id()))) {
-        markers.forEach(marker -> ids.add(marker.id()));
-      }
+      JoinConflicts.addUnseenJoins(joins, segment.member(), deletion, ids);
     }
     return ids;
   }

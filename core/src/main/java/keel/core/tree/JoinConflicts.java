@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,26 @@ final class JoinConflicts {
       }
     }
     return new ArrayList<>(finder.sides);
+  }
+
+  /**
+   * Adds to {@code ids} the delete markers of the joined {@code member} that the author of {@code
+   * deletion} did not see, unless a marker that they saw joins it in the same way.
+   */
+  static void addUnseenJoins(Joins resolver, Node member, Node deletion, LongArrayList ids) {
+    List<Entry.Join> joins = resolver.listCandidates(member);
+    Node seen = member.copy();
+    LongArrayList unseenIds = new LongArrayList();
+    for (Entry marker : member.getList(EntryKind.DELETE)) {
+      if (!Deletions.covers(deletion, marker.id())) {
+        unseenIds.add(marker.id());
+        seen.removeEntry(seen.findEntry(marker.id()));
+      }
+    }
+    List<Entry.Join> seenJoins = resolver.listCandidates(seen);
+    if (seenJoins.isEmpty() || !Joins.hasSameTarget(seenJoins.getLast(), joins.getLast())) {
+      ids.addAll(unseenIds);
+    }
   }
 
   private void addCompetingJoins(Node member) {

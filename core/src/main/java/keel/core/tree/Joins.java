@@ -47,12 +47,16 @@ public final class Joins {
    */
   public static long findHost(NodeSource nodes, long member) {
     Node node = findRecord(nodes, member);
-    return node != null && mayBeJoined(nodes, node) ? new Joins(nodes).followJoins(member) : member;
+    return node == null ? member : findHost(nodes, node);
+  }
+
+  public static long findHost(NodeSource nodes, Node member) {
+    return mayBeJoined(nodes, member) ? new Joins(nodes).followJoins(member.id) : member.id;
   }
 
   /** Returns whether another node shows the text of {@code node}. */
   public static boolean isJoined(NodeSource nodes, Node node) {
-    return mayBeJoined(nodes, node) && findHost(nodes, node.id) != node.id;
+    return findHost(nodes, node) != node.id;
   }
 
   /** Returns whether a join, in effect or not, names {@code node} or its text family. */
@@ -123,6 +127,24 @@ public final class Joins {
       }
     }
     return joins;
+  }
+
+  /**
+   * Returns a copy of {@code node} without the delete markers of its joins if it also has others,
+   * and else {@code node}. What a joiner has seen must not count as seen by a concurrent deleter.
+   */
+  static Node excludeJoinDeletions(NodeSource nodes, Node node) {
+    List<Entry> markers = node.getList(EntryKind.DELETE);
+    if (markers.size() < 2) {
+      return node;
+    }
+    Node copy = node.copy();
+    for (Entry.Join join : listFamilyJoins(nodes, node)) {
+      if (join.member() == node.id && copy.findEntry(join.markerId()) >= 0) {
+        copy.removeEntry(copy.findEntry(join.markerId()));
+      }
+    }
+    return copy.hasKind(EntryKind.DELETE) ? copy : node;
   }
 
   static boolean hasSameTarget(Entry.Join first, Entry.Join second) {

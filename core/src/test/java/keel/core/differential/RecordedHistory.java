@@ -24,6 +24,7 @@ import keel.core.document.PendingEdit;
 import keel.core.ot.PairwiseTransform;
 import keel.core.ot.Step;
 import keel.core.property.Dumps;
+import keel.core.property.ParagraphOperations;
 import keel.core.property.RandomOperations;
 import keel.core.state.EntryOrder;
 import keel.core.state.SiteTable;
@@ -83,6 +84,9 @@ final class RecordedHistory {
   /** Cycles are rare unless most operations are moves among few nodes. */
   private final boolean favorsMoves;
 
+  /** Null unless the history consists mostly of joins and splits. */
+  private final ParagraphOperations paragraphs;
+
   private final List<Replica> replicas = new ArrayList<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<List<Step>> authorSteps = new ArrayList<>();
@@ -92,6 +96,7 @@ final class RecordedHistory {
     random = new Random(Hashes.mix(seed));
     operations = new RandomOperations(random);
     favorsMoves = seed % 2 == 1;
+    paragraphs = seed % 5 == 4 ? new ParagraphOperations(operations) : null;
     for (int count = random.nextInt(3, 6); count > 0; count--) {
       replicas.add(new Replica());
     }
@@ -99,7 +104,11 @@ final class RecordedHistory {
         replicas.getFirst(),
         List.of(
             new Operation.Insert(
-                null, Position.LAST, operations.createContent(favorsMoves ? 2 : 3))));
+                null,
+                Position.LAST,
+                paragraphs != null
+                    ? paragraphs.createManual()
+                    : operations.createContent(favorsMoves ? 2 : 3))));
     deliverAll();
     for (int count = 0; count < EVENT_COUNT; count++) {
       runEvent(pickReplica());
@@ -131,6 +140,9 @@ final class RecordedHistory {
   }
 
   private Operation createOperation(Replica replica) {
+    if (paragraphs != null) {
+      return paragraphs.createOperation(replica.document, replica.ownEdits);
+    }
     Operation operation;
     do {
       operation = operations.createOperation(replica.document, replica.ownEdits);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import keel.core.Hashes;
+import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
@@ -26,30 +27,44 @@ final class RandomHistory {
   EditCheck editCheck = (_, _, _, _) -> {};
   Consumer<Replica> stateCheck = _ -> {};
 
-  private RandomHistory(long seed) {
+  /** Null if the history draws from {@link #operations}. */
+  private final ParagraphOperations paragraphs;
+
+  private RandomHistory(long seed, boolean editsParagraphs) {
     random = new Random(Hashes.mix(seed));
     operations = new RandomOperations(random);
+    paragraphs = editsParagraphs ? new ParagraphOperations(operations) : null;
     for (int count = 3 + random.nextInt(3); count > 0; count--) {
       replicas.add(new Replica(sites, random));
     }
-    replicas
-        .getFirst()
-        .commitEdit(
-            List.of(new Operation.Insert(null, Position.LAST, operations.createContent(3))), 1);
+    NodeContent manual = editsParagraphs ? paragraphs.createManual() : operations.createContent(3);
+    replicas.getFirst().commitEdit(List.of(new Operation.Insert(null, Position.LAST, manual)), 1);
     synchronizeAll();
   }
 
   /**
-   * Runs {@code test} on each seed; the property {@code keel.seedFactor} multiplies their number.
+   * Runs {@code test} on each seed, and on a third as many histories of {@link
+   * ParagraphOperations}. The property {@code keel.seedFactor} multiplies their number.
    */
   static void forEachSeed(int seedCount, Consumer<RandomHistory> test) {
+    runSeeds(seedCount, false, test);
+    forEachParagraphSeed(seedCount / 3, test);
+  }
+
+  static void forEachParagraphSeed(int seedCount, Consumer<RandomHistory> test) {
+    runSeeds(seedCount, true, test);
+  }
+
+  private static void runSeeds(
+      int seedCount, boolean editsParagraphs, Consumer<RandomHistory> test) {
     for (long seed = 0;
         seed < (long) seedCount * Integer.getInteger("keel.seedFactor", 1);
         seed++) {
       try {
-        test.accept(new RandomHistory(seed));
+        test.accept(new RandomHistory(seed, editsParagraphs));
       } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+        throw new AssertionError(
+            (editsParagraphs ? "paragraph seed " : "seed ") + seed + ": " + e.getMessage(), e);
       }
     }
   }
@@ -75,7 +90,10 @@ final class RandomHistory {
 
   Replica.Message editRandomly(Replica replica) {
     List<NodeView> before = Dumps.listAllNodes(replica.document);
-    Operation operation = operations.createOperation(replica.document, replica.ownEdits);
+    Operation operation =
+        paragraphs != null
+            ? paragraphs.createOperation(replica.document, replica.ownEdits)
+            : operations.createOperation(replica.document, replica.ownEdits);
     Replica.Message message =
         replica.commitEdit(List.of(operation), random.nextInt(3)); // Wrong clocks, and ties.
     editCheck.check(before, operation, replica, message);

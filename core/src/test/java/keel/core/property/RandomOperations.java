@@ -17,6 +17,9 @@ import keel.core.Position;
 
 /** Draws valid operations, mostly moves and deletions on few nodes, so that they collide. */
 public record RandomOperations(Random random) {
+  static final int MARK_KIND = 22;
+  static final int UNDO_KIND = 24;
+
   public NodeContent createContent(int depth) {
     List<NodeContent> children = new ArrayList<>();
     for (int count = depth == 0 ? 0 : 1 + random.nextInt(3); count > 0; count--) {
@@ -121,14 +124,14 @@ public record RandomOperations(Random random) {
               node.id(),
               random.nextBoolean() ? "role" : "lang",
               random.nextInt(3) == 0 ? null : createWord());
-      case 22 ->
+      case MARK_KIND ->
           from == to
               ? null
               : random.nextBoolean()
                   ? new Operation.AddMark(node.id(), new Mark(from, to, "bold", Map.of()), null)
                   : new Operation.RemoveMark(node.id(), from, to, "bold", null);
       case 23 -> conflicts.isEmpty() ? null : new Operation.Dismiss(pickElement(conflicts).id());
-      case 24, 25 ->
+      case UNDO_KIND, 25 ->
           ownEdits.isEmpty()
               ? null
               : new Operation.Undo(

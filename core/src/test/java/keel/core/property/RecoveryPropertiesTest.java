@@ -3,6 +3,7 @@ package keel.core.property;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.MemoryNodeStore;
 import keel.core.NodeState;
 import keel.core.NodeView;
@@ -37,8 +39,7 @@ class RecoveryPropertiesTest {
           Document document = history.replicas.getFirst().document;
           MemoryArea area = document.createSnapshot().getMemoryArea();
           List<Id> listed = readPages(cursor -> area.listSubtrees(cursor, 2));
-          CachingView view = new CachingView(document);
-          Predicate<Id> isJoined = id -> !new TextComposition(view).findTextHost(id).equals(id);
+          Predicate<Id> isJoined = id -> !document.findTextHost(id).equals(id);
           assertThat(listed)
               .isSubsetOf(document.listMemoryRoots())
               .containsAll(document.listMemoryRoots().stream().filter(isJoined.negate()).toList())
@@ -122,8 +123,22 @@ class RecoveryPropertiesTest {
       replica.commitEdit(operations, 1);
     }
     assertSameContent(replica.document.getNode(id), earlier);
-    assertThat(Set.copyOf(replica.document.getNode(id).marks()))
-        .isEqualTo(Set.copyOf(earlier.marks()));
+    List<Mark> marks = replica.document.getNode(id).marks();
+    if (new TextComposition(new CachingView(replica.document)).listJoinedNodes(id).isEmpty()) {
+      assertThat(Set.copyOf(marks)).isEqualTo(Set.copyOf(earlier.marks()));
+    } else { // A mark across a join is two adjacent marks.
+      assertThat(splitByCharacter(marks)).isEqualTo(splitByCharacter(earlier.marks()));
+    }
+  }
+
+  private static Set<Mark> splitByCharacter(List<Mark> marks) {
+    Set<Mark> parts = new HashSet<>();
+    for (Mark mark : marks) {
+      for (int index = mark.from(); index < mark.to(); index++) {
+        parts.add(new Mark(index, index + 1, mark.type(), mark.attributes()));
+      }
+    }
+    return parts;
   }
 
   /** A version shows a join as its author asked for it, even if the tree overrides it. */

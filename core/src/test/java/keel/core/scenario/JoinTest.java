@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import keel.core.Conflict;
 import keel.core.Id;
@@ -12,6 +13,7 @@ import keel.core.InvalidOperationException;
 import keel.core.Operation;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
+import keel.core.history.Reversion;
 import org.junit.jupiter.api.Test;
 
 /** A join of two paragraphs against each concurrent edit of them: every character shows once. */
@@ -146,6 +148,18 @@ class JoinTest {
   }
 
   @Test
+  void editsBeforeAJoinConflictWithADeletionOfTheJoinedParagraph() {
+    List<Consumer<Peer>> scripts =
+        List.of(peer -> peer.replaceText("q", "50", "55"), peer -> peer.joinText("r", "q"));
+    for (Consumer<Peer> script : scripts) {
+      Scenario.parseTree(TREE)
+          .editOffline(script.andThen(JOIN))
+          .editOffline(peer -> peer.deleteNode("q"))
+          .assertConflicts("edited_while_deleted:q");
+    }
+  }
+
+  @Test
   void deletionOfTheTargetIsAConflictAndARestoreShowsBothTexts() {
     joinAgainst(peer -> peer.deleteNode("p"))
         .assertConvergesTo("P(r'Close it.')")
@@ -155,6 +169,19 @@ class JoinTest {
               peers.getFirst().restoreNode("p");
               assertThat(peers.getFirst().getText("p")).isEqualTo("Open it. Set 50 Nm. ");
             });
+  }
+
+  @Test
+  void deletionOfTheTargetIsAConflictIfItSawOnlyAnOverriddenJoin() {
+    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    JOIN.accept(peers.get(0));
+    peers.get(1).moveNode("q", "P", 1);
+    Peer.synchronize(peers.subList(1, 3));
+    Peer.synchronize(peers.subList(0, 2));
+    peers.get(0).deleteNode("p");
+    JOIN.accept(peers.get(2));
+    Peer.synchronize(peers);
+    assertThat(peers.get(0).describeConflicts()).containsExactly("edited_while_deleted:p");
   }
 
   @Test
@@ -287,6 +314,31 @@ class JoinTest {
                 .filter(Objects::nonNull)
                 .map(NodeVersion::text))
         .containsExactly("Open it. ", "Open it. Set 50 Nm. ", "Open it. Set 55 Nm. ", "Open it. ");
+  }
+
+  @Test
+  void revertOfAnEmptiedPartIgnoresAMarkThatSpansIt() {
+    Peer peer = createPeer();
+    peer.splitText("q", "50", "x");
+    Id split = peer.splitText("x", " Nm", "y");
+    List<Id> joins = List.of(peer.joinText("x", "q"), peer.joinText("y", "q"));
+    peer.addMark("q", "Set 50 Nm", "b");
+    joins.reversed().forEach(peer::undoEdit);
+    peer.replaceText("x", "50", "");
+    NodeHistory history = peer.document.createSnapshot().startHistory(peer.getId("x"));
+    NodeVersion earlier =
+        peer.log.stream()
+            .map(history::applyEdit)
+            .filter(version -> version != null && version.edit().equals(split))
+            .findFirst()
+            .orElseThrow();
+    peer.apply(
+        history
+            .createReversion(earlier)
+            .planOperations(Set.of(Reversion.Field.TEXT), peer.getRevision("x"))
+            .toArray(Operation[]::new));
+    assertThat(peer.getText("x")).isEqualTo("50");
+    assertThat(peer.describeMarks("x")).isEmpty();
   }
 
   @Test

@@ -53,6 +53,65 @@ class TextMergeTest {
   }
 
   @Test
+  void groupsSeparatedBySpacesAreOneNumber() {
+    Scenario.parseTree("P(p'at 1 500 000 Pa')")
+        .editOffline(peer -> peer.replaceText("p", "1", "2"))
+        .editOffline(
+            peer -> {
+              peer.spliceText("p", 9, 1, "");
+              peer.typeText("p", 9, "3");
+            })
+        .assertConvergesTo("P(p'at 2 500 300 Pa')")
+        .forEachOutcome(peers -> assertResolvable(peers.getFirst(), "2 500 000", "1 500 300"));
+  }
+
+  @Test
+  void numbersThatAreNotDigitGroupsStaySeparate() {
+    for (String text : List.of("M1 500", "1 50", "1 5000", "1000 500", "1, 500")) {
+      Scenario.parseTree("P(p'" + text + "')")
+          .editOffline(peer -> peer.replaceText("p", "1", "2"))
+          .editOffline(peer -> peer.replaceText("p", "5", "3"))
+          .assertConflicts();
+    }
+  }
+
+  @Test
+  void partsOfTwoJoinedParagraphsAreOneNumber() {
+    List<Peer> peers = Scenario.createPeers("P(p'at 5' q'0 Pa')", 2);
+    peers.getFirst().joinText("q", "p");
+    Id change = peers.getFirst().replaceText("p", "0", "5");
+    Peer.synchronize(peers);
+    peers.getFirst().undoEdit(change);
+    peers.getLast().spliceText("p", 3, 1, "6");
+    Peer.synchronize(peers);
+    assertThat(peers.getFirst().getText("p")).isEqualTo("at 60 Pa");
+    assertResolvable(peers.getFirst(), "50", "65");
+  }
+
+  @Test
+  void changesInALongWordConflictOnlyIfTheyAreNear() {
+    for (int distance : new int[] {128, 129}) {
+      Scenario.parseTree("P(p'" + "x".repeat(400) + "')")
+          .editOffline(peer -> peer.spliceText("p", 100, 1, "a"))
+          .editOffline(peer -> peer.spliceText("p", 100 + distance, 1, "b"))
+          .forEachOutcome(
+              peers -> assertThat(peers.getFirst().describeConflicts()).hasSize(129 - distance));
+    }
+  }
+
+  /** Checks the sides of the only conflict in "at NUMBER Pa", and replaces its range by one. */
+  private static void assertResolvable(Peer peer, String chosen, String other) {
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_text:p");
+    Conflict conflict = peer.document.listConflicts().getFirst();
+    assertThat(conflict.sides())
+        .extracting(Conflict.Side::value)
+        .containsExactlyInAnyOrder(chosen, other);
+    peer.spliceText("p", conflict.from(), conflict.to() - conflict.from(), chosen);
+    assertThat(peer.getText("p")).isEqualTo("at " + chosen + " Pa");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
   void changesToDifferentWordsAreNoConflict() {
     race(peer -> peer.replaceText("p", "50", "55"), peer -> peer.replaceText("p", "Nm", "kNm"))
         .assertConvergesTo("P(p'Tighten to 55 kNm now')")

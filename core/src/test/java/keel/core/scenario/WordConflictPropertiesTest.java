@@ -6,21 +6,25 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded properties of the {@code concurrent_text} conflict. */
 class WordConflictPropertiesTest {
   private static final int SEED_COUNT = Integer.getInteger("keel.seedCount", 1000);
   private static final String TREE = "P(p'set valve 1250 to 50 Nm')";
+  private static final Pattern DIGIT_GROUPS = Pattern.compile("\\b\\d{1,3} \\d{3}(?!\\d)");
 
-  @Test
-  void sequentialEditingGivesNoConflict() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void sequentialEditingGivesNoConflict(int joinCount) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
-      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      List<Peer> peers = createPeers(joinCount, random);
       List<String> history = new ArrayList<>();
       List<List<Id>> edits = List.of(new ArrayList<>(), new ArrayList<>());
       for (int step = 0; step < 25; step++) {
@@ -47,11 +51,12 @@ class WordConflictPropertiesTest {
     }
   }
 
-  @Test
-  void changesConflictExactlyIfTheyAreInOneWord() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void changesConflictExactlyIfTheyAreInOneWord(int joinCount) {
     for (int seed = 0; seed < 4 * SEED_COUNT; seed++) {
       Random random = new Random(seed);
-      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      List<Peer> peers = createPeers(joinCount, random);
       for (int step = random.nextInt(4); step > 0; step--) {
         changeWord(peers.get(random.nextInt(2)), random.nextInt(6), "abc", random);
         Peer.synchronize(peers);
@@ -61,6 +66,9 @@ class WordConflictPropertiesTest {
       int secondWord = random.nextBoolean() ? firstWord : random.nextInt(6);
       String first = changeWord(peers.getFirst(), firstWord, "34", random);
       String second = changeWord(peers.getLast(), secondWord, "67", random);
+      if (firstWord != secondWord && hasDigitGroups(peers)) {
+        continue;
+      }
       Peer.synchronize(peers);
       List<Conflict> conflicts = peers.getFirst().document.listConflicts();
       String description =
@@ -74,15 +82,28 @@ class WordConflictPropertiesTest {
             .as(description)
             .extracting(Conflict.Side::value)
             .containsExactlyInAnyOrder(first, second);
+        Conflict conflict = conflicts.getFirst();
+        Peer peer = peers.get(random.nextInt(2));
+        peer.apply( // As the editor resolves it.
+            new Operation.Dismiss(conflict.id()),
+            new Operation.Splice(
+                conflict.node(),
+                conflict.from(),
+                conflict.to() - conflict.from(),
+                first,
+                peer.getRevision("p")));
+        assertThat(peer.getText("p").split(" ", -1)[firstWord]).as(description).isEqualTo(first);
+        assertThat(peer.document.listConflicts()).as(description).isEmpty();
       }
     }
   }
 
-  @Test
-  void changesAgainstRevisionConflictExactlyIfTheyAreInOneWord() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void changesAgainstRevisionConflictExactlyIfTheyAreInOneWord(int joinCount) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
-      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      List<Peer> peers = createPeers(joinCount, random);
       Peer peer = peers.getFirst();
       for (int step = random.nextInt(4); step > 0; step--) {
         changeWord(peers.get(random.nextInt(2)), random.nextInt(6), "abc", random);
@@ -93,6 +114,9 @@ class WordConflictPropertiesTest {
       int firstWord = random.nextInt(6);
       int secondWord = random.nextBoolean() ? firstWord : random.nextInt(6);
       String first = changeWord(peers.getLast(), firstWord, "34", random);
+      if (firstWord != secondWord && hasDigitGroups(peers)) {
+        continue;
+      }
       Peer.synchronize(peers);
       int from = random.nextInt(words[secondWord].length() + 1);
       int to = random.nextInt(from, words[secondWord].length() + 1);
@@ -107,6 +131,23 @@ class WordConflictPropertiesTest {
           .containsExactlyInAnyOrderElementsOf(
               firstWord == secondWord ? List.of(first, second) : List.of());
     }
+  }
+
+  /** Splits the paragraph at {@code joinCount} random offsets, and joins it again. */
+  private static List<Peer> createPeers(int joinCount, Random random) {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer peer = peers.getFirst();
+    for (int count = 0; count < joinCount; count++) {
+      int offset = random.nextInt(peer.getText("p").length() + 1);
+      peer.undoEdit(peer.apply(new Operation.SplitText(peer.getId("p"), offset, null)));
+    }
+    Peer.synchronize(peers);
+    return peers;
+  }
+
+  /** Returns whether a change has made one number of two words. */
+  private static boolean hasDigitGroups(List<Peer> peers) {
+    return peers.stream().anyMatch(peer -> DIGIT_GROUPS.matcher(peer.getText("p")).find());
   }
 
   private static int getWordOffset(String[] words, int wordIndex) {

@@ -122,7 +122,11 @@ public final class ManualIndex {
   private boolean indexNode(NodeView node) {
     parentNodes.add(node.parent());
     if (node.state() == NodeState.RETAINED) {
-      retainedChildren.put(node.id(), document.getAllChildren(node.id()));
+      retainedChildren.put(
+          node.id(),
+          document.getAllChildren(node.id()).stream()
+              .filter(id -> !document.isJoinedLeaf(id))
+              .toList());
     }
     List<Conflict> conflicts = allConflicts.isEmpty() ? null : allConflicts.get(node.id());
     if (conflicts != null) {

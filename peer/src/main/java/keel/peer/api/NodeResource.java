@@ -48,6 +48,7 @@ final class NodeResource implements Handler {
       throws IOException {
     List<Id> children = document.getChildren(node.id());
     NodeJson.writeFields(json, node);
+    NodeJson.writeHost(json, node, document.findTextHost(node.id()));
     if (node.state() == NodeState.RETAINED && hasMemoryArea) {
       writeMissingChildren(json, document, node.id(), children);
     } else if (node.state() == NodeState.RETAINED) {
@@ -67,7 +68,7 @@ final class NodeResource implements Handler {
     for (Id child : document.getAllChildren(id)) {
       if (index < visibleChildren.size() && child.equals(visibleChildren.get(index))) {
         index++;
-      } else {
+      } else if (!document.isJoinedLeaf(child)) {
         json.writeStartObject();
         json.writeStringField("node", child.toString());
         json.writeNumberField("index", index);

@@ -39,7 +39,7 @@ final class PageView extends CachingView {
     super(document);
     this.requestedStarts = requestedStarts;
     this.windowSize = windowSize;
-    for (Id id = focus == null ? null : composition.findTextHost(focus); id != null; ) {
+    for (Id id = focus == null ? null : findTextHost(focus); id != null; ) {
       NodeView node = getNode(id);
       id = node.parent();
       if (id != null) {
@@ -95,6 +95,12 @@ final class PageView extends CachingView {
 
   private List<Id> listShownChildren(Id id) {
     List<Id> children = super.getChildren(id);
+    // A deleted node lists its joined children. Rows have no text, and are too many to read.
+    if (!children.isEmpty()
+        && getNode(id).state() == NodeState.DELETED
+        && !isRow(children.getLast())) {
+      children = children.stream().filter(child -> !isJoinedLeaf(child)).toList();
+    }
     NodeView focusChild = focusPath.get(id);
     if (focusChild == null
         || focusChild.state() != NodeState.DELETED

@@ -57,7 +57,7 @@ public final class PageWriter {
 
   /** Writes the section that holds {@code id}, and the nodes with text of {@code extraNodes}. */
   public void writePage(JsonGenerator json, Id id, List<Id> extraNodes) throws IOException {
-    NodeView section = findSection(view.composition.findTextHost(id));
+    NodeView section = findSection(view.findTextHost(id));
     json.writeStringField("section", section.id().toString());
     json.writeArrayFieldStart("ancestors");
     for (Id ancestor = section.parent(); ancestor != null; ) {
@@ -219,7 +219,7 @@ public final class PageWriter {
       if (shown.contains(child) || visible.contains(child)) {
         isInWindow = shown.contains(child);
         previous = child;
-      } else if (isInWindow) {
+      } else if (isInWindow && !view.isJoinedLeaf(child)) {
         json.writeStartObject();
         writeSummary(json, view.getNode(child));
         Json.writeNullableField(json, "after", previous);

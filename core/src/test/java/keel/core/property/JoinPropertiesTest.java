@@ -1,0 +1,177 @@
+package keel.core.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keel.core.Id;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.document.CachingView;
+import keel.core.document.Document;
+import keel.core.document.TextComposition;
+import keel.core.history.MemoryArea;
+import org.junit.jupiter.api.Test;
+
+/** Follows each character through histories of {@link ParagraphOperations}. */
+class JoinPropertiesTest {
+  @Test
+  void eachCharacterIsShownOnceOrFoundInTheMemoryArea() {
+    Set<String> situations = new HashSet<>();
+    RandomHistory.forEachParagraphSeed(
+        150,
+        history -> {
+          history.stateCheck = replica -> checkCharacters(replica.document, situations);
+          history.runSteps(70);
+          history.synchronizeAll();
+        });
+    assertThat(situations).containsExactlyInAnyOrder("chain", "cycle", "deleted host");
+  }
+
+  @Test
+  void localJoinOrSplitKeepsTheCharactersAndTheirMarks() {
+    RandomHistory.forEachParagraphSeed(
+        200,
+        history -> {
+          history.editCheck =
+              (before, operation, replica, _) -> {
+                if (operation instanceof Operation.JoinText
+                    || operation instanceof Operation.SplitText) {
+                  assertThat(describeMarks(Dumps.listAllNodes(replica.document)))
+                      .isEqualTo(describeMarks(before));
+                }
+              };
+          history.runSteps(70);
+        });
+  }
+
+  @Test
+  void characterThatNobodyRemovedIsVisibleOrNamedByAConflict() {
+    RandomHistory.forEachParagraphSeed(
+        300,
+        history -> {
+          Document document = history.replicas.getFirst().document;
+          Set<Character> expected = new HashSet<>(listVisible(Dumps.listAllNodes(document)));
+          Set<Character> removed = new HashSet<>();
+          history.editCheck =
+              (before, operation, replica, _) -> {
+                if (operation instanceof Operation.Delete(Id root)) { // It may be deleted already.
+                  removed.addAll(listCharacters(Dumps.exportSubtree(replica.document, root)));
+                }
+                List<NodeView> after = Dumps.listAllNodes(replica.document);
+                expected.addAll(listVisible(after));
+                removed.addAll(subtractCharacters(listVisible(before), listVisible(after)));
+                removed.addAll(subtractCharacters(listCharacters(before), listCharacters(after)));
+              };
+          history.runSteps(5 + history.random.nextInt(60));
+          history.synchronizeAll();
+          expected.removeAll(removed);
+          for (NodeView node : Dumps.listAllNodes(document)) {
+            if (node.state().isVisible() || hasConflictOnDeletedPath(document, node)) {
+              listCharacters(node).forEach(expected::remove);
+            }
+          }
+          assertThat(expected).isEmpty();
+        });
+  }
+
+  @Test
+  void peerWithoutTheMemoryAreaShowsAndEditsJoinedText() {
+    RandomHistory.forEachParagraphSeed(
+        200,
+        history -> {
+          history.runSteps(90);
+          history.synchronizeAll();
+          Replica replica = history.replicas.getFirst();
+          Document joiner =
+              Document.open(new LiveTierStore(replica.finishCheckpoints()), 0, history.random);
+          joiner.setChangeListener((_, _) -> {}); // Executed forms read the joined nodes too.
+          List<NodeView> nodes = Dumps.exportSubtree(joiner, joiner.getRootId());
+          assertThat(nodes).isEqualTo(Dumps.exportSubtree(replica.document, joiner.getRootId()));
+          for (NodeView node : nodes) {
+            assertThat(describeComposition(joiner, node.id()))
+                .isEqualTo(describeComposition(replica.document, node.id()));
+          }
+          for (NodeView node : nodes) {
+            Operation splice = new Operation.Splice(node.id(), 0, node.text().length(), "x", null);
+            joiner.prepareEdit("", List.of(splice), 1).abort();
+            joiner.integrate(List.of(replica.commitEdit(List.of(splice), 1).edit()));
+            assertThat(joiner.getNode(node.id()).text()).isEqualTo("x");
+          }
+        });
+  }
+
+  private static List<Object> describeComposition(Document document, Id id) {
+    TextComposition composition = new TextComposition(new CachingView(document));
+    return List.of(
+        document.getRevision(id),
+        composition.listCharacterRuns(id),
+        composition.listJoinedNodes(id),
+        composition.listRelatedTextNodes(id));
+  }
+
+  private static void checkCharacters(Document document, Set<String> situations) {
+    List<NodeView> nodes = Dumps.listAllNodes(document);
+    List<Character> visible = listVisible(nodes);
+    assertThat(visible).doesNotHaveDuplicates();
+    MemoryArea area = document.createSnapshot().getMemoryArea();
+    TextComposition composition = new TextComposition(new CachingView(document));
+    for (NodeView node : nodes) {
+      for (char character : listCharacters(node).stream().limit(1).toList()) {
+        assertThat(area.searchSubtrees(String.valueOf(character), null, 1).isEmpty())
+            .as("the memory area lacks %s of node %s", character, node.id())
+            .isEqualTo(visible.contains(character));
+      }
+      List<Id> joined = composition.listJoinedNodes(node.id());
+      for (Id member : joined) {
+        List<Id> nested = composition.listJoinedNodes(member);
+        if (!nested.isEmpty()) {
+          situations.add(nested.contains(node.id()) ? "cycle" : "chain");
+        }
+        if (document.getNode(document.findTextHost(member)).state() == NodeState.DELETED) {
+          situations.add("deleted host");
+        }
+      }
+    }
+  }
+
+  private static boolean hasConflictOnDeletedPath(Document document, NodeView node) {
+    return !node.state().isVisible()
+        && (!document.getConflicts(node.id()).isEmpty()
+            || hasConflictOnDeletedPath(document, document.getNode(node.parent())));
+  }
+
+  /** Returns, for each visible character, whether a mark covers it. */
+  private static Map<Character, Boolean> describeMarks(List<NodeView> nodes) {
+    Map<Character, Boolean> isMarked = new HashMap<>();
+    for (NodeView node : nodes) {
+      for (char character : listVisible(List.of(node))) {
+        int index = node.text().indexOf(character);
+        isMarked.put(
+            character,
+            node.marks().stream().anyMatch(mark -> mark.from() <= index && index < mark.to()));
+      }
+    }
+    return isMarked;
+  }
+
+  private static List<Character> listVisible(List<NodeView> nodes) {
+    return listCharacters(nodes.stream().filter(node -> node.state().isVisible()).toList());
+  }
+
+  private static List<Character> subtractCharacters(List<Character> first, List<Character> second) {
+    return first.stream().filter(character -> !second.contains(character)).toList();
+  }
+
+  private static List<Character> listCharacters(List<NodeView> nodes) {
+    return nodes.stream().flatMap(node -> listCharacters(node).stream()).toList();
+  }
+
+  private static List<Character> listCharacters(NodeView node) {
+    return node.text().replace(" ", "").chars().mapToObj(unit -> (char) unit).toList();
+  }
+}
