@@ -13,6 +13,7 @@ import keel.core.Edit;
 import keel.replication.simulation.SimulatedLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -186,6 +187,27 @@ class DeliveryTest {
     cluster.awaitConvergence();
     cluster.network.runFor(1000);
     assertThat(stuck.listOpenLinks()).isEqualTo(links);
+  }
+
+  /** The edits are large enough to travel as batches, of which 32 MB are queued. */
+  @ParameterizedTest
+  @CsvSource({"200, false", "450, true"})
+  void batchesForAStuckNeighborAreDroppedAboveTheLimit(int editCount, boolean isReadAgain) {
+    SimulatedCluster cluster = new SimulatedCluster(3, 2);
+    SimulatedPeer author = cluster.peers.getFirst();
+    SimulatedPeer stuck = cluster.peers.getLast();
+    cluster.network.runFor(10_000);
+    author.replica.readEditCount = 0;
+    stuck.replica.installedCheckpointCount = 0;
+    stuck.setPaused(true);
+    for (int index = 0; index < editCount; index++) {
+      author.makeEdit(100_000);
+      cluster.network.runFor(3);
+    }
+    stuck.setPaused(false);
+    cluster.awaitConvergence();
+    assertThat(author.replica.readEditCount + stuck.replica.installedCheckpointCount > 0)
+        .isEqualTo(isReadAgain);
   }
 
   @Test

@@ -46,6 +46,7 @@ final class FakeReplica implements Replica {
   int storedChunkCount;
   int historyPartCount;
   int flushCount;
+  int readEditCount;
   long estimatedEditBytes;
   long checkpointBytes;
   boolean defersEdits;
@@ -186,6 +187,7 @@ final class FakeReplica implements Replica {
         selected.add(edit);
       }
     }
+    readEditCount += selected.size();
     Iterator<Edit> iterator = selected.iterator();
     return maxBytes ->
         CompletableFuture.supplyAsync(() -> takeEdits(iterator, maxBytes), getWorker());

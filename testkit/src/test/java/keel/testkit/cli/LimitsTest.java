@@ -128,7 +128,7 @@ class LimitsTest {
       openSocket(formatHead("GET /api/v1/events", ""));
     }
 
-    // 20 MB of text exceed every socket buffer and queue on the way to a stuck reader.
+    // 20 MB of text exceed every socket buffer on the way to a stuck reader.
     Random random = new Random(1);
     byte[] bytes = new byte[50_000];
     for (int index = 0; index < 200; index++) {
