@@ -11,6 +11,9 @@ final class CheckpointSchedule {
   /** A backlog from many peers arrives with gaps, so it counts as going on for this many polls. */
   private static final int BACKLOG_POLL_COUNT = 3;
 
+  /** A merge of this many edits is a batch of a backlog; a round of live load has far fewer. */
+  static final int BATCH_EDIT_COUNT = 200;
+
   /** Polls are a second apart, so this covers the longest heal that is promised. */
   private static final int MAX_POSTPONEMENT_COUNT = 10;
 
@@ -33,6 +36,15 @@ final class CheckpointSchedule {
   /** Returns whether a checkpoint is worth writing when the replica is idle or closing. */
   boolean isWorthwhile(int changedNodeCount, long logBytes) {
     return computeLoad(changedNodeCount, logBytes) >= MINIMUM_LOAD;
+  }
+
+  /**
+   * Makes the next poll count as within a backlog, if the log has not yet grown enough to show it.
+   */
+  void recordMerge(int editCount) {
+    if (editCount >= BATCH_EDIT_COUNT) {
+      remainingBacklogPollCount = Math.max(remainingBacklogPollCount, 2);
+    }
   }
 
   /** Returns whether to start a checkpoint now. */

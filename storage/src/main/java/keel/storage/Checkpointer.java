@@ -85,6 +85,10 @@ final class Checkpointer {
     logBytes += byteCount;
   }
 
+  void recordMerge(int editCount) {
+    schedule.recordMerge(editCount);
+  }
+
   /** Queues a job, which fails without starting if the replica is closed by its turn. */
   <T> CompletableFuture<T> enqueueJob(Supplier<CompletableFuture<T>> job) {
     CompletableFuture<T> result =

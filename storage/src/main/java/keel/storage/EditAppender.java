@@ -197,6 +197,7 @@ final class EditAppender {
       throw e;
     }
     countEdits(edits);
+    checkpointer.recordMerge(edits.size());
     replica.notifyListeners(listener -> listener.onEditsSendable(edits, false));
   }
 

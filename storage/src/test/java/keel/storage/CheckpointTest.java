@@ -89,6 +89,15 @@ class CheckpointTest {
   }
 
   @Test
+  void postponesAnUrgentCheckpointAfterOneBatchButNotAfterLiveEdits() {
+    CheckpointSchedule schedule = new CheckpointSchedule(runtime.createEnvironment());
+    schedule.recordMerge(CheckpointSchedule.BATCH_EDIT_COUNT);
+    assertThat(schedule.pollDue(100_000, 100)).isFalse();
+    schedule.recordMerge(CheckpointSchedule.BATCH_EDIT_COUNT - 1);
+    assertThat(schedule.pollDue(100_000, 200)).isTrue();
+  }
+
+  @Test
   void checkpointsWhenIdleAndAtClose() {
     Fixtures.create(runtime, disk, createManual(2, 2));
     Replica replica =

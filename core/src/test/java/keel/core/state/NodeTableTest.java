@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NodeTableTest {
-  private static final int NODE_COUNT = 50_000;
+  private static final int TOTAL_NODES = 50_000;
 
   /** Every node is large and recently saved, so it enters the protected queue. */
   private static final class LargeNodes implements NodeBacking {
@@ -53,12 +53,12 @@ class NodeTableTest {
       nodes.commit();
     }
     assertThat(countCachedNodes()).isEqualTo(8192);
-    assertThat(backing.savedIds).hasSize(NODE_COUNT - 8192);
+    assertThat(backing.savedIds).hasSize(TOTAL_NODES - 8192);
     assertThat(nodes.getUnsavedCount()).isEqualTo(8192);
   }
 
   private void changeAllNodes(int transactionSize) {
-    for (int counter = 1; counter <= NODE_COUNT; counter++) {
+    for (int counter = 1; counter <= TOTAL_NODES; counter++) {
       nodes.touch(nodes.getNode(PackedIds.pack(1, counter)));
       if (counter % transactionSize == 0) {
         nodes.commit();
@@ -67,7 +67,7 @@ class NodeTableTest {
   }
 
   private long countCachedNodes() {
-    return IntStream.rangeClosed(1, NODE_COUNT)
+    return IntStream.rangeClosed(1, TOTAL_NODES)
         .filter(counter -> nodes.isCached(PackedIds.pack(1, counter)))
         .count();
   }
