@@ -62,6 +62,7 @@ public final class MergeBenchmark {
       integrateEdits(document, remote, batchSize);
       millis[round] = (System.nanoTime() - startNanos) / 1e6;
       treeHash = document.getTreeHash(); // This applies the deferred edits.
+      var _ = document.createSnapshot(); // This encodes the cached nodes.
       totalMillis[round] = (System.nanoTime() - startNanos) / 1e6;
     }
     Document other = Document.open(MemoryNodeStore.EMPTY, 0, new SplittableRandom(1));

@@ -169,7 +169,7 @@ public final class Document extends StateView {
       edits.forEach(edit -> integrateBatch(List.of(edit), false));
     } else if (!edits.isEmpty()) {
       if (backing.deferred.getByteCount() > MAX_DEFERRED_BYTES) {
-        applyDeferredEdits(2 * edits.size());
+        backing.applyDeferredEdits(2 * edits.size());
       }
       integrateBatch(edits, edits.size() >= minDeferredBatchSize && backing.hasMemoryArea());
     }
@@ -186,6 +186,7 @@ public final class Document extends StateView {
    */
   public void applyDeferredEdits(int nodeCount) {
     checkNoPendingEdit();
+    nodes.shrinkCache(nodeCount); // The next snapshot would otherwise encode them in one pause.
     backing.applyDeferredEdits(nodeCount);
   }
 

@@ -33,7 +33,7 @@ public final class NodeTable extends NodeSource {
   private final Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
   private ArrayDeque<Node> probationQueue = new ArrayDeque<>();
 
-  /** Ancestors, and the large nodes that were needed again soon after their eviction. */
+  /** Ancestors, parents in a bulk merge, and large nodes that were needed soon after eviction. */
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
@@ -62,11 +62,7 @@ public final class NodeTable extends NodeSource {
     node = backing.loadNode(id);
     if (node != null) {
       cache.put(id, node);
-      enqueueNode(
-          node,
-          isAncestor || (isCostlyToLoad(node) && backing.wasSavedRecently(id))
-              ? protectedQueue
-              : probationQueue);
+      enqueueNode(node, isAncestor || isLikelyReused(node) ? protectedQueue : probationQueue);
       if (pendingStates.contains(id)) {
         touch(node);
         pendingStates.moveTo(node);
@@ -217,6 +213,12 @@ public final class NodeTable extends NodeSource {
     endTransaction();
   }
 
+  /** Takes back up to {@code nodeCount} of a bulk merge's capacity. No transaction may be open. */
+  public void shrinkCache(int nodeCount) {
+    protectedCapacity = Math.max(MIN_PROTECTED_CAPACITY, protectedCapacity - nodeCount);
+    evictNodes(protectedQueue, protectedCapacity);
+  }
+
   /** Hands every node back to the backing. No transaction may be open. */
   public void evictAllNodes() {
     evictNodes(probationQueue, 0);
@@ -237,6 +239,12 @@ public final class NodeTable extends NodeSource {
     }
     probationQueue.removeIf(node -> node.isEvicted);
     endTransaction();
+  }
+
+  private boolean isLikelyReused(Node node) {
+    boolean isBulkMerge = protectedCapacity > MIN_PROTECTED_CAPACITY;
+    return (isBulkMerge && node.getChildCount() > 0)
+        || (isCostlyToLoad(node) && backing.wasSavedRecently(node.id));
   }
 
   private static boolean isCostlyToLoad(Node node) {

@@ -57,6 +57,15 @@ class NodeTableTest {
     assertThat(nodes.getUnsavedCount()).isEqualTo(8192);
   }
 
+  @Test
+  void shrinkingSavesTheEvictedNodesAndStopsAtTheUsualCapacity() {
+    changeAllNodes(200);
+    nodes.shrinkCache(768);
+    assertThat(backing.savedIds).hasSize(NODE_COUNT - 32_000);
+    nodes.shrinkCache(Integer.MAX_VALUE);
+    assertThat(countCachedNodes()).isEqualTo(8192);
+  }
+
   private void changeAllNodes(int transactionSize) {
     for (int counter = 1; counter <= TOTAL_NODES; counter++) {
       nodes.touch(nodes.getNode(PackedIds.pack(1, counter)));
