@@ -10,7 +10,7 @@ import java.util.Arrays;
  * merge or a join it includes data that is freed seconds later.
  */
 final class CollectionSchedule {
-  static final long HEADROOM_BYTES = 22L << 20;
+  static final long HEADROOM_BYTES = 20L << 20;
 
   /** More promotion between two polls than live load causes indicates a merge or an export. */
   static final long BULK_GROWTH_BYTES = 3L << 20;
