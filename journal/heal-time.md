@@ -252,4 +252,28 @@ A laptop would wait for the source's merge instead of doing its own, which takes
 At 150 peers the 20 heals took 0.87 to 1.46 s (median 1.09), rising as the manual aged by 1.7 million edits. The
 connected peers had the laptop's edits after 0.79 s at the median; the laptop was the slowest. At 1,000 peers with one
 core each it is the reverse: the laptop took 1.3 to 1.5 s and the slowest other peer 2.3 to 2.7 s, about the
-same with 50 ms and 2% loss on every link. That suggests peers short of CPU time, not hops; it was not profiled.
+same with 50 ms and 2% loss on every link. That suggested peers short of CPU time, not hops.
+
+The control was the same load, 3,000 edits a second, on only 48 machines with one core each. It healed no faster,
+so the number of peers is not the limit. Every peer's threads were sampled from `/proc` eight times a second.
+
+| | commit `9c3a052` | with the change below, on other machines |
+| --- | --- | --- |
+| slowest peer, s | 2.04, 2.02, 2.09, 2.26 | 2.34, 2.48, 2.40, 1.78, 1.88, 2.39 |
+| the laptop, s | 1.54, 2.02, 1.57, 1.38 | 1.99, 1.20, 1.63, 1.57, 1.37, 1.47 |
+| median peer, s | 0.87, 0.95, 1.23, 2.17 | 2.19, 1.16, 1.46, 1.02, 1.01, 1.30 |
+
+The first run missed one of its five slots, and its third backlog lacked two edits. All export checks passed.
+
+- The live load alone takes 53% of the median machine's core: 29 points are the peer's, and the rest the
+  network tunnel's and the sampler's.
+- In the five heals that were inspected, the machines that stayed busy longest had **no idle time** for most of the heal. They were
+  writing a checkpoint, or were slow machines: over the second run, the busiest was idle for 14% of the time and
+  lost 10% to its host, against 35% and 3% at the median.
+- In one heal the laptop's relay was writing a checkpoint, and all peers were late with it. A second relay would
+  cover that, but would double the upload on Wi-Fi, where the margin is smaller.
+
+In the first run, six late peers had *started* a checkpoint during the heal: 1.9 MB, spread over two polls, stayed
+below the threshold for a backlog. One merged batch now postpones the start. **That did not move the slowest peer**,
+since some peer has always started just before. Pausing a running checkpoint was not built: the 2.40 s heal ended on
+machines that wrote none. On one core, the target of 2 s is at the limit of the slowest machine's CPU time.
