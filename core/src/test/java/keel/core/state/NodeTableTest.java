@@ -61,7 +61,7 @@ class NodeTableTest {
   void shrinkingSavesTheEvictedNodesAndStopsAtTheUsualCapacity() {
     changeAllNodes(200);
     nodes.shrinkCache(768);
-    assertThat(backing.savedIds).hasSize(NODE_COUNT - 32_000);
+    assertThat(backing.savedIds).hasSize(TOTAL_NODES - 32_000);
     nodes.shrinkCache(Integer.MAX_VALUE);
     assertThat(countCachedNodes()).isEqualTo(8192);
   }
