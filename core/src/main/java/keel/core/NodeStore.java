@@ -69,4 +69,15 @@ public interface NodeStore {
    * also report archivable and superseded records; the caller checks the newest one.
    */
   void forEachLiveRecord(RecordVisitor visitor);
+
+  /**
+   * As {@link #forEachLiveRecord}, for at least the records that it omits.
+   *
+   * @throws ArchiveUnavailableException if the archive is not fetched
+   */
+  default void forEachArchivedRecord(RecordVisitor visitor) {
+    scanRecords()
+        .forEachRemaining(
+            record -> visitor.visitRecord(record.key(), record.bytes(), 0, record.bytes().length));
+  }
 }

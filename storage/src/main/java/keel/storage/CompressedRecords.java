@@ -8,6 +8,7 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import keel.core.NodeRecord;
+import keel.core.NodeStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,32 @@ final class CompressedRecords {
   byte @Nullable [] findRecord(long key) {
     int index = Arrays.binarySearch(keys, key);
     return index < 0 ? null : getRecord(index).bytes();
+  }
+
+  /** Assembles only the records that {@code visitor} selects; returns false if it has ended. */
+  boolean visitCandidates(NodeStore.RecordVisitor visitor) {
+    int textCandidate = -1;
+    int structureCandidate = -1;
+    for (int index = 0; index < keys.length; index++) {
+      int textStart = offsets[3 * index + 1];
+      int structureStart = offsets[3 * index + 2];
+      if (textCandidate < textStart) {
+        textCandidate = visitor.findCandidate(texts, textStart, texts.length);
+      }
+      if (structureCandidate < structureStart) {
+        structureCandidate = visitor.findCandidate(structures, structureStart, structures.length);
+      }
+      boolean isLast = index == keys.length - 1;
+      if (textCandidate < (isLast ? texts.length : offsets[3 * index + 4])
+          || structureCandidate < (isLast ? structures.length : offsets[3 * index + 5])
+          || visitor.isAlwaysVisited(structures[structureStart])) {
+        byte[] record = getRecord(index).bytes();
+        if (!visitor.visitRecord(keys[index], record, 0, record.length)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private NodeRecord getRecord(int index) {

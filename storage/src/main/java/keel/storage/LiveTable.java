@@ -85,23 +85,9 @@ final class LiveTable extends RecordTable {
     };
   }
 
-  /** Passes each block to {@link LiveBlock#visitCandidates}, and leaves no page resident. */
-  void visitCandidates(NodeStore.RecordVisitor visitor) {
-    byte[] block = {};
-    long releasedBytes = 0;
-    for (int blockIndex = 0; blockIndex < firstKeys.length; blockIndex++) {
-      block = reserveBlock(blockIndex, block);
-      readBlock(blockIndex, block);
-      if (!LiveBlock.visitCandidates(block, visitor)) {
-        break;
-      }
-      long offset = file.getOffset(blockIndex + 1);
-      if (offset - releasedBytes >= TableScan.RELEASE_INTERVAL_BYTES) {
-        releasePages(releasedBytes, offset);
-        releasedBytes = offset;
-      }
-    }
-    releasePages(0, getSize());
+  @Override
+  boolean visitBlock(byte[] block, NodeStore.RecordVisitor visitor) {
+    return LiveBlock.visitCandidates(block, visitor);
   }
 
   @Override
@@ -132,12 +118,6 @@ final class LiveTable extends RecordTable {
       readBlock(blockIndex, block);
     }
     return block;
-  }
-
-  /** Returns {@code buffer} if the block fits, or else a larger array. */
-  private byte[] reserveBlock(int blockIndex, byte[] buffer) {
-    int length = file.getLength(blockIndex);
-    return length <= buffer.length ? buffer : new byte[length + BLOCK_BYTES];
   }
 
   /** Searches the block that begins at {@code start} in {@code bytes}. */

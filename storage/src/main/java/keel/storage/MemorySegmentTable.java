@@ -3,6 +3,7 @@ package keel.storage;
 import java.io.IOException;
 import java.util.List;
 import keel.core.NodeRecord;
+import keel.core.NodeStore;
 import keel.core.RecordScan;
 import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ final class MemorySegmentTable extends RecordTable {
         assignFrom(records.get(index));
       }
     };
+  }
+
+  @Override
+  boolean visitBlock(byte[] block, NodeStore.RecordVisitor visitor) {
+    return new CompressedRecords(block).visitCandidates(visitor);
   }
 
   @Override

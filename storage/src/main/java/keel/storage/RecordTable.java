@@ -56,6 +56,9 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   /** Returns the records from {@code minKey} to {@code maxKey}, inclusive. */
   abstract RecordScan scanRecords(long minKey, long maxKey);
 
+  /** Visits the block at the start of {@code block}; returns false if the visitor has ended. */
+  abstract boolean visitBlock(byte[] block, NodeStore.RecordVisitor visitor);
+
   /** Has each block checked again at its next use, since its pages may be read again from disk. */
   void expireChecks() {}
 
@@ -97,6 +100,12 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
     return block;
   }
 
+  /** Returns {@code buffer} if the block fits, or else a larger array. */
+  final byte[] reserveBlock(int blockIndex, byte[] buffer) {
+    int length = file.getLength(blockIndex);
+    return length <= buffer.length ? buffer : new byte[length + LiveTable.BLOCK_BYTES];
+  }
+
   /** Copies a block to the start of {@code target}, and checks it. */
   final void readBlock(int blockIndex, byte[] target) {
     int length = file.getLength(blockIndex);
@@ -122,6 +131,25 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
       file.checkBlock(index, ByteBuffer.wrap(bytes, offset, file.getLength(index)));
     }
     return bytes;
+  }
+
+  /** Reports at least the records that {@code visitor} selects, and leaves no page resident. */
+  final void visitCandidates(NodeStore.RecordVisitor visitor) {
+    byte[] block = {};
+    long releasedBytes = 0;
+    for (int blockIndex = 0; blockIndex < firstKeys.length; blockIndex++) {
+      block = reserveBlock(blockIndex, block);
+      readBlock(blockIndex, block);
+      if (!visitBlock(block, visitor)) {
+        break;
+      }
+      long offset = file.getOffset(blockIndex + 1);
+      if (offset - releasedBytes >= TableScan.RELEASE_INTERVAL_BYTES) {
+        releasePages(releasedBytes, offset);
+        releasedBytes = offset;
+      }
+    }
+    releasePages(0, getSize());
   }
 
   final RecordScan scanRecords() {

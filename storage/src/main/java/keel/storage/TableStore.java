@@ -84,8 +84,14 @@ record TableStore(
   public void forEachLiveRecord(RecordVisitor visitor) {
     // The oldest table has most of the low keys, which may let the visitor skip most others.
     for (RecordTable table : liveTables.reversed()) {
-      ((LiveTable) table).visitCandidates(visitor);
+      table.visitCandidates(visitor);
     }
+  }
+
+  @Override
+  public void forEachArchivedRecord(RecordVisitor visitor) {
+    checkMemoryArea();
+    memorySegments.forEach(table -> table.visitCandidates(visitor));
   }
 
   List<RecordTable> listTables() {

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import keel.core.ByteReader;
 import keel.core.NodeRecord;
@@ -63,27 +65,66 @@ class TableCursorTest {
     List<Long> actual = new ArrayList<>();
     new TableStore(new byte[0], tables, List.of(), false)
         .forEachLiveRecord(
-            new NodeStore.RecordVisitor() {
-              @Override
-              public int findCandidate(byte[] bytes, int from, int to) {
-                return IntStream.range(from, to)
-                    .filter(index -> bytes[index] == marker)
-                    .findFirst()
-                    .orElse(to);
-              }
-
-              @Override
-              public boolean isAlwaysVisited(byte firstByte) {
-                return false;
-              }
-
-              @Override
-              public boolean visitRecord(long key, byte[] bytes, int from, int to) {
-                assertThat(ByteBuffer.wrap(bytes).getLong(from + Short.BYTES)).isEqualTo(key);
-                return actual.add(key);
-              }
-            });
+            createMarkerVisitor(
+                marker,
+                (key, record) -> {
+                  assertThat(ByteBuffer.wrap(record).getLong(Short.BYTES)).isEqualTo(key);
+                  actual.add(key);
+                }));
     assertThat(actual).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void visitsExactlyTheRecordsOfASegmentWithCandidateInTextOrStructure() throws IOException {
+    byte marker = 77;
+    List<NodeRecord> records = new ArrayList<>();
+    List<Long> expected = new ArrayList<>();
+    for (long key = 1; key <= MAX_KEY; key++) {
+      byte[] bytes = new byte[random.nextInt(3, 12)];
+      bytes[1] = (byte) random.nextInt(bytes.length - 1); // The length of the text.
+      if (random.nextInt(20) == 0) {
+        bytes[random.nextInt(2, bytes.length)] = marker;
+        expected.add(key);
+      }
+      records.add(new NodeRecord(key, bytes, true, 0, 0, 0));
+    }
+    List<Long> actual = new ArrayList<>();
+    try (TableWriter writer = new TableWriter(new LocalDisk(directory), FileNames.Kind.MEMORY, 1)) {
+      writer.addRecords(records);
+      new TableStore(new byte[0], List.of(), writer.finish(), true)
+          .forEachArchivedRecord(
+              createMarkerVisitor(
+                  marker,
+                  (key, record) -> {
+                    assertThat(record).isEqualTo(records.get(key.intValue() - 1).bytes());
+                    actual.add(key);
+                  }));
+    }
+    assertThat(actual).isNotEmpty().isEqualTo(expected);
+  }
+
+  private static NodeStore.RecordVisitor createMarkerVisitor(
+      byte marker, BiConsumer<Long, byte[]> consumer) {
+    return new NodeStore.RecordVisitor() {
+      @Override
+      public int findCandidate(byte[] bytes, int from, int to) {
+        return IntStream.range(from, to)
+            .filter(index -> bytes[index] == marker)
+            .findFirst()
+            .orElse(to);
+      }
+
+      @Override
+      public boolean isAlwaysVisited(byte firstByte) {
+        return false;
+      }
+
+      @Override
+      public boolean visitRecord(long key, byte[] bytes, int from, int to) {
+        consumer.accept(key, Arrays.copyOfRange(bytes, from, to));
+        return true;
+      }
+    };
   }
 
   /** Has each key with {@code probability}. Some records are indexed, and some exceed a block. */

@@ -6,8 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
@@ -285,8 +283,11 @@ public final class DocumentSnapshot extends StateView {
     }
 
     @Override
-    public void forEachNode(Predicate<byte[]> filter, Consumer<Node> consumer) {
-      backing.completeRecords().forEachNode(filter, consumer);
+    public void forEachRecord(
+        NodeStore.RecordVisitor liveVisitor, NodeStore.RecordVisitor archiveVisitor) {
+      NodeRecords records = backing.completeRecords();
+      records.forEachArchivedRecord(archiveVisitor);
+      records.forEachLiveRecord(liveVisitor);
     }
   }
 }

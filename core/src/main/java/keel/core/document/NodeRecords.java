@@ -4,13 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Iterator;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import keel.core.ArchiveUnavailableException;
 import keel.core.ByteReader;
-import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.RecordCursor;
 import keel.core.codec.NodeDecoder;
@@ -153,20 +149,8 @@ final class NodeRecords {
     return decoder.decode(id, record);
   }
 
-  /** Decodes and reports each node whose record passes {@code filter}. */
-  void forEachNode(Predicate<byte[]> filter, Consumer<Node> consumer) {
-    for (Iterator<NodeRecord> stored = store.scanRecords(); stored.hasNext(); ) {
-      NodeRecord record = stored.next();
-      if (filter.test(record.bytes()) && !changes.containsKey(record.key())) {
-        consumer.accept(decodeNode(record.key(), applyState(record.key(), record.bytes())));
-      }
-    }
-    for (long id : listChangedIds()) {
-      byte[] record = changes.get(id);
-      if (record != null && filter.test(record)) {
-        consumer.accept(decodeNode(id, applyState(id, record)));
-      }
-    }
+  void forEachArchivedRecord(NodeStore.RecordVisitor visitor) {
+    store.forEachArchivedRecord(visitor);
   }
 
   /**

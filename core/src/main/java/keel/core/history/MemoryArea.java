@@ -8,13 +8,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import keel.core.ByteReader;
+import java.util.function.LongConsumer;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeState;
-import keel.core.codec.NodeDecoder;
+import keel.core.NodeStore;
 import keel.core.history.DeletedSubtree.SortKey;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -36,8 +34,10 @@ public final class MemoryArea {
   /** Bounds the cache of the roots that a search has found for parents. */
   private static final int MAX_CACHED_ROOT_COUNT = 50_000;
 
-  /** A search first walks this many subtrees for each that it has to find. */
+  /** A search walks up to about this many subtrees for each that it has found. */
   private static final int WALK_FACTOR = 10;
+
+  private static final int FIRST_BATCH_SIZE = 40;
 
   /** What the snapshot can enumerate without a walk of the tree. */
   public interface Scanner {
@@ -50,8 +50,8 @@ public final class MemoryArea {
     /** As {@link DocumentView#walkSubtree}. */
     void walkSubtree(Id root, DocumentView.Visitor visitor);
 
-    /** Reports at least each node whose stored record passes {@code filter}. */
-    void forEachNode(Predicate<byte[]> filter, Consumer<Node> consumer);
+    /** Reports at least the newest record of each node to the visitor of its tier. */
+    void forEachRecord(NodeStore.RecordVisitor liveVisitor, NodeStore.RecordVisitor archiveVisitor);
   }
 
   /** Receives an entry of the index, which may be superseded. */
@@ -106,14 +106,24 @@ public final class MemoryArea {
     String folded = foldCase(query);
     // A scan would find the root of every match, which is slow for a text that most nodes have.
     List<DeletedSubtree> found = new ArrayList<>();
-    for (DeletedSubtree subtree : listSubtrees(cursor, WALK_FACTOR * limit)) {
-      long match = findMatch(subtree.root().id(), folded);
-      if (match != PackedIds.NONE) {
-        found.add(describeSubtree(nodes.getNode(nodes.sites.pack(subtree.root().id())), match));
-        if (found.size() == limit) {
-          return found;
+    SortKey lastKey = cursor;
+    for (int walkCount = 0; walkCount <= WALK_FACTOR * found.size(); ) {
+      int batchSize = Math.max(Math.min(FIRST_BATCH_SIZE, limit), 2 * walkCount);
+      List<DeletedSubtree> batch = listSubtrees(lastKey, batchSize);
+      for (DeletedSubtree subtree : batch) {
+        long match = findMatch(subtree.root().id(), folded);
+        if (match != PackedIds.NONE) {
+          found.add(describeSubtree(nodes.getNode(nodes.sites.pack(subtree.root().id())), match));
+          if (found.size() == limit) {
+            return found;
+          }
         }
       }
+      if (batch.size() < batchSize) {
+        return found;
+      }
+      walkCount += batchSize;
+      lastKey = batch.getLast().key();
     }
     return scanSubtrees(folded, cursor, limit);
   }
@@ -137,9 +147,9 @@ public final class MemoryArea {
   private List<DeletedSubtree> scanSubtrees(String folded, @Nullable SortKey cursor, int limit) {
     Selection selection = new Selection(cursor, limit);
     Long2LongOpenHashMap rootsByFamily = new Long2LongOpenHashMap();
-    scanner.forEachNode(
-        new RecordFilter(folded).or(MemoryArea::mayHaveJoin),
-        family -> {
+    LongConsumer checkFamily =
+        id -> {
+          Node family = nodes.getNode(id);
           LongArrayList members = TextSlice.listMembers(family);
           for (int index = 0; index < members.size(); index++) {
             Node node = index == 0 ? family : nodes.getNode(members.getLong(index));
@@ -149,23 +159,16 @@ public final class MemoryArea {
               selection.add(createKey(findRoot(node, rootsByFamily)), node.id);
             }
           }
-        });
+        };
+    // A record with a join is never archived.
+    scanner.forEachRecord(
+        new RecordFilter(folded, true, checkFamily), new RecordFilter(folded, false, checkFamily));
     List<DeletedSubtree> subtrees = new ArrayList<>();
     for (Map.Entry<SortKey, Long> entry : selection.entries.entrySet()) {
       Node root = nodes.getNode(nodes.sites.pack(entry.getKey().node()));
       subtrees.add(describeSubtree(root, entry.getValue()));
     }
     return subtrees;
-  }
-
-  /** A match in joined text can span records, so no byte filter finds it. */
-  private static boolean mayHaveJoin(byte[] record) {
-    if (!NodeDecoder.isMember(record[0])) {
-      return false;
-    }
-    ByteReader fields = new ByteReader(record, 1, record.length);
-    fields.advance(fields.readCount());
-    return NodeDecoder.mayHaveJoin(fields);
   }
 
   private Selection selectCandidates(@Nullable SortKey cursor, int capacity) {
@@ -287,7 +290,7 @@ public final class MemoryArea {
     return first;
   }
 
-  /** The lowest keys after a cursor, each with the first node that was added for it. */
+  /** The lowest keys after a cursor, each with the lowest node id that was added for it. */
   private static final class Selection {
     final TreeMap<SortKey, Long> entries = new TreeMap<>();
     private final @Nullable SortKey cursor;
@@ -311,7 +314,7 @@ public final class MemoryArea {
       if (key.timeMillis() < minMillis || (cursor != null && key.compareTo(cursor) <= 0)) {
         return;
       }
-      entries.putIfAbsent(key, node);
+      entries.merge(key, node, Math::min);
       if (entries.size() > capacity) {
         entries.pollLastEntry();
         minMillis = entries.lastKey().timeMillis();

@@ -30,7 +30,7 @@ public final class SearchText {
         : Character.toLowerCase(character);
   }
 
-  private static String foldText(String text) {
+  public static String foldText(String text) {
     char[] characters = text.toCharArray();
     for (int index = 0; index < characters.length; index++) {
       characters[index] = foldCharacter(characters[index]);

@@ -7,18 +7,22 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class RecordFilterTest {
-  private static final String ALPHABET = "aAbBiIİkK\u212a 5ßΣς";
+  private static final String ALPHABET = "aAbBiIİkK\u212a 5ßΣς\t\"Дд";
 
   @Test
-  void agreesWithComparisonOfFoldedStrings() {
+  void passesEachMatchAndRejectsMostOtherTexts() {
+    int rejectedCount = 0;
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 50_000; round++) {
       String text = createText(random, random.nextInt(30));
       String query = MemoryArea.foldCase(createText(random, random.nextInt(1, 4)));
-      assertThat(new RecordFilter(query).test(text.getBytes(StandardCharsets.UTF_8)))
-          .as("%s in %s", query, text)
-          .isEqualTo(MemoryArea.foldCase(text).contains(query));
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      if (!new RecordFilter(query, false, _ -> {}).mayContainQuery(bytes, 0, bytes.length)) {
+        assertThat(MemoryArea.foldCase(text)).doesNotContain(query);
+        rejectedCount++;
+      }
     }
+    assertThat(rejectedCount).isGreaterThan(25_000);
   }
 
   private static String createText(SplittableRandom random, int length) {

@@ -18,7 +18,7 @@ import keel.core.history.MemoryArea;
 import org.junit.jupiter.api.Test;
 
 /** Follows each character through histories of {@link ParagraphOperations}. */
-class JoinPropertiesTest {
+class JoinedTextPropertiesTest {
   @Test
   void eachCharacterIsShownOnceOrFoundInTheMemoryArea() {
     Set<String> situations = new HashSet<>();
