@@ -17,6 +17,9 @@ final class FieldCopier {
   /** A timestamp is milliseconds times 1,000 plus a small count, and is stored times 2. */
   private static final int STORED_MILLISECOND = 2000;
 
+  private static final int CONTEXT_SLOT_BITS = 12;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private final boolean isEncoding;
   private final BitStream bits;
   private final IdModel ids;
@@ -24,6 +27,9 @@ final class FieldCopier {
   private final Column uncachedValues;
   private final long[] cachedValues = new long[CACHE_MISS - FIRST_CACHE_SYMBOL];
   private final Column record = new Column(new byte[0]);
+
+  /** Pairs of a context of {@link #copyRepeatedId} and its latest id, by the context's hash. */
+  private final long[] contextIds = new long[2 << CONTEXT_SLOT_BITS];
 
   /** The state of {@link NodeEncoder#writeId}. */
   private long latestId;
@@ -166,6 +172,16 @@ final class FieldCopier {
     return id;
   }
 
+  /** Copies an id that is probably the latest one with the same {@code context}, if any. */
+  long copyRepeatedId(Column column, long context, long defaultPrediction) {
+    int slot = 2 * (int) ((context * HASH_MULTIPLIER) >>> (Long.SIZE - CONTEXT_SLOT_BITS));
+    long id =
+        copyId(column, contextIds[slot] == context ? contextIds[slot + 1] : defaultPrediction);
+    contextIds[slot] = context;
+    contextIds[slot + 1] = id;
+    return id;
+  }
+
   void copyIds(Column column, long idCount, long prediction) {
     for (long count = idCount; count > 0; count--) {
       copyId(column, prediction);
@@ -185,7 +201,7 @@ final class FieldCopier {
   }
 
   private int findCacheSlot(long value) {
-    long hash = (value * 0x9e3779b97f4a7c15L) >>> Integer.SIZE;
+    long hash = (value * HASH_MULTIPLIER) >>> Integer.SIZE;
     return (int) ((hash * cachedValues.length) >>> Integer.SIZE);
   }
 

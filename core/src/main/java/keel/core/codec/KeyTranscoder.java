@@ -29,23 +29,28 @@ final class KeyTranscoder {
   }
 
   /** See {@link EntryEncoder#writeKey}; {@code predictedCode} is its first number, or 0. */
-  void copyKey(long predictedId, long predictedCode) {
+  void copyKey(long predictedId, long predictedCode, long family) {
     long code = fields.copyPredictedVarint(codes[predictedCode == 0 ? 0 : 1], predictedCode);
     if ((code & 1) == 0) {
       if ((code & 2) != 0) {
         fields.copyVarint(offsetDeltas);
       }
-      copySegments(fields.copyVarint(segmentCounts), predictedId);
+      copySegments(fields.copyVarint(segmentCounts), predictedId, family);
     }
   }
 
-  void copySegments(long segmentCount, long predictedId) {
+  /** The keys of one {@code family} share prefixes, so each segment predicts the next id. */
+  void copySegments(long segmentCount, long predictedId, long family) {
+    long prefix = family;
     for (long count = segmentCount; count > 0; count--) {
-      Column column = tags[(count == segmentCount ? 1 : 0) | (count == 1 ? 2 : 0)];
-      if ((fields.copyRepeatedVarint(column) & NodeEncoder.IS_INITIAL_SEGMENT) != 0) {
-        fields.copyVarint(initialOffsets);
+      long tag =
+          fields.copyRepeatedVarint(tags[(count == segmentCount ? 1 : 0) | (count == 1 ? 2 : 0)]);
+      if ((tag & NodeEncoder.IS_INITIAL_SEGMENT) != 0) {
+        prefix = 31 * prefix + fields.copyVarint(initialOffsets);
+      } else if (count == 1) {
+        fields.copyId(lastIds, predictedId);
       } else {
-        fields.copyId(count == 1 ? lastIds : innerIds, predictedId);
+        prefix = fields.copyRepeatedId(innerIds, 31 * prefix + tag, predictedId);
       }
     }
   }

@@ -141,8 +141,8 @@ final class NodeTranscoder {
   private void copyInitialPlacement(long id) {
     int slot = (int) id & (CHILD_WINDOW - 1);
     boolean isListed = listedChildren[slot] == id;
-    fields.copyId(families[isListed ? 1 : 0], isListed ? listedParents[slot] : id);
-    initialKeys.copyKey(id, isListed ? listedKeyCodes[slot] : 0);
+    long family = fields.copyId(families[isListed ? 1 : 0], isListed ? listedParents[slot] : id);
+    initialKeys.copyKey(id, isListed ? listedKeyCodes[slot] : 0, family);
   }
 
   private void copyChildren(long parent) {
@@ -181,8 +181,7 @@ final class NodeTranscoder {
       case INITIAL -> copyInitialPlacement(id);
       case TARGET, ORIGIN -> {
         copyTimestamp(entryTimestamps, id);
-        fields.copyId(placementFamilies, id);
-        movedKeys.copyKey(id, 0);
+        movedKeys.copyKey(id, 0, fields.copyId(placementFamilies, id));
         if (kind == EntryKind.ORIGIN) {
           copyTimestamp(moveTimestamps, fields.copyId(moveIds, id));
         }
@@ -207,7 +206,7 @@ final class NodeTranscoder {
         }
       }
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
-        otherKeys.copyKey(id, 0);
+        otherKeys.copyKey(id, 0, id);
         fields.copyId(memberIds, id);
       }
       case MARK -> copyMarkup(id);
@@ -217,8 +216,8 @@ final class NodeTranscoder {
   }
 
   private void copyMarkup(long id) {
-    otherKeys.copyKey(id, 0);
-    otherKeys.copyKey(id, 0);
+    otherKeys.copyKey(id, 0, id);
+    otherKeys.copyKey(id, 0, id);
     fields.copyVarint(otherNumbers);
     for (long count = fields.copyVarint(otherNumbers); count > 0; count--) {
       fields.copyVarint(otherNumbers);

@@ -85,7 +85,7 @@ final class RunTranscoder {
     if ((tag & RunEncoder.HAS_OFFSET_DELTA) != 0) {
       fields.copyVarint(offsetDeltas);
     }
-    keys.copySegments(addedCount, node);
+    keys.copySegments(addedCount, node, node);
   }
 
   private void copyWordChange(int flags, long node) {
