@@ -56,9 +56,7 @@ final class NodeTranscoder {
   private final Column otherIds;
   private final Column otherNumbers;
   private final Column childCounts;
-
-  /** By whether the previous child's id is near the parent's, or else none. */
-  private final Column[] childIds;
+  private final Column childIds;
 
   /** By whether the child's id is near the parent's. */
   private final Column[] childKeys;
@@ -98,7 +96,7 @@ final class NodeTranscoder {
     otherIds = set.nextColumn();
     otherNumbers = set.nextColumn();
     childCounts = set.nextColumn();
-    childIds = set.nextColumns(3);
+    childIds = set.nextColumn();
     childKeys = set.nextColumns(2);
     changeCounts = set.nextColumn();
     initialKeys = new KeyTranscoder(set, fields);
@@ -148,12 +146,10 @@ final class NodeTranscoder {
   private void copyChildren(long parent) {
     long child = parent;
     long keyCode = -1;
-    int context = 2;
     for (long count = fields.copyVarint(childCounts); count > 0; count--) {
-      long id = fields.copyId(childIds[context], child);
+      long id = fields.copyId(childIds, child);
       boolean isNear = id > parent && id - parent < CHILD_WINDOW;
-      context = isNear ? 1 : 0;
-      long distance = fields.copyVarint(childKeys[context]);
+      long distance = fields.copyVarint(childKeys[isNear ? 1 : 0]);
       keyCode += 2 * distance;
       if (isNear) {
         child = id;

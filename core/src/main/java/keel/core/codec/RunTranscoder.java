@@ -5,22 +5,16 @@ final class RunTranscoder {
   /** The classes of a key's tag; see {@link #classifyTag}. One more stands for no earlier run. */
   private static final int TAG_CLASS_COUNT = 6;
 
-  private static final int MAX_COUNT_CONTEXT = 7;
-
   private final FieldCopier fields;
   private final Column otherNumbers;
   private final Column otherIds;
-
-  /** By the number of word changes. */
-  private final Column[] runCounts;
+  private final Column runCounts;
 
   /** By the class of the previous run's tag. */
   private final Column[] runTags;
 
-  /** By the class of the run's tag. */
-  private final Column[] runOffsetDeltas;
-
-  private final Column[] runLengths;
+  private final Column runOffsetDeltas;
+  private final Column runLengths;
   private final KeyTranscoder runKeys;
 
   /** For the first change of a node, and for the others. */
@@ -36,10 +30,10 @@ final class RunTranscoder {
     this.fields = fields;
     otherNumbers = set.nextColumn();
     otherIds = set.nextColumn();
-    runCounts = set.nextColumns(MAX_COUNT_CONTEXT + 1);
+    runCounts = set.nextColumn();
     runTags = set.nextColumns(TAG_CLASS_COUNT + 1);
-    runOffsetDeltas = set.nextColumns(TAG_CLASS_COUNT);
-    runLengths = set.nextColumns(TAG_CLASS_COUNT);
+    runOffsetDeltas = set.nextColumn();
+    runLengths = set.nextColumn();
     runKeys = new KeyTranscoder(set, fields);
     changeFlags = set.nextColumns(2);
     changeStarts = set.nextColumn();
@@ -51,13 +45,12 @@ final class RunTranscoder {
 
   void copyRuns(long node, long changeCount) {
     int tagClass = TAG_CLASS_COUNT;
-    Column counts = runCounts[(int) Math.min(changeCount, MAX_COUNT_CONTEXT)];
-    for (long count = fields.copyVarint(counts); count > 0; count--) {
+    for (long count = fields.copyVarint(runCounts); count > 0; count--) {
       long tag = fields.copyVarint(runTags[tagClass]);
       tagClass = classifyTag(tag);
-      copyKeyAfterTag(tag, runOffsetDeltas[tagClass], runKeys, node);
+      copyKeyAfterTag(tag, runOffsetDeltas, runKeys, node);
       if (count > 1) {
-        fields.copyVarint(runLengths[tagClass]);
+        fields.copyVarint(runLengths);
       }
       if ((tag & 1) != 0) {
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), node);
