@@ -21,6 +21,12 @@ final class CheckpointWriter implements AutoCloseable {
   /** A table is merged with the newer ones unless it is this many times as large as they are. */
   private static final int TIER_RATIO = 4;
 
+  /**
+   * The same for a table behind one that is not merged. The size of the new records is an estimate,
+   * so without this rule each checkpoint of large records would add a table for good.
+   */
+  private static final int MIN_TIER_RATIO = 2;
+
   private static final long MIN_TIER_BYTES = 64 << 10;
 
   /** Keeps a merged segment well under the 2 GiB limit of one mapping. */
@@ -123,11 +129,15 @@ final class CheckpointWriter implements AutoCloseable {
 
   private static int countTablesToMerge(List<RecordTable> tables, long newBytes, long maxBytes) {
     int mergeCount = 0;
-    for (long bytes = Math.max(newBytes, MIN_TIER_BYTES);
-        mergeCount < tables.size()
-            && tables.get(mergeCount).getSize()
-                <= Math.min(bytes * TIER_RATIO, maxBytes - bytes); ) {
-      bytes += tables.get(mergeCount++).getSize();
+    long bytes = Math.max(newBytes, MIN_TIER_BYTES);
+    for (int index = 0;
+        index < tables.size() && tables.get(index).getSize() <= maxBytes - bytes;
+        index++) {
+      long size = tables.get(index).getSize();
+      if (size <= bytes * (mergeCount == index ? TIER_RATIO : MIN_TIER_RATIO)) {
+        mergeCount = index + 1;
+      }
+      bytes += size;
     }
     return mergeCount;
   }

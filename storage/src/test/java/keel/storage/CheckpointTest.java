@@ -64,6 +64,19 @@ class CheckpointTest {
   }
 
   @Test
+  void mergesTablesWhoseRecordsAreFarLargerThanEstimated() {
+    Replica replica = Fixtures.createAndOpen(runtime, disk);
+    for (int round = 0; round < 24; round++) {
+      for (int index = 0; index < 6; index++) {
+        runtime.await(Fixtures.submitInsert(replica, "bolt ".repeat(10_000), null));
+      }
+      runtime.await(replica.writeCheckpoint());
+      assertThat(countFiles(".live")).isLessThanOrEqualTo(5);
+    }
+    assertVerifies(disk);
+  }
+
+  @Test
   void spreadsDueCheckpointsOverTheDelay() {
     Set<Integer> dueSeconds = new HashSet<>();
     for (int peer = 0; peer < 20; peer++) {
