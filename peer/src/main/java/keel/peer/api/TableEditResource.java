@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code POST /tables/{id}/edits}: a row, column or span command. A worker plans it from a
  * snapshot, one slice of rows at a time. The plan is applied as edits of bounded size, each after
- * the previous one is durable, so other saves run between them.
+ * the previous one is durable, so other saves run between them. The worker plans the next slices
+ * meanwhile.
  */
 final class TableEditResource implements Handler {
   /** About 2 ms of the event loop. */
@@ -49,7 +50,7 @@ final class TableEditResource implements Handler {
         context.requestWorker(),
         _ -> {
           try (JsonReader reader = new JsonReader(exchange.openBody())) {
-            new Execution(exchange, new TableCommand(table, reader), snapshot, key).planNextSlice();
+            new Execution(exchange, new TableCommand(table, reader), snapshot, key).start();
           }
         });
   }
@@ -62,7 +63,7 @@ final class TableEditResource implements Handler {
     };
   }
 
-  /** One command in progress. Its steps run one at a time, on a worker or the event loop. */
+  /** One command in progress. One step at a time plans, on a worker, and one submits edits. */
   private final class Execution {
     private final Exchange exchange;
     private final TableCommand command;
@@ -83,23 +84,38 @@ final class TableEditResource implements Handler {
       slices = command.iterateSlices(snapshot);
     }
 
-    /** Runs on a worker. All pins precede all changes, so that the changes stay undoable. */
-    void planNextSlice() {
-      while (slices.hasNext()) {
+    /** Runs on a worker. */
+    void start() {
+      submitPins(planPins());
+    }
+
+    /** Plans slices until their pins fill an edit. An empty result means that all are planned. */
+    private List<Operation> planPins() {
+      List<Operation> pins = new ArrayList<>();
+      while (pins.size() < MAX_OPERATION_COUNT && slices.hasNext()) {
         TablePlan plan = command.planSlice(slices.next());
-        if (plan == null) {
-          continue;
-        }
-        changes.addAll(plan.changes());
-        if (!plan.pins().isEmpty()) {
-          submitEdits(
-              plan.pins(),
-              null,
-              new ArrayList<>(),
-              _ -> exchange.runStepOn(context.requestWorker(), _ -> planNextSlice()));
-          return;
+        if (plan != null) {
+          pins.addAll(plan.pins());
+          changes.addAll(plan.changes());
         }
       }
+      return pins;
+    }
+
+    /** Runs on a worker. All pins precede all changes, so that the changes stay undoable. */
+    @SuppressWarnings("FutureReturnValueIgnored") // submitEdit turns a failure into the reply.
+    private void submitPins(List<Operation> pins) {
+      if (pins.isEmpty()) {
+        submitChanges();
+        return;
+      }
+      CompletableFuture<List<EditReceipt>> saved = new CompletableFuture<>();
+      submitEdits(pins, null, new ArrayList<>(), saved::complete);
+      List<Operation> nextPins = planPins();
+      saved.thenRun(() -> exchange.runStepOn(context.requestWorker(), _ -> submitPins(nextPins)));
+    }
+
+    private void submitChanges() {
       if (changes.isEmpty()) {
         throw command.createMissingColumnError();
       }
