@@ -2,8 +2,10 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import keel.core.NodeState;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChildLists {
   /** Finding one child by its key costs about as much as reading the state of this many. */
   private static final int SEARCH_COST = 8;
+
+  /** A search moves its probe by up to this many children to avoid reading a record. */
+  private static final int MAX_PROBE_DISTANCE = 16;
 
   private final NodeTable nodes;
 
@@ -91,12 +96,22 @@ public final class ChildLists {
     for (int index = parent.getChildCount() - 1; index >= 0; index--) {
       stack.push(parent.getChild(index));
     }
+    sortLongList(stack, parent.getChildCount());
   }
 
   static void pushChildren(NodeOutline parent, LongArrayList stack) {
     long[] children = parent.children.elements();
     for (int index = parent.children.size() - 1; index >= 0; index--) {
       stack.add(children[index]);
+    }
+    sortLongList(stack, parent.children.size());
+  }
+
+  /** Sorts the top {@code childCount} ids, if they are many: the rows may have been reordered. */
+  private static void sortLongList(LongArrayList stack, int childCount) {
+    if (childCount > Node.MAX_FLAT_CHILD_COUNT) {
+      Arrays.sort(stack.elements(), stack.size() - childCount, stack.size());
+      LongArrays.reverse(stack.elements(), stack.size() - childCount, stack.size());
     }
   }
 
@@ -149,6 +164,7 @@ public final class ChildLists {
     // A new parent is filled in order, so its last child is probed first.
     int probe = parent.isNew() ? high - 1 : high >>> 1;
     while (low < high) {
+      probe = findKnownKey(parent, probe, low, high);
       int order = OrderKeys.compare(getChildKey(nodes, parent, probe), key, nodes.sites);
       if (order == 0 && id != PackedIds.NONE) {
         order = nodes.sites.unpack(parent.getChild(probe)).compareTo(nodes.sites.unpack(id));
@@ -161,5 +177,21 @@ public final class ChildLists {
       probe = (low + high) >>> 1;
     }
     return low;
+  }
+
+  /**
+   * Returns an index near {@code probe}, from {@code low} to before {@code high}, whose key needs no
+   * read. Returns {@code probe} if there is none.
+   */
+  private static int findKnownKey(Node parent, int probe, int low, int high) {
+    for (int distance = 0; distance <= MAX_PROBE_DISTANCE; distance++) {
+      if (probe + distance < high && parent.findChildKey(probe + distance) != null) {
+        return probe + distance;
+      }
+      if (probe - distance >= low && parent.findChildKey(probe - distance) != null) {
+        return probe - distance;
+      }
+    }
+    return probe;
   }
 }
