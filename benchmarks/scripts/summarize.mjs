@@ -1,14 +1,13 @@
 // Prints the --json file of keel-bench as one JSON line for each scenario, the format of ../results.
 // Usage: node summarize.mjs NAME FILE
-import { readFileSync } from "node:fs";
+import { findMeasuredPhase, readReport } from "./report.mjs";
 
 const [name, file] = process.argv.slice(2);
-const { setup, failures, result, ...reports } = JSON.parse(readFileSync(file, "utf8"));
-const MEASURED_PHASES = ["healing", "duringBurst", "connected", "idle"];
+const { setup, failures, result, scenarios } = readReport(file);
 
-for (const [scenario, report] of Object.entries(reports)) {
+for (const [scenario, report] of scenarios) {
   const samples = Object.entries(report).filter(([, figure]) => figure.all);
-  const phase = MEASURED_PHASES.map((key) => report.phases[key]).find(Boolean) ?? {};
+  const phase = findMeasuredPhase(report);
   const summary = {
     name,
     scenario,
