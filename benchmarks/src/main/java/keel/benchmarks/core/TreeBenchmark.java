@@ -9,29 +9,34 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.TreeChange;
 import keel.core.document.ChangeListener;
 import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
 import keel.storage.DataDirectory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times tree operations on awkward shapes inside one process, without network or log. One document
  * makes each edit and another integrates it; both start from the same checkpoint.
  *
  * <pre>
- * table|deleted-table|nesting|parts DIR SIZE
+ * table|deleted-table|nesting|parts|sites DIR SIZE
  * </pre>
  *
- * <p>SIZE is the number of rows, the depth, or the number of nodes in a part. The manual is created
- * in the new directory DIR. With {@code -Dlistener=true}, both documents compute executed forms.
+ * <p>SIZE is the number of rows, the depth, the number of nodes in a part, or the number of past
+ * sites. The manual is created in the new directory DIR. With {@code -Dlistener=true}, both
+ * documents compute executed forms.
  */
 public final class TreeBenchmark {
   private static final int EDIT_COUNT = 10_000;
@@ -49,6 +54,7 @@ public final class TreeBenchmark {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Document author;
   private final Document receiver;
+  private @Nullable Id latestEdit;
 
   private TreeBenchmark(Path directory, NodeContent manual) throws IOException {
     DataDirectory data = new DataDirectory(Files.createDirectory(directory).resolve("peer"));
@@ -73,7 +79,8 @@ public final class TreeBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     if (arguments.length != 3) {
-      throw new IllegalArgumentException("expected: table|deleted-table|nesting|parts DIR SIZE");
+      throw new IllegalArgumentException(
+          "expected: table|deleted-table|nesting|parts|sites DIR SIZE");
     }
     Path directory = Path.of(arguments[1]);
     int size = Integer.parseInt(arguments[2]);
@@ -84,6 +91,7 @@ public final class TreeBenchmark {
               .timeDeletedTable();
       case "nesting" -> new TreeBenchmark(directory, createNesting(size)).timeNesting();
       case "parts" -> new TreeBenchmark(directory, createParts(size)).timeParts();
+      case "sites" -> new TreeBenchmark(directory, createTable(10)).timeAfterPastSites(size);
       default -> throw new IllegalArgumentException("unknown shape " + arguments[0]);
     }
   }
@@ -147,6 +155,47 @@ public final class TreeBenchmark {
     author.integrate(deletes);
     checkTreeHashes("inserts in a deleted table");
     System.out.printf("insert row in a deleted table: remote %s%n", formatTimes(nanos));
+  }
+
+  /** Each past site has inserted and deleted a row in the table that is then edited. */
+  private void timeAfterPastSites(int siteCount) {
+    Id table = author.getChildren(author.getRootId()).getFirst();
+    List<Id> rows = author.getChildren(table);
+    DocumentSnapshot initial = author.createSnapshot();
+    for (int index = 0; index < siteCount; index++) {
+      Document site = Document.open(MemoryNodeStore.EMPTY, index, random);
+      site.mergeState(initial);
+      Edit insert = commitEdit(site, new Operation.Insert(table, Position.LAST, PARAGRAPH));
+      Edit delete = commitEdit(site, new Operation.Delete(site.getChildren(table).getLast()));
+      author.integrate(List.of(insert, delete));
+      receiver.integrate(List.of(insert, delete));
+    }
+    for (int round = 0; round < 3; round++) {
+      timeEdits(
+          "move row",
+          EDIT_COUNT,
+          _ -> new Operation.Move(pickId(rows), table, new Position.After(pickId(rows))));
+      timeEdits(
+          "insert and delete row",
+          EDIT_COUNT,
+          index ->
+              index % 2 == 0
+                  ? new Operation.Insert(table, Position.LAST, PARAGRAPH)
+                  : new Operation.Delete(author.getChildren(table).getLast()));
+      timeEdits(
+          "delete and restore table",
+          EDIT_COUNT,
+          index -> index % 2 == 0 ? new Operation.Delete(table) : new Operation.Restore(table));
+    }
+    for (int round = 0; round < 4; round++) {
+      timeEdits(
+          "split and undo",
+          EDIT_COUNT / 5,
+          index ->
+              index % 2 == 0
+                  ? new Operation.Split(table, author.getChildren(table).getLast(), null)
+                  : new Operation.Undo(Objects.requireNonNull(latestEdit)));
+    }
   }
 
   private void timeNesting() {
@@ -218,6 +267,7 @@ public final class TreeBenchmark {
       Edit edit = commitEdit(author, edited);
       localNanos[index] = System.nanoTime() - startNanos;
       remoteNanos[index] = timeIntegration(edit);
+      latestEdit = edit.getId();
     }
     checkTreeHashes(name);
     System.out.printf(

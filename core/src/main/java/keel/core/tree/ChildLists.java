@@ -180,8 +180,8 @@ public final class ChildLists {
   }
 
   /**
-   * Returns an index near {@code probe}, from {@code low} to before {@code high}, whose key needs no
-   * read. Returns {@code probe} if there is none.
+   * Returns an index near {@code probe}, from {@code low} to before {@code high}, whose key needs
+   * no read. Returns {@code probe} if there is none.
    */
   private static int findKnownKey(Node parent, int probe, int low, int high) {
     for (int distance = 0; distance <= MAX_PROBE_DISTANCE; distance++) {
