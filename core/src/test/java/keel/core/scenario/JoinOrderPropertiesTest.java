@@ -15,14 +15,14 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 
 /** Concurrent splits, joins and their undos change only the paragraph breaks of a text. */
-class JoinPropertiesTest {
+class JoinOrderPropertiesTest {
   private static final int SEED_COUNT = 400;
   private static final int STEP_COUNT = 60;
   private static final String TYPED_TEXT = "_";
 
   @Test
   void everyStateHasEachCharacterOnceAndInOrder() {
-    IntStream.range(0, SEED_COUNT).forEach(JoinPropertiesTest::runSeed);
+    IntStream.range(0, SEED_COUNT).forEach(JoinOrderPropertiesTest::runSeed);
   }
 
   private static void runSeed(int seed) {
