@@ -46,3 +46,40 @@ and 3.5 GB.
 | Dropped relay | 5,484 violations of P3, and one peer of ten with a different export. |
 | No cycle check | The peers loop on the cycle before they can export it, so P2 and P5 fail and P4 does not. The first attempt gave no verdict in seven minutes, because each edit was retried for a minute. Retries now end 30 s after a heal. |
 | No `fsync` | 41 of 50 simulator seeds fail. The simulator replaces the real disk's adapter, so `FailedSyncTest` separately makes the system call fail under a real peer. |
+
+## Splits, joins, tables and undo
+
+The load had none of these, so they had never met a fault on real processes.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where to split and join | The manual's own paragraphs. "Initial text is intact" would no longer hold for each node, and a joined node repeats its text in the memory area, where it looks like a deleted one. | Fresh sections in which nothing is deleted. A deleted paragraph there is a joined one, and the visible text must always be the initial one. |
+| Whether to demand the order of the words | Only counting them. It cannot raise a false alarm, but misses a join that reorders steps. | The order too, after `JoinOrderPropertiesTest` had shown that the core keeps it in 4,000 histories of 120 steps. |
+| Table commands, which cannot type a token | Deriving from the attributes which commands an export holds. That is the product's own grid logic again. | Values that name their column, checked on each page. |
+
+Eight runs on three cores passed, with 3 to 20 peers and 1,000 to 400,000 nodes; one used `record`. They had 10,907
+splits, 8,513 joins and 13,801 undos. Two ran the new sessions 33 times as fast, to find rare false alarms.
+
+One further run had three bugs planted together:
+
+| Bug | Violations |
+| --- | --- |
+| Two equal joins show the text twice | 43 of 403 pages, and 158 doubled tokens |
+| A column is deleted without pins | 208 of 389 pages |
+| Inverses are not read from the disk | 5 refused undos |
+
+## What reading and differential tests found
+
+The checker passed on the code with each of these faults. They need an exact expected value, or a
+case that its load lacks.
+
+| Fault | Found by |
+| --- | --- |
+| The undo of an insert deleted a section that a colleague had moved into it, if the undoing computer had created that section. The computer that imports a manual has created all of them. | Reading: the test had moved a third peer's node. |
+| After a restart, the undo of an edit without effect was refused. | The simulator, in 102 of 3,000 seeds, once it undid edits of earlier processes. |
+| A search did not ignore Vietnamese and polytonic Greek accents. | A naive search with its own folding. The earlier comparison shared the product's. |
+| A delete that raced with two joins hid a paragraph without a conflict: the joiner's marker counted as a deleter who had seen it. | Random histories that require a conflict for each hidden character that nobody deleted: 156 of 40,000 failed. |
+
+Two rare cases remain. In 4 of 150,000 such histories, text still goes to the memory area without a
+conflict; in the three that were read, two engineers had deleted the same paragraph. In 4 of 40,000
+histories with many splits and joins, one conflict was listed twice.
