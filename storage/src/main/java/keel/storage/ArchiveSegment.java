@@ -76,6 +76,16 @@ record ArchiveSegment(Position first, Position last) implements EditSegment {
     }
   }
 
+  /** As {@link #writeEdits}, with the edits of a sealed log. */
+  void writeLog(Disk disk, LogIndex.Segment log) throws IOException {
+    try (ArchiveWriter writer = new ArchiveWriter(disk, getFileName())) {
+      writer.addLog(log);
+      writer.commit();
+    } catch (StorageException e) {
+      throw MonitoredDisk.reportDamage(disk, e);
+    }
+  }
+
   @Override
   public ArchiveFile openBlocks(Disk disk) throws IOException {
     return ArchiveFile.open(disk, getFileName());

@@ -2,6 +2,7 @@ package keel.storage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import keel.core.ByteWriter;
@@ -73,6 +74,24 @@ final class ArchiveWriter implements AutoCloseable {
       }
       addBlock(Compression.compress(block.toByteArray()), summary.encode());
     }
+  }
+
+  /**
+   * Adds the edits of {@code log}, holding about one block of them at a time. A collection that had
+   * to copy them all would delay saves; see journal/save-latency.md.
+   */
+  void addLog(LogIndex.Segment log) throws IOException {
+    List<Edit> edits = new ArrayList<>();
+    for (int index = 0; index < log.summaries().size(); index++) {
+      edits.addAll(log.readBlock(disk, index));
+      int end = Encodings.findRunEnd(edits, 0, EDIT_BLOCK_BYTES);
+      if (end < edits.size()) {
+        List<Edit> run = edits.subList(0, end);
+        addEdits(run);
+        run.clear();
+      }
+    }
+    addEdits(edits);
   }
 
   /** Appends the edit blocks of {@code sources} as they are. */

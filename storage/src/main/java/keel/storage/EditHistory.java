@@ -86,11 +86,11 @@ final class EditHistory {
   }
 
   /** Returns the logs before {@code firstLog} that are not yet archived. */
-  List<LogFormat> listArchivableLogs(long firstLog) {
-    List<LogFormat> logs = new ArrayList<>();
+  List<LogIndex.Segment> listArchivableLogs(long firstLog) {
+    List<LogIndex.Segment> logs = new ArrayList<>();
     for (EditSegment segment : segments) {
       if (segment instanceof LogIndex.Segment log && log.format().sequence() < firstLog) {
-        logs.add(log.format());
+        logs.add(log);
       }
     }
     return logs;
@@ -99,13 +99,14 @@ final class EditHistory {
   /** Compresses the logs before {@code firstLog} into the archive, and deletes them. */
   CompletableFuture<Void> archiveLogs(StorageEnvironment environment, long firstLog) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    for (LogFormat log : listArchivableLogs(firstLog)) {
-      ArchiveSegment segment = new ArchiveSegment(log.sequence(), 0);
+    for (LogIndex.Segment log : listArchivableLogs(firstLog)) {
+      LogFormat format = log.format();
+      ArchiveSegment segment = new ArchiveSegment(format.sequence(), 0);
       Failures.IoAction archiveLog =
           () -> {
-            segment.writeEdits(disk, LogContent.readSealed(disk, log).edits());
-            DiskFiles.deleteQuietly(disk, LogMirror.getFileName(log.sequence()));
-            DiskFiles.deleteQuietly(disk, log.getFileName());
+            segment.writeLog(disk, log);
+            DiskFiles.deleteQuietly(disk, LogMirror.getFileName(format.sequence()));
+            DiskFiles.deleteQuietly(disk, format.getFileName());
           };
       done =
           done.thenCompose(_ -> Tasks.runOnWorker(environment, archiveLog))

@@ -46,6 +46,25 @@ class ArchiveTest {
   }
 
   @Test
+  void archivesLongLogInOrder() {
+    for (int index = 0; index < 600; index++) {
+      // A few edits exceed an archive block.
+      var _ = submitInsert(replica, "t".repeat(index % 200 == 100 ? 150_000 : 1000), null);
+    }
+    runtime.await(replica.flush());
+    List<Edit> expected = readMissing(runtime, replica, FixedVersion.EMPTY);
+    List<String> logs = disk.listFiles().stream().filter(name -> name.endsWith(".wal")).toList();
+
+    runtime.await(replica.writeCheckpoint());
+
+    assertThat(disk.listFiles()).doesNotContainAnyElementsOf(logs);
+    assertThat(readMissing(runtime, replica, FixedVersion.EMPTY))
+        .hasSizeGreaterThan(600)
+        .isEqualTo(expected);
+    assertVerifies(disk);
+  }
+
+  @Test
   void keepsFilledGapClosedAfterMergeAndRestart() {
     saveInserts(runtime, replica, 20);
     MemoryDisk joinedDisk = new MemoryDisk();
