@@ -6,7 +6,7 @@ The target is 100 ms for 60,000 edits in a warm JVM and 300 ms in a fresh one. T
 took 330 ms and 790 ms on the typing trace, and 320 ms and 800 ms on the all-moves trace
 (`MergeBenchmark indexed`).
 
-## The limit
+## The first estimate of the limit
 
 A pointer chase over 4 to 256 MB takes 139 to 301 ns a load on these virtual machines, against 13 ns
 within 1 MB. At four misses an edit, the limit for 60,000 edits is therefore about 45 ms here, not the
@@ -73,7 +73,7 @@ reports both times. The two versions, one after the other on a busy machine, war
 | deferred content edits alone | 556 ms | 731 ms |
 
 The bound on the chunks was 6 MB at first. In a replay of a heavy shift, that put most of the rewriting
-back on the critical path (6.9 s against 6.0 s with 40 MB, one run each), so it is 24 MB.
+back on the critical path (6.9 s against 6.0 s with 40 MB, one run each), so it became 24 MB, and later 64 MB.
 
 ## Settings, on an otherwise idle machine
 
@@ -98,15 +98,103 @@ until the edits are visible. Even here, equal runs differ by up to a third.
 With all records rewritten, the default's typing merge took 388 to 407 ms warm. The codec changes were
 not measured apart from the others; the moves columns show that they gained nothing visible.
 
+## Long merges
+
+With 200,000 against 600,000 edits, the typing merge took 18.7 times as long as with a tenth of them. A profile
+found no quadratic step. The long merge exceeded four fixed bounds that the short one seldom reached:
+
+- **Deferred bytes.** Past 24 MB, every chain was applied before the edits were visible: 15% of the time.
+- **Chain length.** A node's 32nd deferred edit loaded the node: 4%.
+- **The block cache.** 56% of the local edits have a target that the other branch deletes, against 19% in the short
+  trace, and the reverse happens too. So the merge kept decompressing the same blocks of the memory area.
+- **The node cache.** The merge returned to more than 8,192 parents, and encoded and decoded them repeatedly.
+
+### Method
+
+The machine had a load average of 20 to 55, and equal runs differed by a factor of two. Two methods resolve about 3%:
+all versions share one core at the same time, and their processes' CPU times are compared; or (marked *) one JVM loads all
+versions, and alternates between them after each tenth of the merge, which leaves out the collector. "Heavy" is 300,000 edits of
+45 laptops, merged into a checkpoint with 1,000,000 others, all from the generator of `keel-bench`.
+
+Each cell is the warm CPU time after the change, divided by that before it, until the edits are visible.
+
+| change, by itself | typing | moves | typing, ten times | heavy | kept |
+| --- | --- | --- | --- | --- | --- |
+| Reusable decoders; deferred edits in a compact form (`1a5c206`) | 0.93 to 0.97 | 0.93 to 1.01 | 0.94 to 0.99 | | yes |
+| 256 cached blocks of the memory area (`c7e110a`) | 0.98 to 1.01 | 1.00 to 1.05 | 0.83 to 0.92 | | replaced |
+| Fewer node objects; no array of entry tags (`97efd25`) | 0.97 to 1.02 | 1.02 to 1.05 | 0.89 to 0.93 | | yes |
+| 1,024 cached blocks, for those decoded twice * | 0.97 | 1.03 | 0.94 | | yes |
+| Fewer comparisons and interface calls for a new entry * | 0.98 to 1.02 | 0.96 to 1.01 | | | yes |
+| Chains of 127 edits instead of 31 * | 0.94 to 0.99 | | 0.93, with the previous row | | yes |
+| 64 MB of deferred edits instead of 24 * | | | 0.85 | | yes |
+| The node cache grows to 32,768 in a bulk merge | 1.00 | 0.97 | 0.91 | 0.90 | yes |
+| A bulk merge protects each parent at its first load | 0.93 to 0.97 | 0.86 to 0.90 | | 0.99 to 1.01 | yes |
+| A node cache of 1,024 | | | | 1.04 to 1.05 | no |
+| Varints decoded from one 8-byte word, without branches * | 0.99 to 1.02 | 0.99 | | | no |
+| An ASCII test of 8 bytes at a time for strings * | 1.00 | 1.01 | | | no |
+| A block search without branches * | 0.99 to 1.03 | 0.98 | | | no |
+| Remembering the previous step's node * | 0.98 to 1.03 | 1.01 | | | no |
+| A search among siblings that prefers the known keys | | | 1.01 | 0.83 to 0.97; cold 0.98 to 0.99 | no: inconsistent |
+| `C1MaxInlineSize=70` | | | | 0.94 to 0.96; cold 1.01 to 1.03 | no |
+| `C1MaxInlineSize=100`, `C1InlineStackLimit=30` | 0.90 | 0.89 | | | no: at 120, a cold merge took 1.5 to 1.8 times as long |
+| Both compilers | | | | 1.7 to 1.9 in the second and third merge; cold 2.3 to 2.4 | no |
+| **All commits from `31a2a6a` to the growing cache** | 0.81 to 0.87 | 0.95 to 0.99 | 0.42 to 0.49 | | |
+
+The product's ahead-of-time cache did not shorten a cold merge: 309 to 587 ms against 303 to 485 for typing, in five runs each.
+
+### What the larger bounds cost
+
+- When the long typing merge is visible, it retains 66 MB of heap instead of 43. Once the records are rewritten, both retain 34 MB.
+- The heavy merge retains 51 MB instead of 43 with the growing cache. It promotes less garbage, so the heap in use is 140 MB instead of 159.
+- About a quarter of that cache's gain is encoding that happens later. A snapshot directly after the heavy merge blocks saves for 54 to 63 ms
+  instead of 20 to 29. So the slices that apply deferred edits also shrink the cache, and the benchmark's second time now includes a snapshot.
+
+### What still grows
+
+The long typing merge takes 13.0 times as long as the short one (11.2 to 14.1 in eight rounds that alternate in one JVM, without
+collections), and 14 to 16 times in separate JVMs. The merge of moves takes 8 to 12 times as long.
+
+| typing, until visible | 60,000 edits | 600,000 edits | ratio |
+| --- | --- | --- | --- |
+| instructions, millions | 832 | 9,249 | 11.1 |
+| nodes loaded | 16,764 | 106,999 | 6.4 |
+| records read in walks of subtrees | 12,149 | 130,379 | 10.7 |
+| records written | 12,633 | 144,397 | 11.4 |
+| chains applied, nearly all for a move or delete | 1,107 | 16,366 | 14.8 |
+
+Against the short merge, an edit costs 1.7 times as much in the first tenth, where the memory area is decompressed, 1.2 times in the second, and
+1.35 times in the last. Ten times the edits fall on the same manual, so more of the moved or deleted nodes have a chain (11% of the time instead of 5%),
+and the hash tables outgrow the processor's cache. Moving or deleting a node without applying its chain was not built. A checkpoint's
+record replaces the changed record of each node whose chain it has applied, which is right only while every save of a node removes its chain.
+
 ## What stops it
 
-A count in the typing merge found 37,000 record reads and 28,500 record writes, nearly all for the 15,000
-inserts, moves and deletes: a move reads its node, both parents and their ancestors, and a delete its subtree.
-By the profile they take about 85% of the time, or 3.3 µs each. A read follows four dependent misses (cache, changed
-records, slot, body), and a write three or more (the node's arrays, the table of changes, and the
-collector's copy). At the 139 to 301 ns measured above, those misses alone are 32 to 70 ms, and
-validating 60,000 edits takes about 40 ms more. So 100 ms is about the limit of this layout on these
-machines, and the merge is at 2.5 times that. The difference is decoding records into objects and
-encoding them again. Removing it means changing records in place, as a second implementation of every
-step beside the one that the proofs are compared with. It was not built, nor was a merge on several threads:
-the tree is one dependency chain for moves, and a peer on the cluster has two cores.
+The first estimate blamed cache misses, and it was wrong. `merge.sh control` makes only a model's accesses: it reads and copies each edit, with one
+dependent load for a content edit and six for any other. At 177 to 211 ns a load, that takes 34 ms for typing and 81 ms for moves, a sixth and a quarter of the merges between which it ran.
+
+A second control gave the real merge a perfect prefetcher. A temporary build recorded the nodes that each batch of 100 edits uses. In every
+other round, it read those nodes, their table slots and the edits before the batch, outside the timed region.
+
+| warm, until visible; medians on the loaded machine | typing | moves |
+| --- | --- | --- |
+| with the perfect prefetcher, without collections, ms | 150 | 229 |
+| the misses that it removes, ms | 20 | 47 |
+| young collections (mean), ms | 23 | 52 |
+| sum, ms | 193 | 328 |
+| the ordinary merge in the next minute, ms | 200 | 311 |
+| instructions, with collections and opening the checkpoint | 832 million | 1,436 million |
+| instructions for each cycle at the measured 2.9 GHz, without the misses | 1.7 | 1.8 |
+| instructions for each cycle that 100 ms would need, with no miss | 2.9 | 5.0 |
+
+The machine has no performance counters, so the instructions are Cachegrind's count for four merges minus that for two, halved. For three
+of nine rounds of the moves' control the host ran the same code faster, probably while the core's other hardware thread was idle: 124 to 152 ms with
+the prefetcher. The table leaves those rounds out.
+
+**The limit is the rate at which one core executes the first compiler tier's code.** Without any miss or collection, both merges still exceed 100 ms. The instructions are
+spread widely, and no method has 7% of the samples. In the typing merge, 22% go to validating and chaining content edits, 30% to structural steps and
+loading their nodes, 28% to resolving the tree, 17% to encoding evicted nodes, and 3% to headers. A move in the other trace is 168 bytes and about eight steps, since it
+replaces a target and up to three origins. The optimizing compiler saves a sixth to a half once it has finished, but a peer's merge is over before that.
+
+Two designs would execute fewer instructions on the merging thread, and neither was built. Changing records in place needs a second implementation of every
+step beside the one that the proofs are compared with. Validating content edits on a worker would move 11% of the typing merge to the second
+core, which a laptop in a heavy shift already saturates.

@@ -4,7 +4,7 @@
 #   merge.sh prepare TRACE FIXTURES  encodes 1/1, 1/10, 1/30 and 1/100 of the trace's edits
 #   merge.sh indexed FIXTURES        times the integrator that peers run
 #   merge.sh scale TRACE FIXTURE     encodes a long trace whole, unless FIXTURE exists, and times it
-#   merge.sh control FIXTURES        times it alternately with only its memory accesses
+#   merge.sh control FIXTURES        times it alternately with a model of its memory accesses
 #   merge.sh pairwise FIXTURES       times the pairwise integrator on the prefixes
 set -eu
 

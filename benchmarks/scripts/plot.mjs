@@ -25,14 +25,14 @@ function drawText(x, y, text, attributes = "") {
 
 /** Draws every run of a trace on logarithmic axes, with a line through the medians. */
 function drawMergePanel(rows, trace) {
-  const getX = (editCount) => Math.round(70 + 115 * Math.log10(editCount / 600));
+  const getX = (editCount) => Math.round(70 + 76 * Math.log10(editCount / 600));
   const getY = (millis) => Math.round(215 - 27 * Math.log10(millis));
   const elements = [drawText(55, 16, `Merge time against remote edits: ${trace}`, 'font-weight="bold"')];
   ["1 ms", "10 ms", "100 ms", "1 s", "10 s", "100 s", "1,000 s"].forEach((label, exponent) => {
     const y = getY(10 ** exponent);
     elements.push(`<path d="M55 ${y}H305" stroke="#ddd"/>`, drawText(50, y + 4, label, 'text-anchor="end"'));
   });
-  for (const editCount of [600, 2000, 6000, 60000]) {
+  for (const editCount of [600, 6000, 60000, 600000]) {
     elements.push(drawText(getX(editCount), 232, editCount.toLocaleString("en"), 'text-anchor="middle"'));
   }
   for (const [engine, label, color] of [["pairwise", "pairwise", "#c33"], ["loro", "Loro", "#555"], ["indexed", "Keel", "#15c"]]) {
@@ -44,7 +44,7 @@ function drawMergePanel(rows, trace) {
     elements.push(
       `<polyline points="${medians.join(" ")}" fill="none" stroke="${color}"/>`,
       ...runs.map((run) => `<circle cx="${getX(run.edits)}" cy="${getY(run.ms)}" r="2.5" fill="${color}"/>`),
-      drawText(310, medians.at(-1)[1] + 4, label, `fill="${color}"`));
+      drawText(medians.at(-1)[0] + 8, medians.at(-1)[1] + 4, label, `fill="${color}"`));
   }
   return elements;
 }

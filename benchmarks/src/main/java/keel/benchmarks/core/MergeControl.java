@@ -8,8 +8,8 @@ import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 
 /**
- * The control experiment of {@link MergeBenchmark}: only the memory accesses that no merge avoids.
- * It reads each edit's bytes once, copies them, and makes dependent loads in an array of about the
+ * The control experiment of {@link MergeBenchmark}: only a model of a merge's memory accesses. It
+ * reads each edit's bytes once, copies them, and makes dependent loads in an array of about the
  * size of the manual. On a shared host their latency varies from one minute to the next.
  */
 final class MergeControl {
