@@ -40,11 +40,46 @@ took for a merge and left alone.
 The fetch takes twice as long, in the background. The merge of archive files also reserves its index at
 once now, where it grew an array of megabytes step by step; that was not measured by itself.
 
-## What remains
+## The heap's baseline
 
-At the end of the long run the editing peer had 165 MB of anonymous memory, against 101 MB at its start. At
-6,000,000 edits it had 66 MB of mapped files, so its lookups had exceeded the quota. Neither has been profiled.
-With equal work on a new import of the same content, the editing peer differs by 10%.
+The editing peer and a peer that served joiners still had 1.5 times the memory of a new manual. Their live heap was not
+the cause: it is 9 MB after 3,500,000 edits. A full collection during a join or a merge saw transient data, kept three times
+that size committed, and raised the next limit. `CollectionSchedule` now takes the smallest live size of the last five
+collections as the baseline, and a collection returns all free memory.
 
-With 500,000 past sites, 45% of the event loop's start goes into filling the version's hash trie one site at a
-time, and 17% into decoding the header. Both were left as they are.
+A peer joins a manual of 10,000,000 edits and fetches its old edits. `VmRSS` is read once a second from the fifth second on,
+for 30 to 45 s. Each row is one run, and adds one change to the row above.
+
+| Change | Source, MB | Joiner, MB |
+| --- | --- | --- |
+| Before | 138 to 166 | 116 to 224 |
+| Limit from the baseline | 122 to 166 | 117 to 187 |
+| Release whole 2 MB folios of a mapped table | 123 to 162 | 117 to 183 |
+| JNI for Zstandard, smaller reply index, and unrelated commits | 112 to 162 | 112 to 182 |
+| **Postpone only the first collection of bulk work** | 112 to 143 | 112 to 140; 159 before the first |
+
+The folios made no difference beyond the spread here. They matter only where the page cache holds the file in large folios.
+
+The fetch promotes 15 MB a second, which the schedule took for a merge, so each collection waited until 4.5 s had passed.
+The last change has a price: a pause of 35 ms every 1.4 s instead of 50 ms every 4.5 s, for as long as the fetch lasts.
+Smaller parts would promote less, but lengthen the fetch again.
+
+## Reply tables
+
+The one index on the heap that grew with the benchmark's history was that of the replies for idempotency keys. They are kept
+for two days, and the benchmark makes 5,000,000 saves on a peer in half an hour: 648 MB. By its layout, the index took 48 bytes
+for each 4 KB block, 7.6 MB in all. A third of that was the table's footer, kept after it had been decoded. Freeing it and
+using 12 KB blocks leaves 1.7 MB. The gain in resident memory was not isolated.
+
+## After heals
+
+The same schedule returns the memory after a heal. `VmRSS` once a second, under 1,000 edits a second, one run each:
+
+| Run | Peak, MB | Afterwards |
+| --- | --- | --- |
+| `laptop usual --peers 3 --heals 4` | 220 | 121 to 139 MB in the 20 s of `usual` |
+| `heavy-shift --peers 4 --offline-peers 2 --hold-seconds 30` | 396 | Each peer is first under 150 MB about 5 to 8 s after the heal. From 16 s on: 121 to 151 MB |
+
+In that last period two peers also had 165 to 179 MB for 2 s, of which about 25 to 30 MB more than usual were mapped tables. Starting
+a new table's read quota at its installation was tried against that. A run of 130 s did not show the effect with or without it, so it was dropped.
+The 151 MB were the top of a cycle between collections. A headroom of 20 MB instead of 22 lowered the maximum of that run of 130 s from 145 to 138 MB.

@@ -126,9 +126,8 @@ The price is more promotion under live load. Side by side in one cluster, for 70
 | 12 MB with survivor spaces | 136, 137 | none | 150 | none |
 | **growing** | 126 | 52, 48 | 125 | 58, 37, 66, 65 |
 
-That run collected at twice the live size plus 8 MB; the default is 16 MB, for fewer pauses.
-`CollectionSchedule` also repeats a collection, up to three times, while the live size stays above what
-it was before a merge. Six peers held 114 to 205 MB 14 s after a heavy shift.
+That run collected at twice the live size plus 8 MB. With 16 MB and up to three repeated collections, six
+peers held 114 to 205 MB 14 s after a heavy shift. `history-memory.md` has the schedule that replaced this one.
 
 ## Import
 
