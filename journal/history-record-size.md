@@ -37,8 +37,8 @@ join from 10.6 to 9.5 MB. Larger chunks were left out, as 16 of them are in flig
 
 Of the 20.5 MB, text is 8.0 and structure 11.8. Zstandard gains little on the structure, because it is
 mostly counters of ids, in keys, placements and child lists, and each is about 23 random bits. A new
-manual spends almost no ids. This state is bounded by the live content and not by the history, but the
-bound is about twice the size of an import.
+manual spends almost no ids. This state seemed bounded by the live content, at about twice the size of an
+import. A [longer history](join-size-bound.md#what-belongs-to-this-design) disproved that.
 
 Dropping it means rewriting keys and entries as initial content. That is safe only when no concurrent
 edit can still arrive, which needs every member's agreement; a laptop that never returns would prevent
@@ -77,13 +77,24 @@ The generated text has a Zipf vocabulary and no repeated phrases, which flatters
 gains 10%, not 35%. The dictionary also cut a new manual's join from 9.7 to 5.6 MB, so the factor between the
 two is no better than it was.
 
-## The floor
+## Later changes
 
-After 10,000,000 edits and the return of two members, the live part is 15.3 MB, and a new import of it 6.0 MB.
-The order-0 entropy of the structure's columns is 8.65 MB, of 9.0 MB sent. That bounds this choice of columns
-and predictions, not every model. But 4.0 MB of it are the low bits of ids and timestamps, and those alone put
-the factor at 1.7.
+The sizes are those of the live part, before and after each change alone.
 
-What is left, by the columns' sizes: child lists repeat the placements (about 0.7 MB, but dropping them needs a
-global sort at the receiver, after the last chunk), key prefixes repeat those of siblings in other chunks (about
-1 MB, which needs tree order), and the pinned nodes are 2.9 MB of stored bytes. None of these was built.
+| Change | Data | Before | After |
+| --- | --- | --- | --- |
+| A word change shares the id of a typed character, so that successive edits extend one run | 40,000 nodes, 1,000,000 edits in one process | 1.286 MB | 1.267 MB |
+| No offset for a word change that follows the previous one | the same | 1.267 MB | 1.252 MB |
+| A far id as one symbol, and a repeated timestamp as none | 400,000 nodes, 10,000,000 edits in one process | 12.92 MB | 12.73 MB |
+| Earlier fields select a field's column, and the last near child predicts the next child | 10,000,000 edits on real peers | 14.71 MB | 14.32 MB |
+| Zstandard with the smallest hash table and the longest minimum match, except for text | the same | 14.32 MB | 14.16 MB |
+| The ids in a key are predicted from earlier keys of its family in the chunk | the same | 14.16 MB | 13.99 MB |
+| Without the contexts of child ids and of run counts, offsets and lengths: 19 fewer columns | the same | 13.99 MB | 14.00 MB |
+
+The workload types whole words, so the first two rows understate the gain for single keystrokes. The last four
+together took a new import from 5.99 to 5.94 MB. They left encoding at 0.7 s of CPU time, and decoding went from
+0.46 to 0.50 s.
+
+The structure's symbols now take 3.78 MB, against an order-0 entropy of 3.45 MB without code tables, and its raw
+bits 3.86 MB. That bounds this choice of columns and predictions. [join-size-bound.md](join-size-bound.md) has the
+bound for any coding.

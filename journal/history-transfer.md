@@ -57,11 +57,48 @@ of a chunk are now reused, and held weakly, so that the next full collection fre
 
 Two designs were considered and not built:
 
-- **Editing before the keys of the text have arrived.** It is the only way to a factor of 1.25 in bytes. But
-  a splice needs its paragraph's keys, so a joiner whose source died in those 60 ms would have to refuse
-  edits, or keep them as intentions against a state that no other checkpoint has.
+- **Editing before the keys of the text have arrived**; see [join-size-bound.md](join-size-bound.md).
 - **Keeping the encoded oldest table at the source.** The newer tables would follow with their superseded
   records, which is up to a third more bytes.
+
+## What limits the time of a join
+
+After 10,000,000 edits a join should take at most 1.25 times as long as that of a new import. In these runs all
+peers and the driver share three virtual EPYC cores of a busy machine. Four alternating series gave factors of
+1.24, 1.36, 1.44 and 1.50. The first was sampled with `perf`, from the request to the first saved edit:
+
+| CPU time, mean of five joins | New import | 10,000,000 edits | Difference |
+| --- | --- | --- | --- |
+| Java code of the source's workers | 373 ms | 641 ms | 268 ms |
+| Java code of the joiner's workers | 280 ms | 554 ms | 274 ms |
+| Zstandard on both sides | 59 ms | 119 ms | 60 ms |
+| Compilers, collectors, event loops, kernel and other processes | 536 ms | 707 ms | 171 ms |
+| Sum | 1,248 ms | 2,021 ms | 773 ms |
+| Wall time | 514 ms | 773 ms | 259 ms |
+
+The cores are saturated while chunks flow, and 773 ms on three cores are the 259 ms. As a control, the source
+sent its table files without transcoding in every other join (medians of six):
+
+| Live part | New import | 10,000,000 edits | Factor in time |
+| --- | --- | --- | --- |
+| **Transcoded** | 1,016 ms, 6.6 MB | 1,418 ms, 14.1 MB | 1.40 |
+| Copied, as in a catch-up | 852 ms, 15.1 MB | 1,038 ms, 31.1 MB | 1.22 |
+
+On these cores a join therefore meets either the factor or the limit of 15 MB. Transcoding stays: the further
+17 MB cost 0.14 s at 1 Gbit/s, and more than transcoding below about 350 Mbit/s. On two machines the two sides
+also run in parallel, which was not measured.
+
+| Attempt | Result |
+| --- | --- |
+| Scans without copies, and token lookups in batches (kept; not measured apart) | A new import: encoding 372 to 288 ms, decoding 232 to 170 ms |
+| A far id as one symbol, and a repeated timestamp as none (kept) | An aged manual: 475 to 453 ms, and 313 to 304 ms |
+| A joiner syncs its table every 8 MB instead of every 1 MB (kept) | Writing 44 MB alone: 98 to 112 ms became 59 to 74 ms |
+| Varints and ids coded without branches | 688 to 684 ms, and 495 to 488 ms. The guess that mispredictions dominate was wrong. |
+| Chunks of 256 KB, to fit the L2 cache | 8% slower, and 0.3 MB more |
+| The optimizing compiler, warm | 702 to 511 ms, and 496 to 343 ms. A joiner is never warm. |
+| Loading the codec while the links start | 1,243 to 1,129 ms for the import, and 1,537 to 1,637 ms for the aged manual: noise |
+
+The codec's times are medians on one thread. Two versions of the code alternate every 4 MB in one JVM.
 
 ## Killing real processes
 

@@ -48,3 +48,10 @@ If remote edits were logged during the installation, an edit could be both in th
 and the reader's count of located counters would be wrong. Tolerating duplicates needed a second
 rotation that could fail after the commit. Remote edits wait instead, by the rule that already covers
 an unfetched memory area. Local edits continue, because no other peer's checkpoint can contain them.
+
+## Tables that were never merged
+
+A history of 88,000,000 edits had 69 live tables. The merge rule estimates 80 bytes for each changed record. Once
+the real mean passed four times that, the previous checkpoint's table always seemed to be of a larger tier, and the
+search for tables to merge stopped there. Long paragraphs do the same in a new manual. The search now continues,
+and merges up to any table that is at most twice as large as all newer ones. `CheckpointTest` has the case.
