@@ -184,6 +184,7 @@ Other changes lie between them too. All checks passed.
 The target of 5 ms is missed. A save passes the event loop twice, and may each time wait for one
 batch (2 to 4 ms); its p99 is set by young collections of 8 to 14 ms, and up to 45 ms in the heavy shift.
 Shorter slices cannot fix that, and the low-pause collectors cost too much memory (`jvm-memory.md`).
+A control without collections misses the target too; see `save-latency.md`.
 
 The 3.9 s that saves seemed to wait during a burst were the benchmark's: the burst and the live load
 shared one queue of connections in the driver. The peer already serves its connections in turn.

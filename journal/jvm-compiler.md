@@ -22,8 +22,8 @@ column only.
 | C2 only for the core, tables and collections | 24, 20, 26, 24 | 927, 1068, 814 | 2092, 2510, 1850 | 202, 201, 193 |
 | **C1 only** | 11, 10, 14, 14 | 1144, 1093, 754 | 1798, 1605, 1066 | 176, 156, 160 |
 
-The event loop itself took the same time with either compiler, within a point. Much of it is spent in
-the kernel and in native TLS, and until C2 has finished, code runs with profiling, which is slower than
+The event loop itself took the same time with either compiler, within a point. `receiver-cpu.md` breaks that
+time down. Until C2 has finished, code runs with profiling, which is slower than
 plain C1 code. C2 had not finished after a minute. A peer that has run for an hour was not measured;
 C2 probably wins there.
 

@@ -42,6 +42,45 @@ The first version kept reading suspended in the round of a local edit, and did n
 there. The peers' rounds then stayed in phase, each hop waited a whole interval, and the simulated p99
 rose to 56 ms in two seeds of five. With the read it is 37 ms in all five.
 
+## More links instead of shorter rounds
+
+On 150 machines with round trips of 2 to 3 ms, visibility had a p99 of 59 ms. `VisibilityBenchmark 150 1 2000 uniform`
+(replication's test sources) runs the real replicator in virtual time, with 2 ms a hop for half a round trip and the
+processing. It gives 44 to 47 ms. The machines' figure also includes the save, which took 6 ms at the median and 18 ms at p99.
+An edit waits for up to a round at each hop, and arrives by the fastest of many paths. Either shorter rounds
+or more links can save 10 ms. Three seeds each; the CPU time is computed from the fit in `receiver-cpu.md`.
+
+| Round, ms | Least links | p99, ms | Writes/s | KB/s | Event loop, % of a core |
+| --- | --- | --- | --- | --- | --- |
+| 15 | 4 | 44-47 | 343-359 | 269-283 | 8.0 |
+| 12 | 4 | 38-39 | 421-441 | 275-290 | 9.4 |
+| 10 | 4 | 34-35 | 498-522 | 281-295 | 10.8 |
+| 15 | 6 | 36 | 509-515 | 410-416 | 8.9 |
+| **15** | **7, added slowly** | 34 | 563-571 | 457-463 | 9.1 |
+| 15 | 8 | 32-33 | 666-668 | 544-548 | 9.6 |
+| 25 | 9 | 46-47 | 470-473 | 577-581 | 7.1 |
+
+A link costs a twelfth of a round, so links are the cheaper way in CPU time. The price is two thirds more bytes, for which there
+is no target; `-Dkeel.replication.links=4` undoes it. The link count is the binary logarithm of the member count, from 4 to 7,
+so fewer than 32 members pay nothing. Links above 4 are dialed one in 3 s and never during a catch-up, so a returning laptop
+dials no more members than before.
+
+| p99, ms | 4 links | 7 links |
+| --- | --- | --- |
+| 0.9 ms a hop, as on a LAN | 39-41 | 29-30 |
+| One author makes nearly all edits | 48-53 | 40-41 |
+| Each peer pauses for 40 ms once in 4 s | 49-58 | 36-46 |
+| A tenth of the peers lose power | 46-49 | 35 |
+| 1,000 peers, 3,000 edits a second | 59-60 | 42 |
+| The 5 s after a split into thirds (`OverlayBenchmark 3`) | 1,081-1,157 | 204-1,008 |
+
+A catch-up over round trips of 50 ms (`OverlayBenchmark catch-up`) reaches all peers in 755 to 805 ms instead of 855 to 910.
+The protocol does not explain the 128 ms measured on 1,000 peers: that figure is from the seconds after a heal, on about one core a peer.
+
+Aligning the heartbeats (`receiver-cpu.md`) exposed a test that had passed by luck. A laptop's streams waited until the relay had
+confirmed all but 2,000 of its edits, and each neighbour then fetched the rest from the laptop. Over 24 seeds and heartbeat phases,
+it uploaded 1.0 to 2.9 times its edits. With the streams waiting 500 ms longer, it is 1.0 to 1.1 times.
+
 ## Trees and explicit dependencies
 
 `DisseminationBenchmark 150 1 15` (benchmarks module) models each design on one random overlay, and

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Measures saves, visibility and CPU time under steady load, with their controls, in about 5 minutes.
+# Measures saves, visibility and CPU time under steady load, with their controls, in about 4 minutes.
 #   steady.sh DIRECTORY [PEER_COUNT]   keeps the data in the new DIRECTORY; half the peers (16) edit
 # See journal/save-latency.md and journal/receiver-cpu.md.
 set -eu
@@ -56,11 +56,6 @@ run_on_peers() {
   run_benchmark "$@" --endpoints endpoints --editing-peers $((peer_count / 2))
 }
 
-run_heal() {
-  run_benchmark "$@" laptop --peers $((peer_count / 2)) --heals 1 --hold-seconds 1.5 \
-    --warmup-seconds 5 --bulk-rate 10000
-}
-
 run_control() {
   source_file=$checkout/benchmarks/src/main/java/keel/benchmarks/control/$1.java
   echo "== $*"
@@ -92,5 +87,5 @@ run_control ReceiverControl 500 70 10
 run_on_peers idle idle --warmup-seconds 0 --seconds 15
 stop_peers
 
-run_heal heal
-run_heal "heal without collections" "--peer-java-options=-Xms6g -XX:NewSize=5g -XX:MaxNewSize=5g"
+run_benchmark heals laptop --peers $((peer_count / 2)) --heals 2 --hold-seconds 1.5 \
+  --warmup-seconds 5 --bulk-rate 10000

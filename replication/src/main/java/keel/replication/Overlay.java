@@ -24,8 +24,8 @@ final class Overlay {
   static final int MIN_NEIGHBOR_COUNT = 4;
 
   /**
-   * The limit of {@link #getTargetNeighborCount}. At 150 peers, 4 saves a third of the traffic and
-   * adds about 10 ms of latency; see journal/replication-dissemination.md.
+   * The limit of {@link #getTargetNeighborCount}. At 150 peers, 4 saves 40% of the traffic and adds
+   * about 10 ms of latency; see journal/replication-dissemination.md.
    */
   static final int MAX_TARGET_NEIGHBOR_COUNT =
       Math.max(MIN_NEIGHBOR_COUNT, Integer.getInteger("keel.replication.links", 7));
