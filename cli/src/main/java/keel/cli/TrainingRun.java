@@ -113,7 +113,8 @@ final class TrainingRun {
     sendRequest(offline, "PUT", "/network", "{\"online\":true}").close();
     awaitEdit(offline, onlineEditId);
     awaitEdit(online, offlineEditId);
-    for (String path : List.of("/nodes/root", "/memory", "/conflicts")) {
+    for (String path :
+        List.of("/nodes/root", "/memory", "/conflicts", "/pages/root", "/search?q=pump+oil")) {
       sendRequest(online, "GET", path, null).close();
     }
   }

@@ -2,8 +2,10 @@ package keel.peer.editor;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import keel.core.ArchiveUnavailableException;
@@ -41,6 +43,8 @@ final class Locator {
     void writeFields(JsonGenerator json, Locator locator) throws IOException;
   }
 
+  private record Siblings(Id parent, Iterator<Id> remaining) {}
+
   private static final class ReadLimitException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -49,7 +53,7 @@ final class Locator {
     }
   }
 
-  private final DocumentView document;
+  private final CachingView document;
   private final Map<Id, NodeView> nodes = new HashMap<>();
   private final Map<Id, List<Id>> children = new HashMap<>();
   private final Map<Id, Map<Id, Integer>> ordinalsByParent = new HashMap<>();
@@ -153,7 +157,7 @@ final class Locator {
     NodeView owner = path.getFirst();
     for (int index = 1; index < path.size(); index++) {
       NodeView step = path.get(index);
-      if (Sections.isWrapper(step, path.get(index - 1))) {
+      if (Sections.isWrapper(step.type(), path.get(index - 1))) {
         continue;
       }
       if (!Sections.isSection(step)) {
@@ -222,30 +226,32 @@ final class Locator {
     return getChildren(entry.id()).stream()
         .limit(2)
         .map(this::getNode)
-        .filter(child -> Sections.isReferencedTopic(child, entry))
+        .filter(child -> Sections.isReferencedTopic(child.type(), entry))
         .map(NodeView::label)
         .findFirst()
         .orElse(entry.attributes().getOrDefault("navtitle", ""));
   }
 
-  /** A walk reads the parent once, where a lookup of each child would read it each time. */
-  private Map<Id, Integer> computeOrdinals(Id parent) {
+  /** Reads only the type of most children. */
+  private Map<Id, Integer> computeOrdinals(Id owner) {
     Map<Id, Integer> ordinals = new HashMap<>();
-    List<NodeView> path = new ArrayList<>();
-    document.walkSubtree(
-        parent,
-        (node, depth) -> {
-          countReads(1);
-          path.subList(depth, path.size()).clear();
-          path.add(node);
-          if (depth == 0 || Sections.isWrapper(node, path.get(depth - 1))) {
-            return true;
-          }
-          if (Sections.isSection(node)) {
-            ordinals.put(node.id(), ordinals.size() + 1);
-          }
-          return false;
-        });
+    ArrayDeque<Siblings> path = new ArrayDeque<>();
+    path.push(new Siblings(owner, getChildren(owner).iterator()));
+    while (!path.isEmpty()) {
+      Siblings siblings = path.getFirst();
+      if (!siblings.remaining().hasNext()) {
+        path.pop();
+        continue;
+      }
+      Id id = siblings.remaining().next();
+      countReads(1);
+      String type = document.getType(id);
+      if (Sections.isWrapper(type, getNode(siblings.parent()))) {
+        path.push(new Siblings(id, getChildren(id).iterator()));
+      } else if (Sections.isSectionType(type)) {
+        ordinals.put(id, ordinals.size() + 1);
+      }
+    }
     return ordinals;
   }
 

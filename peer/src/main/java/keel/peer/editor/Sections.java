@@ -21,20 +21,28 @@ public final class Sections {
   private Sections() {}
 
   /**
-   * Returns whether {@code node} is the DITA topic that its {@code parent}, in a map, refers to.
+   * Returns whether a node of {@code type} is the DITA topic that its {@code parent}, in a map,
+   * refers to.
    */
-  static boolean isReferencedTopic(NodeView node, NodeView parent) {
-    return TOPIC_TYPES.contains(node.type())
+  static boolean isReferencedTopic(String type, NodeView parent) {
+    return TOPIC_TYPES.contains(type)
         && isSection(parent)
         && (parent.attributes().containsKey("href") || parent.attributes().containsKey("keyref"));
   }
 
-  /** Returns whether the sections in {@code node} are numbered as those of its {@code parent}. */
-  static boolean isWrapper(NodeView node, NodeView parent) {
-    return WRAPPER_TYPES.contains(node.type()) || isReferencedTopic(node, parent);
+  /**
+   * Returns whether the sections in a node of {@code type} are numbered as those of its {@code
+   * parent}.
+   */
+  static boolean isWrapper(String type, NodeView parent) {
+    return WRAPPER_TYPES.contains(type) || isReferencedTopic(type, parent);
   }
 
   public static boolean isSection(NodeView node) {
-    return node.parent() == null || TYPES.contains(node.type());
+    return node.parent() == null || isSectionType(node.type());
+  }
+
+  static boolean isSectionType(String type) {
+    return TYPES.contains(type);
   }
 }
