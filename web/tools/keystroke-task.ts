@@ -5,7 +5,7 @@ import { getText, placeCaret } from "../tests/page/support";
 import { expect, waitUntilSaved } from "../tests/support/fixtures";
 import { printSummary, startLoad, test } from "./measurement";
 
-const KEY_COUNT = 300;
+const CHARACTER_COUNT = 234;
 /** A fast typist: 120 words a minute, at uneven intervals. */
 const MIN_KEY_INTERVAL_MILLIS = 50;
 const MAX_KEY_INTERVAL_MILLIS = 150;
@@ -52,15 +52,17 @@ async function measureTyping(name: string, page: Page, field: Locator): Promise<
     );
     return samples;
   });
-  const text = "check the seal ".repeat(KEY_COUNT).slice(0, KEY_COUNT);
+  const text = "check the seal ".repeat(CHARACTER_COUNT).slice(0, CHARACTER_COUNT);
   let state = 1;
-  for (const key of text) {
+  // Each seventh character is first typed wrongly and deleted.
+  const keys = [...text].flatMap((key, index) => (index % 7 === 6 ? ["x", "Backspace", key] : key));
+  for (const key of keys) {
     state = (state * 48271) % 2147483647;
     const extraMillis = state % (MAX_KEY_INTERVAL_MILLIS - MIN_KEY_INTERVAL_MILLIS);
     await Promise.all([page.keyboard.press(key), sleep(MIN_KEY_INTERVAL_MILLIS + extraMillis)]);
   }
   await expect(field).toContainText(text);
-  await expect.poll(() => handle.jsonValue()).toHaveLength(KEY_COUNT);
+  await expect.poll(() => handle.jsonValue()).toHaveLength(keys.length);
   const samples = await handle.jsonValue();
   for (const part of ["total", "own", "queue", "handling", "frame"] as const) {
     printSummary(

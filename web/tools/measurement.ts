@@ -9,6 +9,7 @@ import { test as base, waitForConvergence } from "../tests/support/fixtures";
 import type { ExportedNode, TestPeer } from "../tests/support/peer";
 
 const EDITS_PER_SECOND = 1000;
+const BACKLOG_CLIENT_COUNT = 16;
 const ROW_COUNT = 20_000;
 
 export interface LargeManual {
@@ -56,16 +57,13 @@ async function submitLoadEdit({ endpoint }: TestPeer, agent: Agent, operation: O
   if (response.statusCode !== 200) throw new Error(`${JSON.stringify(operation)} failed: ${reply}`);
 }
 
-/**
- * Sends the usual load on a schedule: 5% moves, and 2% typing in `nearby`, on the open page.
- * Returns the function that stops it and returns the edits a second that were achieved.
- */
-export function startLoad({ remote, paragraphs }: LargeManual, nearby: NodeId[] = []) {
+/** Returns the maker of the usual edits: 5% moves, and 2% typing in `nearby`, on the open page. */
+function createOperationSource({ paragraphs }: LargeManual, nearby: NodeId[]) {
   const distant = paragraphs.slice(10_000);
   let state = 1;
   const drawFraction = () => (state = (state * 48271) % 2147483647) / 2147483647;
   const drawParagraph = () => distant[Math.floor(drawFraction() ** 4 * distant.length)]!;
-  const createOperation = (index: number): Operation => {
+  return (index: number): Operation => {
     if (index % 20 === 1) {
       return { op: "move", node: drawParagraph().id, parent: drawParagraph().parent! };
     }
@@ -73,12 +71,32 @@ export function startLoad({ remote, paragraphs }: LargeManual, nearby: NodeId[] 
     const insert = String(index % 7);
     return { op: "text", node: node ?? drawParagraph().id, offset: 0, delete: +!!node, insert };
   };
+}
+
+/** Saves `editCount` of the usual edits on the remote peer, as fast as it takes them. */
+export async function submitBacklog(manual: LargeManual, editCount: number): Promise<void> {
+  const createOperation = createOperationSource(manual, []);
+  const agent = new Agent({ keepAlive: true });
+  let index = 0;
+  const runClient = async () => {
+    while (index < editCount) await submitLoadEdit(manual.remote, agent, createOperation(index++));
+  };
+  await Promise.all(Array.from({ length: BACKLOG_CLIENT_COUNT }, runClient));
+  agent.destroy();
+}
+
+/**
+ * Sends the usual edits on a schedule. Returns the function that stops it and returns the edits a
+ * second that were achieved.
+ */
+export function startLoad(manual: LargeManual, nearby: NodeId[] = []) {
+  const createOperation = createOperationSource(manual, nearby);
   const startMillis = performance.now();
   const agent = new Agent({ keepAlive: true });
   const replies: Promise<unknown>[] = [];
   const timer = setInterval(() => {
     while (replies.length < ((performance.now() - startMillis) * EDITS_PER_SECOND) / 1000) {
-      replies.push(submitLoadEdit(remote, agent, createOperation(replies.length)));
+      replies.push(submitLoadEdit(manual.remote, agent, createOperation(replies.length)));
     }
   }, 2);
   return async () => {

@@ -2,10 +2,13 @@
 import { readFile } from "node:fs/promises";
 import type { Page } from "@playwright/test";
 import type { NodeId } from "../src/api/types";
-import { printSummary, startLoad, test } from "./measurement";
+import { getText } from "../tests/page/support";
+import { waitForConvergence } from "../tests/support/fixtures";
+import { printSummary, startLoad, submitBacklog, test } from "./measurement";
 
 const OPEN_COUNT = 10;
 const QUERY_COUNT = 100;
+const BACKLOG_EDIT_COUNT = 60_000;
 
 const QUERY_KINDS: Record<string, (words: string[]) => string> = {
   "one word": (words) => words[1]!,
@@ -51,6 +54,7 @@ test("opening and search", async ({ largeManual, openEditor }) => {
   await local.start();
   const stopLoad = startLoad(largeManual);
   const page = await openEditor(local, "Benchmark", getFirstCell(10_000));
+  await getText(page, getFirstCell(10_000)).waitFor();
   await printMemory("before");
   await page.locator("#search-field").focus();
   printSummary("first search after the start", [await measureSearch(page, "absentqz")]);
@@ -95,4 +99,22 @@ test("opening and search", async ({ largeManual, openEditor }) => {
     first.map((_, index) => getFirstCell(1999 * index)),
   );
   console.log(`the load was ${await stopLoad()} edits/s`);
+});
+
+test("search during a catch-up", async ({ largeManual, openEditor }) => {
+  const { local, remote, getFirstCell } = largeManual;
+  const page = await openEditor(local, "Benchmark", getFirstCell(10_000));
+  await local.api.setOnline(false);
+  await submitBacklog(largeManual, BACKLOG_EDIT_COUNT);
+  await page.locator("#search-field").focus();
+  await local.api.setOnline(true);
+  let endMillis = Infinity;
+  const merged = waitForConvergence(local, remote).then(
+    () => (endMillis = performance.now() + 1000),
+  );
+  const samples = [];
+  while (performance.now() < endMillis)
+    samples.push(await measureSearch(page, `qz${samples.length}`));
+  await merged;
+  console.log(`search during and 1 s after a catch-up: ${samples.map(Math.round).join(", ")} ms`);
 });
