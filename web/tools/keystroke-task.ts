@@ -1,85 +1,110 @@
 /** Keystroke to paint on a large manual under load. docs/editor-speed.md has the results. */
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Locator, Page } from "@playwright/test";
+import type { Browser, Locator, Page } from "@playwright/test";
+import type { NodeId } from "../src/api/types";
 import { getText, placeCaret } from "../tests/page/support";
 import { expect, waitUntilSaved } from "../tests/support/fixtures";
 import { printSummary, startLoad, test } from "./measurement";
 
-const CHARACTER_COUNT = 234;
+const TARGET_MILLIS = 16;
+/** A page and its control are typed in alternately, this many times. */
+const BURST_COUNT = 4;
+const BURST_TEXT = "check the seal ".repeat(6).slice(0, 78);
+/** 100 keys: each seventh character is first typed wrongly and deleted. */
+const BURST_KEYS = [...BURST_TEXT].flatMap((key, index) =>
+  index % 7 === 6 ? ["x", "Backspace", key] : key,
+);
 /** A fast typist: 120 words a minute, at uneven intervals. */
 const MIN_KEY_INTERVAL_MILLIS = 50;
-const MAX_KEY_INTERVAL_MILLIS = 150;
+const MAX_KEY_INTERVAL_MILLIS = Number(process.env.KEEL_MAX_KEY_INTERVAL_MILLIS ?? 150);
 
 /**
- * Times each key from its event's timestamp to the first task after the frame that shows it.
- * `own` leaves out the idle time between the end of the key's task and the start of that frame.
+ * Runs in the page. Times each key from its event's timestamp to the first task after the frame
+ * that shows it. `wait` is the time between the end of the key's task and the start of that frame.
  */
-async function measureTyping(name: string, page: Page, field: Locator): Promise<void> {
-  const handle = await page.evaluateHandle(() => {
-    const samples: Record<"total" | "own" | "queue" | "handling" | "frame", number>[] = [];
-    addEventListener(
-      "keydown",
-      ({ timeStamp }) => {
-        const startMillis = performance.now();
-        let handledMillis = 0;
-        let frameMillis = 0;
-        // This listener is the first, so its callback precedes the editor's work in the frame.
-        requestAnimationFrame(() => (frameMillis = performance.now()));
-        const recordFrame = () => {
-          const { port1, port2 } = new MessageChannel();
-          port1.onmessage = () => {
-            const endMillis = performance.now();
-            const total = endMillis - timeStamp;
-            const [queue, handling] = [startMillis - timeStamp, handledMillis - startMillis];
-            const frame = endMillis - frameMillis;
-            samples.push({ total, own: queue + handling + frame, queue, handling, frame });
-          };
-          port2.postMessage(null);
+function recordKeys() {
+  const samples: Record<"total" | "queue" | "handling" | "wait" | "frame", number>[] = [];
+  addEventListener(
+    "keydown",
+    ({ timeStamp }) => {
+      const startMillis = performance.now();
+      let handledMillis = 0;
+      let frameMillis = 0;
+      // This listener is the first, so its callback precedes the editor's work in the frame.
+      requestAnimationFrame(() => (frameMillis = performance.now()));
+      const recordFrame = () => {
+        const { port1, port2 } = new MessageChannel();
+        port1.onmessage = () => {
+          const endMillis = performance.now();
+          samples.push({
+            total: endMillis - timeStamp,
+            queue: startMillis - timeStamp,
+            handling: handledMillis - startMillis,
+            wait: frameMillis - handledMillis,
+            frame: endMillis - frameMillis,
+          });
         };
-        // The editor's own observer was created earlier, and so is called first.
-        const observer = new MutationObserver(() => {
-          observer.disconnect();
-          handledMillis = performance.now();
-          requestAnimationFrame(recordFrame);
-        });
-        observer.observe(document.activeElement!, {
-          characterData: true,
-          childList: true,
-          subtree: true,
-        });
-      },
-      { capture: true },
-    );
-    return samples;
-  });
-  const text = "check the seal ".repeat(CHARACTER_COUNT).slice(0, CHARACTER_COUNT);
-  let state = 1;
-  // Each seventh character is first typed wrongly and deleted.
-  const keys = [...text].flatMap((key, index) => (index % 7 === 6 ? ["x", "Backspace", key] : key));
-  for (const key of keys) {
-    state = (state * 48271) % 2147483647;
-    const extraMillis = state % (MAX_KEY_INTERVAL_MILLIS - MIN_KEY_INTERVAL_MILLIS);
-    await Promise.all([page.keyboard.press(key), sleep(MIN_KEY_INTERVAL_MILLIS + extraMillis)]);
-  }
-  await expect(field).toContainText(text);
-  await expect.poll(() => handle.jsonValue()).toHaveLength(keys.length);
-  const samples = await handle.jsonValue();
-  for (const part of ["total", "own", "queue", "handling", "frame"] as const) {
-    printSummary(
-      `${name}, ${part}`,
-      samples.map((sample) => sample[part]),
-    );
-  }
+        port2.postMessage(null);
+      };
+      // The editor's own observer was created earlier, and so is called first.
+      const observer = new MutationObserver(() => {
+        observer.disconnect();
+        handledMillis = performance.now();
+        requestAnimationFrame(recordFrame);
+      });
+      observer.observe(document.activeElement!, {
+        characterData: true,
+        childList: true,
+        subtree: true,
+      });
+    },
+    { capture: true },
+  );
+  return samples;
 }
 
-/** Loads the present elements and styles as a new page, which leaves only the browser's own work. */
-async function replaceWithStaticCopy(page: Page): Promise<void> {
+/** Measures keys in `field`, which has the caret. Every probe uses the same key intervals. */
+async function createTypingProbe(name: string, field: Locator) {
+  const page = field.page();
+  const handle = await page.evaluateHandle(recordKeys);
+  let randomState = 1;
+  return {
+    async typeBurst() {
+      for (const key of BURST_KEYS) {
+        randomState = (randomState * 48271) % 2147483647;
+        const extraMillis = randomState % (MAX_KEY_INTERVAL_MILLIS - MIN_KEY_INTERVAL_MILLIS);
+        await Promise.all([page.keyboard.press(key), sleep(MIN_KEY_INTERVAL_MILLIS + extraMillis)]);
+      }
+    },
+    async printResults() {
+      await expect(field).toContainText(BURST_TEXT.repeat(BURST_COUNT));
+      await expect.poll(() => handle.jsonValue()).toHaveLength(BURST_COUNT * BURST_KEYS.length);
+      const samples = await handle.jsonValue();
+      for (const part of ["total", "queue", "handling", "wait", "frame"] as const) {
+        printSummary(
+          `${name}, ${part}`,
+          samples.map((sample) => sample[part]),
+        );
+      }
+      const lateKeys = samples.flatMap(({ total, ...parts }, index) =>
+        total > TARGET_MILLIS ? `#${index} ${Object.values(parts).map(Math.round).join("+")}` : [],
+      );
+      console.log(
+        `${name}: ${lateKeys.length} keys over ${TARGET_MILLIS} ms: ${lateKeys.slice(0, 20).join(", ")}`,
+      );
+    },
+  };
+}
+
+/** Opens a copy of the elements and styles of `page`, which leaves only the browser's own work. */
+async function openStaticCopy(browser: Browser, page: Page): Promise<Page> {
   const rules = await page.evaluate(() =>
     [...document.styleSheets].flatMap((sheet) => [...sheet.cssRules].map((rule) => rule.cssText)),
   );
   const body = await page.locator("body").innerHTML();
-  await page.goto("about:blank");
-  await page.setContent(`<!doctype html><style>${rules.join("")}</style><body>${body}`);
+  const copy = await browser.newPage();
+  await copy.setContent(`<!doctype html><style>${rules.join("")}</style><body>${body}`);
+  return copy;
 }
 
 test("keystroke to paint on an empty page", async ({ page, largeManual }) => {
@@ -94,12 +119,15 @@ test("keystroke to paint on an empty page", async ({ page, largeManual }) => {
         setInterval(() => (counter.textContent = String(Date.now())), 80);
       });
     }
-    await measureTyping(hasCounter ? "with a counter" : "empty page", page, page.locator("p"));
+    const name = hasCounter ? "with a counter" : "empty page";
+    const probe = await createTypingProbe(name, page.locator("p"));
+    for (let burst = 0; burst < BURST_COUNT; burst++) await probe.typeBurst();
+    await probe.printResults();
   }
   await stopLoad();
 });
 
-test("keystroke to paint in the editor", async ({ largeManual, openEditor }) => {
+test("keystroke to paint in the editor", async ({ browser, largeManual, openEditor }) => {
   const { local, paragraphs, getFirstCell } = largeManual;
   const siblings = paragraphs.filter(({ parent }) => parent === paragraphs[0]!.parent);
   const cases = {
@@ -107,17 +135,26 @@ test("keystroke to paint in the editor", async ({ largeManual, openEditor }) => 
     "20,000-row table": [10_000, 9996, 9998, 10_002, 10_004].map(getFirstCell),
   };
   for (const [name, [node, ...nearby]] of Object.entries(cases)) {
-    const stopLoad = startLoad(largeManual, nearby);
     const page = await openEditor(local, "Ann", node);
     await placeCaret(page, node!);
-    const initialText = await getText(page, node!).textContent();
-    await measureTyping(name, page, getText(page, node!));
-    await waitUntilSaved(page);
-    await replaceWithStaticCopy(page);
-    await getText(page, node!).evaluate((field, text) => (field.textContent = text), initialText);
-    await placeCaret(page, node!);
-    await measureTyping(`${name}, without scripts`, page, getText(page, node!));
+    const copy = await openStaticCopy(browser, page);
+    await getText(copy, node!).evaluate((field) => field.scrollIntoView({ block: "center" }));
+    await placeCaret(copy, node!);
+    const editor = await createTypingProbe(name, getText(page, node!));
+    const control = await createTypingProbe(`${name} without scripts`, getText(copy, node!));
+    const editedNodes: NodeId[] = [];
+    const stopLoad = startLoad(largeManual, editedNodes);
+    for (let burst = 0; burst < BURST_COUNT; burst++) {
+      // The editor must not paint others' edits while the control is timed.
+      editedNodes.length = 0;
+      await control.typeBurst();
+      editedNodes.push(...nearby);
+      await editor.typeBurst();
+      await waitUntilSaved(page);
+    }
     console.log(`${name}: the load was ${await stopLoad()} edits/s`);
-    await page.close();
+    await editor.printResults();
+    await control.printResults();
+    await Promise.all([page.close(), copy.close()]);
   }
 });
