@@ -1,50 +1,52 @@
 /**
  * Schedules background work around typing. A browser paints a key at once only if it has painted
  * nothing for about two display intervals; otherwise the key waits up to 17 ms for the next one. So
- * while the user types, nothing else causes a frame: the peer's replies are shown in the frame of
- * the next key, requests start after it, and the shell waits for a pause.
+ * while the user types, replies are shown and requests start only in the gap directly after a key's
+ * frame, when the next key is furthest away, and the shell waits for a pause.
  * journal/editor-page-latency.md has the measurements.
  */
 
 /** Typing has paused once no key has followed for this long. */
 const PAUSE_MILLIS = 250;
-/** Requests may still start this long after a key's frame. */
+/** The length of a gap. Work that it starts runs to its end. */
 const GAP_MILLIS = 5;
-
 /** Leaves the processor to the compositor, which finishes the key's frame on other threads. */
 const COMMIT_MILLIS = 2;
 /** Continuous typing holds an update back for at most this long. */
 const MAX_DEFERRAL_MILLIS = 2000;
 
 let pauseTimer: ReturnType<typeof setTimeout> | undefined;
-let gapEndMillis = 0;
-const frameWaiters: (() => void)[] = [];
+let gapTimer: ReturnType<typeof setTimeout> | undefined;
 const gapWaiters: (() => void)[] = [];
 
-function resolveWaiters(waiters: (() => void)[]): void {
-  for (const resolve of waiters.splice(0)) resolve();
+function resolveWaiters(): void {
+  for (const resolve of gapWaiters.splice(0)) resolve();
+}
+
+function beginGap(): void {
+  gapTimer ??= setTimeout(endGap, GAP_MILLIS);
+  resolveWaiters();
+}
+
+function endGap(): void {
+  clearTimeout(gapTimer);
+  gapTimer = undefined;
 }
 
 function endTyping(): void {
   clearTimeout(pauseTimer);
   pauseTimer = undefined;
-  resolveWaiters(frameWaiters);
-  resolveWaiters(gapWaiters);
+  resolveWaiters();
 }
 
 function handleKey({ key, ctrlKey, altKey, metaKey }: KeyboardEvent): void {
-  gapEndMillis = 0;
+  endGap();
   clearTimeout(pauseTimer);
   // The user waits for the result of a shortcut, such as an undo. AltGr reports Ctrl and Alt.
   const isShortcut = key.length === 1 && (metaKey || (ctrlKey && !altKey));
   pauseTimer = setTimeout(endTyping, isShortcut ? 0 : PAUSE_MILLIS);
-  requestAnimationFrame(() => {
-    resolveWaiters(frameWaiters);
-    setTimeout(() => {
-      gapEndMillis = performance.now() + GAP_MILLIS;
-      resolveWaiters(gapWaiters);
-    }, COMMIT_MILLIS);
-  });
+  // The outer timer runs once the frame's layout and paint have ended.
+  requestAnimationFrame(() => setTimeout(() => setTimeout(beginGap, COMMIT_MILLIS)));
 }
 
 /** Treats the keys pressed in `element` as typing, until a pause, a click or a change of focus. */
@@ -54,14 +56,9 @@ export function observeTyping(element: HTMLElement): void {
   addEventListener("pointerdown", endTyping, { capture: true });
 }
 
-/** Resolves in the next key's frame, before its layout, or when typing pauses. */
-export async function waitForTypingFrame(): Promise<void> {
-  if (pauseTimer !== undefined) await new Promise<void>((resolve) => frameWaiters.push(resolve));
-}
-
 /** Resolves after the next key's frame, or when typing pauses; at once if nobody types. */
 export async function waitForTypingGap(): Promise<void> {
-  if (pauseTimer === undefined || performance.now() < gapEndMillis) return;
+  if (pauseTimer === undefined || gapTimer !== undefined) return;
   await new Promise<void>((resolve) => gapWaiters.push(resolve));
 }
 

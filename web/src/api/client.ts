@@ -1,4 +1,4 @@
-import { waitForTypingFrame } from "../typing";
+import { waitForTypingGap } from "../typing";
 import type {
   EditReply,
   ManualNode,
@@ -31,7 +31,7 @@ export interface RequestOptions {
   headers?: Record<string, string>;
   signal?: AbortSignal;
   keepalive?: boolean;
-  /** The reply causes no rendering, so it does not wait for the frame of the next key. */
+  /** The reply causes no rendering, so it does not wait for a gap in the typing. */
   isSilent?: boolean;
 }
 
@@ -121,7 +121,7 @@ export class ApiClient {
 
 async function readJson<Value>(response: Response, options: RequestOptions = {}): Promise<Value> {
   const value = await translateFailure(response.json() as Promise<Value>, options.signal);
-  if (!options.isSilent) await waitForTypingFrame();
+  if (!options.isSilent) await waitForTypingGap();
   return value;
 }
 
