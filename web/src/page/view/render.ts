@@ -161,11 +161,16 @@ export class PageRenderer {
       const cell = schema.nodes.cell.create({ tag: "td", dom: { colspan } }, stub);
       return schema.nodes.row.create({ tag: "tr", dom: { class: "page-stub-row" } }, cell);
     };
+    let hasSpans = false;
     const renderRows = (group: PageNode): Node[] =>
       this.renderChildren(
         group,
         (child) => {
-          if (child.cells) return this.renderRow(table, child, group.type === "thead", level);
+          if (child.cells) {
+            // A span in either direction leaves some row with fewer cells than columns.
+            hasSpans ||= child.cells.length !== table.columns!.length;
+            return this.renderRow(table, child, group.type === "thead", level);
+          }
           if (getRole(child) === "rows") return renderRows(child);
           others.push(...this.renderNode(child, level));
           return [];
@@ -173,7 +178,8 @@ export class PageRenderer {
         wrapStub,
       );
     const rows = renderRows(table);
-    return [schema.nodes.table.create(null, rows), ...others];
+    const dom = { class: hasSpans ? undefined : "page-independent-rows" };
+    return [schema.nodes.table.create({ dom }, rows), ...others];
   }
 
   private renderRow(table: PageNode, row: PageNode, isHeader: boolean, level: number): Node[] {
