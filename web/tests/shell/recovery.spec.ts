@@ -58,7 +58,11 @@ test("history restores an earlier title, position and text", async ({ startPeers
   const page = await openEditor(first, "Ada", section);
   await expectOpenSection(page, "1.3 Ramp");
   const versions = (await openPanel(page, "History")).getByRole("listitem");
-  await expect(versions).toContainText(["Cy moved it into “Hull”", "Ben renamed it", "created it"]);
+  await expect(versions).toContainText([
+    "Cy moved it into “Hull”",
+    "Ben renamed it",
+    "Created in “Manual”",
+  ]);
   await versions.last().getByRole("button", { name: "Restore this version" }).click();
   await expectOpenSection(page, "1.3 Deck");
   await versions.last().getByRole("button", { name: "Move it back here" }).click();

@@ -92,7 +92,14 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
             JSON.stringify(item.attributes) !== JSON.stringify(current.attributes);
           return (
             <li key={item.edit}>
-              <strong>{formatAuthor(item.author)}</strong> {describeChanges(item)}
+              {/* An import has no author. */}
+              {!item.author && item.changes.includes("created") ? (
+                <strong>Created</strong>
+              ) : (
+                <>
+                  <strong>{formatAuthor(item.author)}</strong> {describeChanges(item)}
+                </>
+              )}
               {isPlacement &&
                 item.parentLabel &&
                 ` ${item.changes.includes("created") ? "in" : "into"} “${item.parentLabel}”`}

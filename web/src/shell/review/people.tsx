@@ -38,7 +38,8 @@ function ComputerList({ workspace }: { workspace: Workspace }) {
             <li key={deviceId}>
               <Icon name="computer" />
               <div>
-                {address} {names.length > 0 && `(${formatNames([...new Set(names)])})`}
+                {names.length > 0 && <div>Used by {formatNames([...new Set(names)])}</div>}
+                <div class={names.length > 0 ? "detail" : undefined}>{address}</div>
                 {!connected && lastSeenMillis > 0 && (
                   <div class="detail">Last heard from {formatTime(lastSeenMillis)}</div>
                 )}
