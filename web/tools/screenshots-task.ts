@@ -82,6 +82,9 @@ test("screenshots of every view, in test-results", async ({ startPeers, openEdit
   await page.getByRole("button", { name: "Change your name" }).click();
   await page.setViewportSize({ width: 1024, height: 700 });
   await saveScreenshot("name");
+  await page.keyboard.press("Escape");
+  await page.setViewportSize({ width: 760, height: 700 });
+  await saveScreenshot("narrow");
 });
 
 test("screenshots of the page's states, in test-results", async ({ startPeers, openEditor }) => {

@@ -1,4 +1,4 @@
-import { expect, test } from "../support/fixtures";
+import { DEMO_MANUAL, expect, test } from "../support/fixtures";
 import {
   createSection,
   editConcurrently,
@@ -73,4 +73,18 @@ test("keys reach the panels and the help, and focus returns", async ({
   await expect(page.getByRole("dialog")).toContainText("Alt+Shift+Right");
   await pressKeys(page, "Escape");
   await expect(page.getByRole("tree")).toBeFocused();
+});
+
+test("a half-screen window with an open panel shows every toolbar button and indicator", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(DEMO_MANUAL);
+  const page = await openEditor(peer, "Ada", await peer.findNodeId("Fuel injectors"));
+  await page.setViewportSize({ width: 680, height: 700 });
+  await openPanel(page, "History");
+  await expect(page.getByRole("button", { name: "Reference" })).toBeVisible();
+  for (const control of await page.locator(".page-toolbar button, .indicator").all()) {
+    await expect(control).toBeInViewport({ ratio: 0.99 });
+  }
 });
