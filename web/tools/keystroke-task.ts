@@ -16,7 +16,7 @@ const BURST_KEYS = [...BURST_TEXT].flatMap((key, index) =>
 );
 /** A fast typist: 120 words a minute, at uneven intervals. */
 const MIN_KEY_INTERVAL_MILLIS = 50;
-const MAX_KEY_INTERVAL_MILLIS = Number(process.env.KEEL_MAX_KEY_INTERVAL_MILLIS ?? 150);
+const MAX_KEY_INTERVAL_MILLIS = 150;
 
 /**
  * Runs in the page. Times each key from its event's timestamp to the first task after the frame
@@ -104,6 +104,7 @@ async function openStaticCopy(browser: Browser, page: Page): Promise<Page> {
   const body = await page.locator("body").innerHTML();
   const copy = await browser.newPage();
   await copy.setContent(`<!doctype html><style>${rules.join("")}</style><body>${body}`);
+  await copy.getByRole("treeitem", { selected: true }).scrollIntoViewIfNeeded();
   return copy;
 }
 

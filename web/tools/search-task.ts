@@ -6,6 +6,7 @@ import { getText } from "../tests/page/support";
 import { waitForConvergence } from "../tests/support/fixtures";
 import { printSummary, startLoad, submitBacklog, test } from "./measurement";
 
+const TARGET_MILLIS = 100;
 const OPEN_COUNT = 10;
 const QUERY_COUNT = 100;
 const BACKLOG_EDIT_COUNT = 60_000;
@@ -18,10 +19,30 @@ const QUERY_KINDS: Record<string, (words: string[]) => string> = {
   "two letters": (words) => words[2]!.slice(0, 1) + words[3]!.slice(-1),
 };
 
-/** Returns the time from the input event to the frame after the results were rendered. */
-function measureSearch(page: Page, query: string): Promise<number> {
+interface SearchSample {
+  /** From the input event to the first task after the frame with the results. */
+  totalMillis: number;
+  /** From sending the request to the first byte of the reply. */
+  peerMillis: number;
+}
+
+function printSearches(name: string, samples: SearchSample[]): void {
+  printSummary(
+    name,
+    samples.map(({ totalMillis }) => totalMillis),
+  );
+  printSummary(
+    "  in the peer",
+    samples.map(({ peerMillis }) => peerMillis),
+  );
+  const lateCount = samples.filter(({ totalMillis }) => totalMillis > TARGET_MILLIS).length;
+  console.log(`  over ${TARGET_MILLIS} ms: ${lateCount}`);
+}
+
+function measureSearch(page: Page, query: string): Promise<SearchSample> {
   return page.evaluate(async (text) => {
     const field = document.querySelector<HTMLInputElement>("#search-field")!;
+    performance.clearResourceTimings();
     const startMillis = performance.now();
     field.value = text;
     field.dispatchEvent(new Event("input", { bubbles: true }));
@@ -29,7 +50,12 @@ function measureSearch(page: Page, query: string): Promise<number> {
       await new Promise(requestAnimationFrame);
     }
     await new Promise((resolve) => setTimeout(resolve));
-    return performance.now() - startMillis;
+    const totalMillis = performance.now() - startMillis;
+    const requests = performance.getEntriesByType("resource") as PerformanceResourceTiming[];
+    const { requestStart, responseStart } = requests.findLast(({ name }) =>
+      name.includes("/search?"),
+    )!;
+    return { totalMillis, peerMillis: responseStart - requestStart };
   }, query);
 }
 
@@ -46,9 +72,10 @@ test("opening and search", async ({ largeManual, openEditor }) => {
   const candidates = paragraphs
     .map(({ id, text }) => ({ id, words: text.split(" ").filter((word) => word.length > 2) }))
     .filter(({ words }) => words.length >= 4);
-  const sources = Array.from({ length: QUERY_COUNT }, () => {
-    return candidates[Math.floor(Math.random() * candidates.length)]!;
-  });
+  const sources = Array.from(
+    { length: QUERY_COUNT },
+    (_, index) => candidates[Math.floor(((index + 0.5) * candidates.length) / QUERY_COUNT)]!,
+  );
   // A restart frees what the import and the join have used.
   await local.kill();
   await local.start();
@@ -57,19 +84,19 @@ test("opening and search", async ({ largeManual, openEditor }) => {
   await getText(page, getFirstCell(10_000)).waitFor();
   await printMemory("before");
   await page.locator("#search-field").focus();
-  printSummary("first search after the start", [await measureSearch(page, "absentqz")]);
+  printSearches("first search after the start", [await measureSearch(page, "absentqz")]);
   for (const [kind, createQuery] of Object.entries(QUERY_KINDS)) {
     const samples = [];
     for (const query of new Set(sources.map(({ words }) => createQuery(words)))) {
       samples.push(await measureSearch(page, query));
     }
-    printSummary(`search, ${kind}`, samples);
+    printSearches(`search, ${kind}`, samples);
     await printMemory("after these");
   }
   const rowSamples = [];
   for (let row = 100; row < 20_000; row += 400)
     rowSamples.push(await measureSearch(page, `PN-${row}`));
-  printSummary("search, part number in the table", rowSamples);
+  printSearches("search, part number in the table", rowSamples);
   await printMemory("after these");
   await page.close();
 
@@ -116,5 +143,5 @@ test("search during a catch-up", async ({ largeManual, openEditor }) => {
   while (performance.now() < endMillis)
     samples.push(await measureSearch(page, `qz${samples.length}`));
   await merged;
-  console.log(`search during and 1 s after a catch-up: ${samples.map(Math.round).join(", ")} ms`);
+  printSearches("search during and 1 s after a catch-up", samples);
 });
