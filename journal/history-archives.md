@@ -71,3 +71,35 @@ Edits to deleted nodes were 28% of a heavy shift's merge. A miss decompressed th
 segment, and released the block's pages with a system call. The keys are now stored uncompressed, pages are
 released after 128 reads or one second, and blocks are 8 KB. The segments grew by 6%. These three landed
 together, and their effect on that merge was not measured.
+
+## A node's history and a rare search
+
+The manual had 10,000,000 edits, 104 MB of memory area and a 492 MB edit archive. One process opened it read-only with the peer's
+JVM options, and built a page of 100 three times. Old and new builds alternated three times, at a load average of 15 to 30 on 32
+cores. Each cell is the median (worst) of those nine, cold ones included. Both builds listed the same items.
+
+| Page | Before | After |
+| --- | --- | --- |
+| History of a node with 106 versions | 0.26 s (0.51) | 0.05 s (0.25) |
+| History of a node with 3,330 versions | 2.9 s (4.0) | 0.72 s (0.87) |
+| Search with 5 results | 2.8 s (3.4) | 0.94 s (1.2) |
+| Search for a word that too few recent subtrees have | 2.8 s (3.1) | 1.1 s (1.2) |
+| Search for a Cyrillic word, with no result | 5.9 s (6.4) | 2.2 s (2.3) |
+| Search for a frequent word | 0.38 s (0.47) | 0.54 s (0.63) |
+| Search for `e` | 0.17 s (0.20) | 0.22 s (0.29) |
+
+**History.** The index named a 128 KB block, and every edit in it was decoded. It now names a 2 KB slice, for 1.2% more archive.
+Of what remains, 75% is decompressing one block for each version, 10% reading it and 8% the replay. Smaller blocks would cut that,
+but each has a list of its sites and compresses worse; they were not tried.
+
+**Search.** The steps were measured one after the other, on the query with 5 results, in single runs of three pages:
+
+| Step | Time |
+| --- | --- |
+| Scan each block's columns, without merging the tables or assembling records | 2.2 s, of which 40% was the walk of 1,010 subtrees |
+| Walk 40 subtrees, and go on only while one in ten matches | 1.6 s. The repeated listing is what frequent texts lose. |
+| Skip the check for joins in the archive, which has none; Horspool instead of the live search's 8-byte filter, which stops at most binary bytes | 0.9 s |
+
+Over five rare queries, 43% of the samples are now decompressing blocks and reading their headers, 5% copying and checking them,
+about 30% the filters, and 15% the listing and the walk. A filter of 4-grams in each block could skip most blocks. By estimate it needs 512 bytes
+a block, which is over a tenth of the memory area, and every merge of segments would compute it. It was not built.

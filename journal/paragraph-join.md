@@ -44,17 +44,38 @@ The copies had needed about 500 lines that followed an earlier edit into them. T
 | An undo restored a node between two paragraphs that the undo of a split had joined, which raised a conflict for a single author | A restore removes the join marker that it passes |
 | The memory area's listing differed between peers: it hid a joined node without *listed* children | It asks for all children |
 
+Joins were one operation in thirty of those tests. A second generator edits five paragraphs with mostly joins and splits, and
+writes each character only once. Every property test now also runs on it. The new property is that a character which nobody
+removed is visible or named by a conflict. The default seeds all passed; 20 to 60 times as many found these:
+
+| Failure | Fix |
+| --- | --- |
+| One engineer adds text to Q and joins it to P, while another deletes Q. The text left the manual without a conflict, because two deletions of a node count as one, and the join's marker had seen it. | Conflicts ignore the markers of joins if there is another |
+| The deleter of P had seen an earlier join of Q that a restore overrode. That counted as having seen a later join. | The markers that the deleter saw must alone join Q to the same target |
+| A node's history was empty. A split had redirected a join, and the replay waited for its first target. | The replay needs only the joined node's family |
+| A revert put text under a mark that had no character in that node | It removes marks from what it inserts |
+
+After them, 50,000 histories of up to 64 steps kept that property. Reading each user of deleted nodes found three that took a
+joined node for deleted content: the page of a deleted section and the export with `scope=all` repeated its text, and a retained
+section listed it as missing.
+
+Two people who join P and Q in opposite orders lose both from the manual until one restores either. That is a listed conflict.
+Keeping one visible would make a join decide liveness, which the proofs would have to follow.
+
 ## Cost
 
-One paragraph of 1,000 characters is split at a random offset and joined again N times. The times are means of one run on
-two busy cores, for reading the revision and replacing a character.
+One paragraph of 1,000 characters is split at a random offset and joined again N times. The times are for reading the revision
+and replacing a character: the range of the means of three runs, with the peer's JVM options, on a busy machine.
 
-| N | Scanning the family's entries for each segment | With `JoinIndex` |
-| --- | --- | --- |
-| 0 | 28 µs | 27 µs |
-| 10 | 62 µs | 59 µs |
-| 100 | 422 µs | 261 µs |
-| 1,000 | 19,694 µs | 1,388 µs |
+| N | Time |
+| --- | --- |
+| 0 | 32 to 35 µs |
+| 10 | 120 to 129 µs |
+| 100 | 0.74 to 0.84 ms |
+| 1,000 | 4.4 to 8.9 ms |
+
+The first version scanned the family's entries for each segment, where `JoinIndex` now does it once. It did not finish that
+program in 100 s, in any of three runs.
 
 A joined node's record is never archived. Archiving it with its host would need a rewrite of a whole chain whenever a
 concurrent join changes that host; a missed case would make visible text unreadable on a new peer. The editor deletes an

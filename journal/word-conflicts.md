@@ -38,6 +38,21 @@ current neighbours only. If those had changed, the listed side read "s7et" where
 The same scenarios found that undoing the winning side of a label conflict erased the other side's
 label too, and that removing part of a mark that two peers had both added left doubled marks.
 
+## Words in pieces
+
+Two cases still gave a number that nobody wrote, with no conflict. `1 500`, changed to `2 500` and to `1 200`, became `2 200`.
+And after Enter and Backspace inside `50`, its digits were in two key ranges, which were two words.
+
+| Option | Verdict |
+| --- | --- |
+| One entry over both ranges | Keys of two families have no order, so it covers only a reverted split. The join would also have to write an entry, which collides with any concurrent edit of the two words beside it. |
+| A space between digits is no separator | Whether it is one then depends on text that is being typed, in every function that finds a word. |
+| **An edit also writes an unchanged entry on each other piece** | Chosen; the only one built. Concurrent changes then collide in a piece, by the existing rule. |
+
+The pieces' conflicts are shown and dismissed as one. The three properties now also run after six reverted splits. That found a
+word that was erased and retyped at the edge of a range: it landed in the other range, and a side read `set73` for `set7`. Typing
+now returns to the range with the erased word. A splice in plain text took 25 to 40 µs before and 32 to 35 µs after (three runs each).
+
 ## Left as it is
 
 Typing a new word in front of an undisputed one leaves an entry on both, so a concurrent change of

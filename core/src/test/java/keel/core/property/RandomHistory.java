@@ -30,7 +30,7 @@ final class RandomHistory {
   /** Null if the history draws from {@link #operations}. */
   private final ParagraphOperations paragraphs;
 
-  private RandomHistory(long seed, boolean editsParagraphs) {
+  RandomHistory(long seed, boolean editsParagraphs) {
     random = new Random(Hashes.mix(seed));
     operations = new RandomOperations(random);
     paragraphs = editsParagraphs ? new ParagraphOperations(operations) : null;

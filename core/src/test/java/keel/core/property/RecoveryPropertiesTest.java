@@ -65,17 +65,23 @@ class RecoveryPropertiesTest {
 
   @Test
   void versionsMatchTheDocumentAfterEachEditAndCanBeBroughtBack() {
-    RandomHistory.forEachSeed(
-        100,
-        history -> {
-          history.runSteps(70);
-          history.synchronizeAll();
-          Replica replica = history.replicas.getFirst();
-          List<NodeView> nodes = Dumps.listAllNodes(replica.document);
-          for (int count = 0; count < 5; count++) {
-            checkVersions(history, replica, nodes.get(history.random.nextInt(nodes.size())).id());
-          }
-        });
+    RandomHistory.forEachSeed(100, RecoveryPropertiesTest::checkSomeHistories);
+  }
+
+  /** In this history a split redirects a join, so the state no longer names its first target. */
+  @Test
+  void versionsContinueAfterARedirectedJoin() {
+    checkSomeHistories(new RandomHistory(269, true));
+  }
+
+  private static void checkSomeHistories(RandomHistory history) {
+    history.runSteps(70);
+    history.synchronizeAll();
+    Replica replica = history.replicas.getFirst();
+    List<NodeView> nodes = Dumps.listAllNodes(replica.document);
+    for (int count = 0; count < 5; count++) {
+      checkVersions(history, replica, nodes.get(history.random.nextInt(nodes.size())).id());
+    }
   }
 
   @Test
