@@ -80,6 +80,6 @@ case that its load lacks.
 | A search did not ignore Vietnamese and polytonic Greek accents. | A naive search with its own folding. The earlier comparison shared the product's. |
 | A delete that raced with two joins hid a paragraph without a conflict: the joiner's marker counted as a deleter who had seen it. | Random histories that require a conflict for each hidden character that nobody deleted: 156 of 40,000 failed. |
 
-Two rare cases remain. In 4 of 150,000 such histories, text still goes to the memory area without a
+Two rare cases remained, and were [fixed later](paragraph-join.md#what-the-random-tests-found). In 4 of 150,000 such histories, text still went to the memory area without a
 conflict; in the three that were read, two engineers had deleted the same paragraph. In 4 of 40,000
 histories with many splits and joins, one conflict was listed twice.

@@ -59,6 +59,15 @@ After them, 50,000 histories of up to 64 steps kept that property. Reading each 
 joined node for deleted content: the page of a deleted section and the export with `scope=all` repeated its text, and a retained
 section listed it as missing.
 
+The [checker's histories](checker-design.md) found three more. Their counts were not measured again; the first two have
+scenario tests, and the third is a property.
+
+| Failure | Fix |
+| --- | --- |
+| Two deleters of P had each seen one join of the chain R, Q, P, so R was hidden without a conflict | One deleter must have seen all joins |
+| The tail of a split survived without a conflict if the deleter had split or joined that text, because the split marker was on another node | A deletion's context covers the boundaries that end its ranges, and an uncovered one is a conflict |
+| One conflict was listed twice | A collision is listed once, also if the parts of its word are not adjacent |
+
 Two people who join P and Q in opposite orders lose both from the manual until one restores either. That is a listed conflict.
 Keeping one visible would make a join decide liveness, which the proofs would have to follow.
 

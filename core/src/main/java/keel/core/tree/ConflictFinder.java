@@ -3,9 +3,11 @@ package keel.core.tree;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import keel.core.Conflict;
 import keel.core.Hashes;
@@ -172,6 +174,7 @@ public final class ConflictFinder {
   private void addTextConflicts() {
     int offset = 0;
     List<Conflict.Side> previousSides = List.of();
+    Set<List<Conflict.Side>> listedSides = new HashSet<>();
     for (NodeText.Segment segment : text.segments()) {
       TextSlice slice = segment.slice();
       for (WordConflicts.Collision collision : WordConflicts.findCollisions(slice, sites)) {
@@ -179,6 +182,9 @@ public final class ConflictFinder {
           continue;
         }
         List<Conflict.Side> sides = createWordSides(collision, sites);
+        if (!sides.equals(previousSides) && !listedSides.add(sides)) {
+          continue;
+        }
         // A word that was split and joined again collides in both segments.
         int from =
             sides.equals(previousSides)
@@ -226,6 +232,14 @@ public final class ConflictFinder {
       }
       wasMoved |= missedMove;
       wasDeleted |= missedDelete;
+    }
+    for (Entry.Boundary boundary : JoinConflicts.findUnseenBoundaries(nodes, text)) {
+      Id tail = sites.unpack(boundary.member());
+      if (sides.stream().noneMatch(side -> tail.equals(side.target()))) {
+        sides.add(
+            new Conflict.Side(Conflict.Action.SPLIT, sites.unpack(boundary.id()), null, tail));
+      }
+      wasDeleted = true;
     }
     if (wasMoved) {
       sides.addAll(createMoveSides(List.of((Entry.Placement) first)));
@@ -331,11 +345,10 @@ public final class ConflictFinder {
     }
     LongArrayList ids =
         Deletions.findLateEdits(node, text.segments().getFirst().slice().getText(), deletion);
-    Joins joins = new Joins(nodes);
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       Deletions.addLateText(segment.slice().getText(), deletion, ids);
-      JoinConflicts.addUnseenJoins(joins, segment.member(), deletion, ids);
     }
+    ids.addAll(JoinConflicts.findUnseenJoins(nodes, text, deletion));
     return ids;
   }
 

@@ -21,10 +21,17 @@ final class DeleteContext {
   /** The highest of the latest ids that have one site; {@link #counters} may lack it. */
   private long latestId = PackedIds.NONE;
 
-  /** Also covers the nodes that are joined to the node of {@code text}. */
-  void addNode(NodeText text) {
+  /**
+   * Also covers the nodes that are joined to the node of {@code text}, and the boundaries that end
+   * its ranges.
+   */
+  void addNode(NodeText text, SiteTable sites) {
     for (NodeText.Segment segment : text.segments()) {
       addMember(segment.member(), segment.slice().family().text);
+      Entry.Boundary end = segment.slice().findEndBoundary(sites);
+      if (end != null) {
+        addId(end.id());
+      }
     }
   }
 

@@ -2,10 +2,13 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import keel.core.Conflict;
+import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -15,7 +18,8 @@ import keel.core.state.SiteTable;
 
 /**
  * Finds the joins that put text where another author did not expect it: the node was also joined to
- * another target, the target was moved, or a sibling was placed between the two.
+ * another target, the target was moved, or a sibling was placed between the two. Also finds the
+ * joins and splits that a deleter did not see.
  */
 final class JoinConflicts {
   private final NodeSource nodes;
@@ -48,10 +52,33 @@ final class JoinConflicts {
   }
 
   /**
+   * Returns the delete markers of the joins in {@code text} that the best-informed author of {@code
+   * deletion} did not see. Two deleters who each saw a part of a chain did not see its end as
+   * joined.
+   */
+  static LongArrayList findUnseenJoins(NodeSource nodes, NodeText text, Node deletion) {
+    Joins resolver = new Joins(nodes);
+    List<Entry> markers = deletion.getList(EntryKind.DELETE);
+    List<LongArrayList> idsByDeleter = new ArrayList<>();
+    for (Entry marker : markers) {
+      Node single = deletion.copy();
+      markers.stream()
+          .filter(other -> other.id() != marker.id())
+          .forEach(other -> single.removeEntry(single.findEntry(other.id())));
+      LongArrayList ids = new LongArrayList();
+      text.listJoinedSegments()
+          .forEach(segment -> addUnseenJoins(resolver, segment.member(), single, ids));
+      idsByDeleter.add(ids);
+    }
+    return Collections.min(idsByDeleter, Comparator.comparingInt(LongArrayList::size));
+  }
+
+  /**
    * Adds to {@code ids} the delete markers of the joined {@code member} that the author of {@code
    * deletion} did not see, unless a marker that they saw joins it in the same way.
    */
-  static void addUnseenJoins(Joins resolver, Node member, Node deletion, LongArrayList ids) {
+  private static void addUnseenJoins(
+      Joins resolver, Node member, Node deletion, LongArrayList ids) {
     List<Entry.Join> joins = resolver.listCandidates(member);
     Node seen = member.copy();
     LongArrayList unseenIds = new LongArrayList();
@@ -65,6 +92,29 @@ final class JoinConflicts {
     if (seenJoins.isEmpty() || !Joins.hasSameTarget(seenJoins.getLast(), joins.getLast())) {
       ids.addAll(unseenIds);
     }
+  }
+
+  /**
+   * Returns the boundaries that keep visible a part of the text that the node's deleter saw. Their
+   * split markers are on another node if the deleter had joined or split that text.
+   */
+  static List<Entry.Boundary> findUnseenBoundaries(NodeSource nodes, NodeText text) {
+    Node node = text.getNode();
+    if (node.state != NodeState.DELETED || !node.hasKind(EntryKind.DELETE)) {
+      return List.of();
+    }
+    Node deletion = Joins.excludeJoinDeletions(nodes, node);
+    int seenCount = findUnseenJoins(nodes, text, deletion).isEmpty() ? text.segments().size() : 1;
+    List<Entry.Boundary> boundaries = new ArrayList<>();
+    for (NodeText.Segment segment : text.segments().subList(0, seenCount)) {
+      Entry.Boundary end = segment.slice().findEndBoundary(nodes.sites);
+      if (end != null
+          && !Deletions.covers(deletion, end.id())
+          && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
+        boundaries.add(end);
+      }
+    }
+    return boundaries;
   }
 
   private void addCompetingJoins(Node member) {

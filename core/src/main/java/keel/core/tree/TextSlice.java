@@ -15,6 +15,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a family's text that belongs to one member, as indexes into the family's text. */
 public record TextSlice(Node family, KeyRange range, int start, int end) {
@@ -35,6 +36,17 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
       members.add(boundary.member());
     }
     return members;
+  }
+
+  /** Returns null for the last range of the family. */
+  Entry.@Nullable Boundary findEndBoundary(SiteTable sites) {
+    int[] upper = range.upper();
+    if (upper == null) {
+      return null;
+    }
+    List<Entry.Boundary> boundaries = family.getList(EntryKind.TEXT_BOUNDARY);
+    return boundaries.get(
+        KeyRange.countBoundariesBefore(boundaries, EntryKind.TEXT_BOUNDARY, upper, sites));
   }
 
   public int length() {

@@ -58,7 +58,7 @@ final class UncachedSubtrees {
         if (isParentPrepared) {
           pendingNodeSink.accept(node);
         }
-        context.addNode(NodeText.of(nodes, node));
+        context.addNode(NodeText.of(nodes, node), nodes.sites);
         ChildLists.pushChildren(node, ids);
       }
     }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
@@ -80,6 +81,22 @@ class JoinedTextPropertiesTest {
   }
 
   @Test
+  void sequentialEditsGiveNoSplitConflict() {
+    RandomHistory.forEachParagraphSeed(
+        100,
+        history -> {
+          for (int step = 0; step < 50; step++) {
+            Replica replica = history.operations.pickElement(history.replicas);
+            history.editRandomly(replica);
+            history.synchronizeAll();
+            assertThat(replica.document.listConflicts())
+                .extracting(Conflict::kind)
+                .doesNotContain(Conflict.Kind.CONCURRENT_SPLIT);
+          }
+        });
+  }
+
+  @Test
   void peerWithoutTheMemoryAreaShowsAndEditsJoinedText() {
     RandomHistory.forEachParagraphSeed(
         200,
@@ -118,6 +135,7 @@ class JoinedTextPropertiesTest {
     List<NodeView> nodes = Dumps.listAllNodes(document);
     List<Character> visible = listVisible(nodes);
     assertThat(visible).doesNotHaveDuplicates();
+    assertThat(document.listConflicts()).extracting(Conflict::id).doesNotHaveDuplicates();
     MemoryArea area = document.createSnapshot().getMemoryArea();
     TextComposition composition = new TextComposition(new CachingView(document));
     for (NodeView node : nodes) {

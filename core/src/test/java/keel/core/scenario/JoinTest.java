@@ -185,6 +185,36 @@ class JoinTest {
   }
 
   @Test
+  void tailThatSurvivesADeletionAfterAJoinOrSplitIsAConflict() {
+    Consumer<Peer> split = peer -> peer.splitText("q", "Nm", "y");
+    Scenario.parseTree(TREE)
+        .editOffline(JOIN.andThen(peer -> peer.deleteNode("p")))
+        .editOffline(split)
+        .assertConvergesTo("P(y'Nm. ' r'Close it.')")
+        .assertConflicts("concurrent_split:p");
+    Scenario.parseTree(TREE)
+        .editOffline(
+            peer -> {
+              peer.splitText("q", "50", "x");
+              peer.deleteNode("x");
+            })
+        .editOffline(split)
+        .assertConvergesTo("P(p'Open it. ' q'Set ' y'Nm. ' r'Close it.')")
+        .assertConflicts("concurrent_split:x");
+  }
+
+  @Test
+  void twoDeletersWhoEachSawOneJoinOfAChainDidNotSeeItsEnd() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    peers.getFirst().joinText("r", "q");
+    peers.getFirst().replaceText("p", "Open", "Vent");
+    JOIN.accept(peers.getLast());
+    peers.forEach(peer -> peer.deleteNode("p"));
+    Peer.synchronize(peers);
+    assertThat(peers.getFirst().describeConflicts()).containsExactly("edited_while_deleted:p");
+  }
+
+  @Test
   void movedParagraphIsNotJoined() {
     joinAgainst(peer -> peer.moveNode("q", "P", 3))
         .assertConvergesTo("P(p'Open it. ' r'Close it.' q'Set 50 Nm. ')")
