@@ -63,3 +63,26 @@ In 20,000 rows of 4 columns, every command read all cells, and most pinned all 8
   rows that spans join to its own.
 - Hiding a deleted column's entries without deleting them would make that command one operation. It was rejected, because
   search and the JSON export would still show them.
+
+## Deleting a column
+
+Deleting a column pinned every entry of the table. In a row without spans only two need it: the deleted entry, which must
+find its column when it is restored, and the next one, from which the rest count. Planning a slice, applying it and its
+`fsync` also ran in turn, in edits that were half full.
+
+One fresh peer with the `long_table` manual gets `POST /tables/{id}/edits`, and an undo after each command. Another client
+saves every 5 ms. All share three cores at a load average of 20 to 30. Seconds, in three alternating runs:
+
+| State | Column 1, cold | Column 1 again | Then column 3 |
+| --- | --- | --- | --- |
+| All entries pinned (`c99376b`) | 2.50, 2.55, 2.55 | 1.32, 1.27, 1.45 | 1.14, 1.00, 0.88 |
+| Two pins a row, each entry decoded once (`7333345`) | 1.52, 1.53, 1.72 | 0.63, 0.68, 1.06 | 1.55, 1.56, 1.78 |
+| Full edits, planned while the previous ones are saved (`abce98d`) | 0.92, 1.21, 1.35 | 0.79, 1.02, 0.82 | 1.29, 1.05, 0.95 |
+
+Fewer pins make the first command faster and a later one on another column slower, as it now writes its own. The repeated
+command writes no pins, so the last change cannot help it. An undo takes 0.2 to 0.6 s. The other client's saves have a median
+of 2 to 4 ms, and a worst case of 20 to 123 ms.
+
+The command reads 100,000 nodes and makes up to 60,000 operations, so it stays linear in the rows. In a profile of those three
+commands and their undos before the last change, the event loop had 40% of the CPU time, planning 24%, syncing 10%, the collector
+10%, the compiler 8% and checkpoints 8%. Only hiding the entries, rejected above, would make it constant.

@@ -88,19 +88,60 @@ A profile of the peers showed the same costs as in one process. The rest of that
 queueing and the shared disk are suspects. Checkpoints, which still rewrite every record of the part,
 took as much CPU time as the edits.
 
-**The target is missed by a factor of ten or more.** A node costs about 0.9 µs: 28% reading its record
-from the table, 37% decoding it, and the rest hash tables and the tree hash. Reading alone would take 13
-ms, so no design that reads each record reaches 5 ms. These options were rejected on paper:
+At that point the target was missed by a factor of ten. A node cost about 0.9 µs: 28% reading its record
+from the table, 37% decoding it, and the rest hash tables and the tree hash. We concluded that reading alone
+must take 13 ms, which the next section shows to be wrong. These options were rejected on paper:
 
 | option | why not |
 | --- | --- |
 | Derive liveness from the ancestors | The node count and the tree hash need sums over subtrees. A remote delete must find the moves and edits that its context lacks, which needs a version vector for each subtree, updated up to the root by every keystroke. |
 | Use the whole version as the context of a large delete | It saves only the author's walk, and only while there are far fewer sites than nodes. There is a new site at each restart. |
 | Cache a summary of each chapter's subtree | Repeated deletes would be fast, but the first is not, and any keystroke in the chapter invalidates it. It would help the benchmark only. |
-| Parse unedited leaves without creating a node | About twice as fast by the profile, with a second parser of the record format, and only for nodes without attributes or marks. |
 
-What could reach the target is a walk of a snapshot on a worker thread, which the edit thread then
-checks against the nodes changed since. The delete would be no faster, but other saves would not wait.
+## Walking without nodes
+
+The walk now reads a `NodeOutline` in place, from a checked copy of the table's current block. It creates no node and
+searches no table for most records. Each cell is the range of the remote medians of three alternating runs of `tree.sh`.
+
+| commit, change | 50,000 nodes: first delete or restore, ms | repeated | racing with a move |
+| --- | --- | --- | --- |
+| `c99376b`, before | 27 to 45 | 23 to 37 | 55 to 79 |
+| `2e4a0e2`, outlines and the block cursor | 10 to 16 | 9 to 16 | 20 to 30 |
+| `ea0550f`, with the changes of the next sections | 8 to 17 | 8 to 16 | 16 to 32 |
+
+`6e0399f` also counts a change of state as 1/32 of a changed record, so that one delete no longer forces a checkpoint on
+every peer, and `b5af29b` leaves out of a checkpoint the records whose delete was undone. Those two were not isolated.
+Two real peers and the driver on three cores, alternately with seeds 1 to 3, and 100 edits a run:
+
+    bin/keel-bench run usual --peers 2 --shape large_parts --mix large_subtrees --rate 5 --seconds 20 --warmup-seconds 4
+
+| | `c99376b` | `2c21583` |
+| --- | --- | --- |
+| Save p99, ms | 110, 220, 93 | 32, 74, 30 |
+| Worst save, ms | 410, 257, 98 | 32, 197, 32 |
+| CPU of a peer, % | 28, 38, 37 | 7.6, 9.0, 7.3 |
+
+**The save target of 5 ms is still missed for such a part.** A node costs 0.17 to 0.33 µs, by the neighbours' load, so
+5 ms cover 15,000 to 30,000 nodes. A chapter has about 1,000. A CPU profile of the walks has no dominant part:
+
+| share | work for each node |
+| --- | --- |
+| 35% | parsing the outline |
+| 22% | lookups in the node cache, the changed records and the overlays |
+| 12% | finding the record, and copying and checking its block |
+| 12% | the new state and the tree hash |
+| 6% | comparing its ids with the delete's context |
+| 13% | the stack, and the nodes that are cached |
+
+Without any parsing the walk would still take 5 to 11 ms. What could meet the target for *other* saves is a walk of a
+snapshot on a worker, which the edit thread then checks against the nodes changed since. It was not built: it needs a
+second path through local edits, remote edits and rollback, and the delete itself would be no faster.
+
+A table whose rows were reordered defeats the cursor. Since `dd72996` a walk sorts a child list of more than 512 ids.
+A racing delete of 20,000 shuffled rows (84,000 nodes, the JVM's first large delete) went from 128 to 141 ms to 72 to 110 ms.
+
+The walk for a delete's context at first cleared the pins below a node that was already deleted, so a checkpoint could
+archive records that a joiner needs. `1e82897` fixed that, and `UncachedNodePropertiesTest` now deletes after merges too.
 
 ## Long child lists
 
@@ -120,6 +161,76 @@ parents have about ten children and a merge decodes thousands of them.
 The p99 without a listener fell from 1 to 2 ms to under 0.1 ms, as the copies caused collections.
 Chunks alone made the executed form slower, since it read the whole list three times.
 
-Two costs remain linear in the rows. The executed form of an edit that places several nodes copies the
-list. Choosing a longer key beside the author's own scans the siblings' keys; it used to load every
-sibling, and now reads each at most once while the parent is cached.
+Five more costs were linear in the rows. The last three appeared only when `TreeBenchmark` got cases for tables in a
+conflict and for splits. Remote medians in 20,000 rows, as ranges of three alternating runs:
+
+| edit | before | after | change |
+| --- | --- | --- | --- |
+| Move 4 rows, with a listener | 1.0 to 1.1 ms | 67 to 85 µs | `b5af29b`: the client's list is kept as a difference, not a copy. |
+| Delete a row of a retained table, with a listener | 20 to 25 ms | 0.4 to 0.7 ms, then 28 to 40 µs | `2e4a0e2`: the search for a visible row starts at the last one found. Then the next change. |
+| Move a row in a retained table, with a listener | 13 to 18 ms | 86 to 169 µs | `ea0550f`: a cached retained node keeps a superset of its visible children. |
+| Insert a row in a deleted table under a retained parent | 19 to 25 ms | 16 to 17 µs | `ea0550f`: ancestors are listed again only if a node escapes their deletion. Before, each insert listed the table and walked it to unlist it. |
+| Split after the first row | 80 to 171 ms | 10 to 11 ms | `ea0550f`: ids are copied, and rows are loaded only for a listener, which needs a move for each. |
+
+`b5af29b` also limits the choice of a key to 128 siblings on each side; that was not timed by itself.
+
+Two bugs came out of this work:
+
+- The first version stopped listing ancestors at a live one. Within a batch that node can be pending under a deleted one,
+  which then stayed out of the manual although it was retained. Thousands of random histories missed it; the simulator found it in
+  one of 300 seeds. `TreeMergeTest` has the case.
+- An older one: when one edit moved rows out of a long table and retained it, the search for their indexes loaded siblings,
+  whose deletion was then missing from the executed form. `LongChildListTest` has the case.
+
+## Resolution in a bulk merge: what is left
+
+CPU profiles of `Document.integrate`, warm, in batches of 200:
+
+| share of the merge | typing trace | moves trace | 300,000 edits of a heavy shift |
+| --- | --- | --- | --- |
+| Cycles, and removal from the old parent | 8% | 16% | 5% |
+| Insertion into the child list | 6% | 4% | 12% |
+| Liveness and pins | 14% | 1% | 15% |
+| All of resolution | 29% | 21% | 32% |
+
+The largest single item of the heavy shift, 8%, was reading the keys of siblings, as a parent's record stores only initial
+keys. The search now moves its probe to a nearby key that is known (`dd72996`). Those reads fell from 47,344 to 34,373, and
+the merge's CPU time by 4% (1,183, 1,103, 1,218 to 1,138, 1,048, 1,172 ms). Storing all keys in the parent would remove the
+rest, but would enlarge a join, which already misses its target.
+
+As a control, resolution was replaced by taking each node's first candidate, which gives a wrong tree. Medians of nine
+merges of 60,000 edits, in three alternating runs:
+
+| ms | with resolution | without |
+| --- | --- | --- |
+| Typing | 253, 214, 218 | 153, 118, 143 |
+| Moves | 288, 376, 437 | 271, 325, 311 |
+
+So no resolver brings either merge to its target of 100 ms. Of a move, 71% is decoding its steps, loading their nodes and
+applying them; see [merge-speed.md](merge-speed.md).
+
+## What an edit's cost depends on
+
+`tree.sh` also edits a table in which each past site has inserted and deleted a row. Medians in µs with a listener, local and
+remote, one run each:
+
+| past sites | move | insert or delete | delete or restore 41 nodes | split or its undo, after 3,000 splits |
+| --- | --- | --- | --- | --- |
+| 10 | 7.6, 4.5 | 7.3, 5.6 | 64, 60 | 26, 22 |
+| 100,000 | 8.1, 4.7 | 8.3, 6.2 | 61, 58 | 27, 19 |
+
+These costs are not constant:
+
+- A delete or restore is linear in its subtree. So is the edit that retains a deleted node, or ends that.
+- A split is linear in the node's children.
+- The first listing of a retained node after it is loaded reads the state of each child.
+- A node's record keeps a boundary for each split, so loading and saving it is linear in its own splits and children.
+
+On two real peers, with the driver on the same three cores, `laptop --shape long_table --bulk-rate 6000` healed in 1,084, 774
+and 917 ms at `c99376b`, and in 804, 642 and 672 ms at `2c21583`. That includes every change to the merge in between. Saves
+during the heal had a p99 of 38 to 48 ms before and 31 to 38 ms after. An earlier run's 424 ms did not recur at either commit,
+so its cause is unknown.
+
+In profiles of `long_table`, `deep_nesting`, `one_paragraph` and 4,000,000 nodes, building the local edits took at most 18% of the
+event loop; most of the rest was HTTP and the log. The worst saves of 90 to 160 ms in and just after those heals are
+as long as the full collections in the same runs' logs, which took 25 to 215 ms. One run at a load average of 110 had 286 ms.

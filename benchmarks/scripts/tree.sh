@@ -15,7 +15,7 @@ find_jdk
 
 mkdir "$1"
 for listener in false true; do
-  for workload in table:20000 nesting:200 parts:50000; do
+  for workload in table:20000 deleted-table:20000 nesting:200 parts:50000 sites:10 sites:100000; do
     echo "$workload, listener=$listener"
     "$JAVA_HOME/bin/java" "@$checkout/cli/src/main/launcher/jvm.options" "-Dlistener=$listener" \
       -cp "$checkout/benchmarks/target/classes:$checkout/benchmarks/target/driver/*" \

@@ -61,8 +61,9 @@ function listAllowedCores() {
 function saveResults(name, reportFile) {
   const { setup, result, scenarios } = readReport(reportFile);
   const csvFile = resolve(checkout, "benchmarks/results/workloads.csv");
-  const lines = readFileSync(csvFile, "utf8").trimEnd().split("\n");
-  const rows = lines.filter((line) => line.split(",")[1] !== name);
+  const [header, ...oldRows] = readFileSync(csvFile, "utf8").trimEnd().split("\n");
+  const otherNames = knownNames.filter((other) => other !== name);
+  const rows = [header, ...oldRows.filter((row) => otherNames.includes(row.split(",")[1]))];
   for (const [scenario, report] of scenarios) {
     const phase = findMeasuredPhase(report);
     const figures = [
@@ -77,7 +78,7 @@ function saveResults(name, reportFile) {
     const exportsChecked = result === "passed" ? "yes" : "no";
     rows.push([version, name, scenario, setup.peers, setup.driverCores, ...figures, exportsChecked].join(","));
     const { phases, lastVerification, ...samples } = report;
-    const values = Object.entries(samples).map(([key, figure]) => [key, figure.all ?? figure]);
+    const values = Object.entries(samples).map(([key, figure]) => [key, figure?.all ?? figure]);
     console.log(name, scenario, JSON.stringify({ ...Object.fromEntries(values), ...phase }));
   }
   writeFileSync(csvFile, `${rows.join("\n")}\n`);
