@@ -313,7 +313,9 @@ public final class ConflictFinder {
       return;
     }
     Node[] reaching = Deletions.findReaching(nodes, node);
-    Node deletion = Joins.excludeJoinDeletions(nodes, reaching[reaching.length - 1]);
+    Node innermost = reaching[reaching.length - 1];
+    // Below the deleted node, all markers must count, as they do for Node.mayHaveLateEdit.
+    Node deletion = innermost.id == node.id ? Joins.excludeJoinDeletions(nodes, node) : innermost;
     if (deletion.id != node.id
         && !Deletions.covers(deletion, node.id)
         && !Deletions.covers(deletion, Objects.requireNonNull(nodes.getParent(node)).id)) {

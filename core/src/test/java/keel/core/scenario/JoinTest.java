@@ -160,6 +160,26 @@ class JoinTest {
   }
 
   @Test
+  void conflictsBelowAJoinedAndDeletedNodeDoNotDependOnTheOrderOfDelivery() {
+    Scenario.parseTree("P(p'Open it. ' q(c'Wait.'))")
+        .editOffline(
+            peer -> {
+              peer.spliceText("c", 0, 0, "Then: ");
+              peer.moveNode("c", "p", 0);
+              peer.relabelNode("q", "Step");
+              peer.joinText("q", "p");
+            })
+        .editOffline(
+            peer -> {
+              peer.relabelNode("p", "first");
+              peer.relabelNode("p", "second"); // So the move is later than that of the join.
+              peer.moveNode("c", "q", 0);
+              peer.deleteNode("q");
+            })
+        .assertConflicts("concurrent_move:c", "edited_while_deleted:q");
+  }
+
+  @Test
   void deletionOfTheTargetIsAConflictAndARestoreShowsBothTexts() {
     joinAgainst(peer -> peer.deleteNode("p"))
         .assertConvergesTo("P(r'Close it.')")
