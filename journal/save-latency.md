@@ -67,6 +67,20 @@ to 1.8 ms, leave its p99, and cost a fifth more heal time, which is the more imp
 The first control without collections had a p99 of 241 to 380 ms: the growth of the code cache triggers a full collection.
 It needs `-XX:SweeperThreshold=90`. With the default heap, no such collection was seen.
 
+The 1.5 s after a heal are worse than the heal: their p99 was 106 and 111 ms, and 6.7 ms with the large young generation.
+That is the postponed full collection, which keeps the resident memory small (`jvm-memory.md`).
+
+## At higher rates
+
+`benchmarks/scripts/steady.sh DIRECTORY 4`, twice. Two peers edit, and all four share four cores with the driver.
+
+| Edits a second | 1,000 | 2,000 | 4,000 | 8,000 |
+| --- | --- | --- | --- | --- |
+| Save p99, ms | 8.3, 15 | 23, 20 | 66, 73 | 301, 140 |
+| Visibility p99, ms | 22, 27 | 28, 25 | 74, 56 | 223, 105 |
+
+The control's p99 after the first column was 2.8 and 371 ms, so the shared disk decides much of the first row.
+
 ## Not kept
 
 The log grows by 256 KB of zeros, and the next `fsync` writes them. That costs 0.4 to 0.7 ms
