@@ -152,7 +152,7 @@ The product's ahead-of-time cache did not shorten a cold merge: 309 to 587 ms ag
 ### What still grows
 
 The long typing merge takes 13.0 times as long as the short one (11.2 to 14.1 in eight rounds that alternate in one JVM, without
-collections), and 14 to 16 times in separate JVMs. The merge of moves takes 8 to 12 times as long.
+collections). In separate JVMs, a minute apart, six runs gave 11 to 22 times with a median of 15, and 7 to 12 times for the moves.
 
 | typing, until visible | 60,000 edits | 600,000 edits | ratio |
 | --- | --- | --- | --- |
