@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
     description = "Compares join, restart and memory of a manual with those of a new import of it.",
     showDefaultValues = true)
 final class AgingCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A data directory, which is not changed.")
+  @Parameters(paramLabel = "DIR", description = "A stopped peer's data, which is not changed.")
   Path agedDirectory = Path.of("");
 
   @Option(names = "--repeats", description = "Rounds on each manual.")

@@ -1,7 +1,9 @@
 package keel.benchmarks.driver;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import keel.testkit.network.PeerAddresses;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.Json;
@@ -34,15 +37,17 @@ final class AgingSubject implements AutoCloseable {
   private static final int USUAL_EDIT_COUNT = 4000;
   private static final int BULK_EDIT_COUNT = 50_000;
 
+  /** A copy needs an identity of its own, and must not contact the peers that the source knew. */
+  private static final Set<String> DEVICE_FILE_NAMES =
+      Set.of("device.key", "endpoint.json", "last-run", "peers");
+
   final Map<String, List<Double>> samples = new LinkedHashMap<>();
-  private final Launcher launcher;
   private final LocalPeers peers;
   private final EditLedger ledger = new EditLedger(2);
   private @Nullable Cluster cluster;
   private @Nullable LoadDriver load;
 
   AgingSubject(Launcher launcher, Path directory, int port) {
-    this.launcher = launcher;
     peers = new LocalPeers(launcher, "", directory, new PeerAddresses(port), false);
   }
 
@@ -53,10 +58,7 @@ final class AgingSubject implements AutoCloseable {
   /** Starts two copies of {@code source}. */
   void startCopies(Path source) throws Exception {
     for (int peer : List.of(EDITOR, RECEIVER)) {
-      Path copy = peers.getDataDirectory(peer);
-      launcher.runCommand("backup", "--data", source, "--to", copy).requireSuccess();
-      // The copies must not contact the peers that the source knew.
-      Files.deleteIfExists(copy.resolve("peers"));
+      copyManual(source, peers.getDataDirectory(peer));
     }
     Endpoint editor = peers.restartPeer(EDITOR);
     cluster =
@@ -65,6 +67,18 @@ final class AgingSubject implements AutoCloseable {
       load = new LoadDriver(cluster, new EditGenerator(new ManualModel(export, 1), 1), ledger);
     }
     restartEditor();
+  }
+
+  /** Does not use {@code keel backup}, whose verification reads the whole history. */
+  private static void copyManual(Path source, Path target) throws IOException {
+    Files.createDirectories(target);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(source)) {
+      for (Path file : files) {
+        if (!DEVICE_FILE_NAMES.contains(file.getFileName().toString())) {
+          Files.copy(file, target.resolve(file.getFileName()));
+        }
+      }
+    }
   }
 
   /**
