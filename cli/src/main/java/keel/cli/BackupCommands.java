@@ -33,6 +33,7 @@ final class BackupCommands {
 
     @Override
     public Integer call() {
+      OldGenerationCollector.startThreadForBulkWork();
       return copyManual(data.directory, backupDirectory);
     }
   }
@@ -57,6 +58,7 @@ final class BackupCommands {
 
     @Override
     public Integer call() {
+      OldGenerationCollector.startThreadForBulkWork();
       return copyManual(backupDirectory, data.directory);
     }
   }

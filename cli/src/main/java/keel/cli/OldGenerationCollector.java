@@ -20,6 +20,11 @@ final class OldGenerationCollector {
     Thread.ofPlatform().name("keel-heap").daemon().start(() -> watchHeap(isCatchingUp));
   }
 
+  /** For a command that reads the whole history; it collects as rarely as during a catch-up. */
+  static void startThreadForBulkWork() {
+    startThread(() -> true);
+  }
+
   private static void watchHeap(BooleanSupplier isCatchingUp) {
     try {
       // The management classes load after the start of the peer, and not at all in a short command.
