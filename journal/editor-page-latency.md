@@ -66,3 +66,50 @@ These did not help:
 
 What remains in the table is about 5.5 ms of handling and 5.5 ms of frame, mostly the browser's layout, hit test and paint.
 Not tried: an idle machine, and a GPU.
+
+## A control with the same elements
+
+An empty page understates what the browser needs. The control is now a copy of the editor's elements and styles without scripts,
+typed in alternately with the editor. Against it, at a load average of 50, the editor cost 6.8 ms more in the section and 9.5 ms
+more in the table at the median, most of it inside the frame. After the two changes below it costs 2.9 and 3.2 ms more, at a load
+average of 22.
+
+The table's pair of figures is not a fair comparison. The first copy lost the outline's scroll position, so it painted no outline
+rows, which cost 0.7 ms.
+
+## When to show the peer's replies
+
+Each key is saved and the page is read again, with others' edits. We had shown that reply inside the next key's frame, so that
+typing never causes a second frame. A trace showed the price: 4 ms of script and a second layout before each key's paint.
+
+Three policies took turns every 30 keys on one page of the table, for 300 keys each. Times in ms:
+
+| The reply is shown | Median | p90 | p99 | Frame, median | Wait for the frame, p90 |
+| --- | --- | --- | --- | --- | --- |
+| In the next key's frame | 17.0 | 27.6 | 40.7 | 9.6 | 2.6 |
+| When it arrives | 14.0 | 23.4 | 27.9 | 5.7 | 5.5 |
+| Directly after the next key's frame (chosen) | 12.9 | 21.4 | 27.9 | 5.4 | 3.2 |
+
+The second frame is usually over before the next key. It costs CPU time: 44 against 35 ms of the main thread for each key, in two
+separate traces. The event stream is also written in batches of 30 ms, to wake the browser less often; that gain was not isolated.
+
+## Styles
+
+Copies without scripts, one for each style, took keys in turn. Medians of 120 keys in ms, against the unchanged copy in the same run:
+
+| Style | Page | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Rows as flex boxes with `contain: content` | Table | 7.8 | 6.1 | No: it would clip colleagues' name labels |
+| Rows as flex boxes with `contain: layout` | Table | 8.9 | 8.1 | Yes, for tables without spans |
+| `isolation: isolate` on each container | Section | 6.0 | 5.4 | Yes |
+| `content-visibility: auto` on the cells' text | Table | 8.4 | 9.2 | No |
+| `contain: content` on cells | Table | 8.4 | 8.1 | No |
+| No spell checking | Table | 8.4 | 8.0 | No |
+| `contain: strict` on the outline | Table | 8.1 | 8.1 | No |
+
+## What remains
+
+The editor's script takes 2.25 ms of a key in a profile of the table: 1.25 ms in ProseMirror, to read the change and update the view,
+and 0.3 ms each for the index of fields and for storing the unsaved queue. Without any of it, the control's p99 is 21 to 28 ms on
+the busy machine, and the counter page's is 21 ms. So 16 ms at p99 is out of the script's reach there. At p90 it is not: the
+control meets it with 13 to 15 ms, and the editor misses it with 17 to 20 ms.

@@ -52,3 +52,55 @@ during part of the first.
 - The index is larger, by calculation about 10 MB against 5.6 MB. Resident memory after the run was 208 against 213 MiB.
 - An outdated index is now replaced in the background, and the tab asks for a new one after a catch-up.
 - Phrases of two common words remain the slowest, because the index has no positions.
+
+## From the word index to a scan
+
+The index made the first search after a start or a catch-up wait two seconds, and kept the peer at 207 to 217 MiB. The first
+table had rejected "read every node" at 200 ms, but that decoded each node. The stored records are uncompressed UTF-8, so the
+peer now filters their bytes and decodes only candidates:
+
+1. `AnchorFilter` looks for the query's rarest three characters, eight bytes a step, across the records of a block.
+2. `TermFilter`, a Shift-And automaton, checks a record that passes for all terms.
+3. The node is read from the snapshot, which rejects superseded records.
+
+Mapped pages are released behind the scan. The index is kept in `keel.benchmarks.search`, where `SearchBenchmark` times both
+alternately and compares their hit counts. Median and worst in ms, for 100 queries each on 400,000 nodes, with the peer's JVM
+options; one run, while a build shared the four cores.
+
+| Query | Scan | Word index |
+| --- | --- | --- |
+| The first, without the ahead-of-time cache | 101 | 1,545 to build |
+| One word | 12.5, 57 | 3.0, 42 |
+| Two words | 28.9, 72 | 8.7, 42 |
+| A phrase | 26.1, 78 | 11.2, 89 |
+| An absent word | 25.5, 34 | 2.9, 44 |
+| Two letters | 1.8, 32 | 3.5, 540 |
+| One letter | 0.3, 5 | 14.1, 31 |
+
+The scan costs 10 to 23 ms more for words. It was chosen because that fits the target, while the index's build and memory did not.
+An absent word reads the whole table of 27 MB, at 1.1 GB/s with the page faults, a copy and the checksums. By extrapolation,
+4,000,000 nodes would take 250 ms and miss the target; that was not measured.
+
+Not isolated: letting the anchor search cross records, numbering sections from their siblings' types without decoding them, and
+loading the search's classes in the training run.
+
+## What the tail is
+
+The benchmark times the peer's share of each search. The rest, the browser's request and frame, is 10 to 22 ms between the medians.
+We matched the slow searches of one run with the peer's collector log:
+
+| Total, ms | In the peer | Collection during it |
+| --- | --- | --- |
+| 174 | 152 | Young 4, full 95 |
+| 171 | 159 | Full 86 |
+| 121 | 103 | Full 79 |
+| 113 | 106 | Full 68 |
+| 112 | 87 | Full 76 |
+| 110 | 77 | Young 6 and 4 |
+
+The other 480 were within 100 ms. So the tail no longer depends on the query. It is the pause that keeps the heap small
+([JVM memory](jvm-memory.md)), and rarer collections would cost resident memory, which is at its budget.
+
+During a catch-up of 60,000 edits, three successive searches took 259 to 278 ms, with 35 to 58 ms of young collections each and no
+full one. The likely cause is that each snapshot first writes all deferred edits into its own copy of the records; no profile
+confirms that yet. Sharing that work between snapshots was not tried.
