@@ -83,3 +83,18 @@ The same schedule returns the memory after a heal. `VmRSS` once a second, under 
 In that last period two peers also had 165 to 179 MB for 2 s, of which about 25 to 30 MB more than usual were mapped tables. Starting
 a new table's read quota at its installation was tried against that. A run of 130 s did not show the effect with or without it, so it was dropped.
 The 151 MB were the top of a cycle between collections. A headroom of 20 MB instead of 22 lowered the maximum of that run of 130 s from 145 to 138 MB.
+
+## 100,000,000 edits
+
+Through HTTP one peer saved 8,000 to 9,000 edits a second on the busy machine, with a flat profile, so the run would have taken over three
+hours. Its replies would also have filled about 200 tables, each of which every save reads. `HistoryGenerator` saves in process
+without keys, at 33,000 a second on average. `docs/history.md` has the results. The run showed three more things:
+
+- After about 81,000,000 edits the changed records had outgrown the checkpoint's size estimate, and no live table was merged again. There were
+  almost 190 at the end. One checkpoint with the corrected policy merged them before the measurement.
+- `keel backup` had 18 GB resident after six minutes, because only `serve` collected the old generation. With collections,
+  `keel verify` of 10,000,000 edits peaks at 678 MB instead of 1,529, for 42 s of CPU time instead of 40. The backup was not repeated.
+- Memory misses 1.25 times under bulk work. An idle peer has 107 MB against 95, and a live heap of 14.5 MB against 6.1. Of that difference,
+  6.4 MB are `long` arrays, which fits the block index of the tables. The live records have grown from 37 MB at 10,000,000 edits to 94 MB, and
+  those of 512 bytes or more from 451 to 16,500. A checkpoint of 100,000 edits wrote 18 MB. Larger changed records are the likely rest; no
+  heap was profiled under that load.

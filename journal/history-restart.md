@@ -51,3 +51,4 @@ three starts each, and memory 4 s later:
 The last row is a later commit, so it has other changes too. Of the event loop's samples that remain in handling sites, 60% decode the
 header and 40% fill the version table. Two thirds of both are the probes of the two hash tables, one cache miss for each site.
 The live heap is 41 MB, about 70 bytes a site. Removing this cost needs a site table on disk, with stored digests; that was not built.
+The join of that manual, and the 299 MB just after it, were not profiled.
