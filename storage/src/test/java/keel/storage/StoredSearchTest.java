@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** Compares the search of stored tables with a naive one that shares none of its matching code. */
 class StoredSearchTest {
   private static final int[] ALPHABET =
-      "aAbBeEkK1- \u00a0\u202f\u212aäÄéệỆЖжΣσςαἄ船体🐈".codePoints().toArray();
+      "aAbBeEkK1- \u00a0\u202f\u212a\u0301\u0308äÄéệỆЖжΣσςαἄ船体🐈".codePoints().toArray();
 
   private final TestRuntime runtime = new TestRuntime(1);
   private final Random random = new Random(1);

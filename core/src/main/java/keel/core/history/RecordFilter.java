@@ -35,7 +35,7 @@ final class RecordFilter implements NodeStore.RecordVisitor {
       shifts[anchor[index]] = anchor.length - 1 - index;
       shifts[Character.toUpperCase(anchor[index])] = anchor.length - 1 - index;
     }
-    String term = SearchText.foldText(findLongestPart(foldedQuery, "\u0307"));
+    String term = SearchText.foldTerm(foldedQuery);
     termFilter = term.isEmpty() ? null : new TermFilter(List.of(term));
   }
 

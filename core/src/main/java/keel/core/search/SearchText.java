@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Matching for search: a term matches anywhere in a text, ignoring case and accents. Folding maps
- * one code unit to one, so an index in a folded text is valid in the original.
+ * one code unit to one, and a match skips combining accents.
  */
 public final class SearchText {
   /** Latin, Greek and Cyrillic. */
@@ -30,31 +30,46 @@ public final class SearchText {
         : Character.toLowerCase(character);
   }
 
-  public static String foldText(String text) {
-    char[] characters = text.toCharArray();
-    for (int index = 0; index < characters.length; index++) {
-      characters[index] = foldCharacter(characters[index]);
-    }
-    return new String(characters);
-  }
-
   /** Returns the first index from {@code start} on at which the folded {@code term} is, or -1. */
   public static int findTerm(String text, String term, int start) {
     char first = term.charAt(0);
     for (int index = start; index <= text.length() - term.length(); index++) {
-      if (foldCharacter(text.charAt(index)) != first) {
-        continue;
-      }
-      int length = 1;
-      while (length < term.length()
-          && foldCharacter(text.charAt(index + length)) == term.charAt(length)) {
-        length++;
-      }
-      if (length == term.length()) {
+      if (foldCharacter(text.charAt(index)) == first && findMatchEnd(text, term, index) >= 0) {
         return index;
       }
     }
     return -1;
+  }
+
+  /** Returns the end of a match of {@code term} at {@code start}, with its accents, or -1. */
+  public static int findMatchEnd(String text, String term, int start) {
+    int length = 0;
+    int index = start;
+    for (; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (length < term.length() && foldCharacter(character) == term.charAt(length)) {
+        length++;
+      } else if (!isCombiningAccent(character)) {
+        break;
+      }
+    }
+    return length == term.length() ? index : -1;
+  }
+
+  /** Returns whether {@code codePoint} is in the block Combining Diacritical Marks. */
+  static boolean isCombiningAccent(int codePoint) {
+    return codePoint >= 0x300 && codePoint <= 0x36f;
+  }
+
+  /** Returns {@code text} folded and without combining accents. */
+  public static String foldTerm(String text) {
+    StringBuilder term = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      if (!isCombiningAccent(text.charAt(index))) {
+        term.append(foldCharacter(text.charAt(index)));
+      }
+    }
+    return term.toString();
   }
 
   /** Returns whether each of the folded {@code terms} is in {@code label} or in {@code text}. */
@@ -70,7 +85,7 @@ public final class SearchText {
   /** Splits {@code query} into folded words. Text in double quotes is one term. */
   public static List<String> parseTerms(String query) {
     List<String> terms = new ArrayList<>();
-    String[] parts = foldText(query).split("[\"“”]", -1);
+    String[] parts = foldTerm(query).split("[\"“”]", -1);
     for (int index = 0; index < parts.length; index++) {
       boolean isQuoted = index % 2 == 1;
       terms.addAll(isQuoted ? List.of(parts[index]) : List.of(parts[index].split(" ", -1)));

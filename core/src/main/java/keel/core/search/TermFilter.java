@@ -57,6 +57,10 @@ public final class TermFilter {
         mask = asciiMasks[bytes[index]];
       } else {
         int codePoint = Utf8.decodeSequence(bytes, index, to);
+        if (SearchText.isCombiningAccent(codePoint)) {
+          index += Utf8.getSequenceLength(bytes[index]) - 1;
+          continue;
+        }
         if (codePoint >= Character.MIN_SUPPLEMENTARY_CODE_POINT) {
           state = (state << 1 | startBits) & getMask(Character.highSurrogate(codePoint));
           reached |= state;

@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class RecordFilterTest {
-  private static final String ALPHABET = "aAbBiIİkK\u212a 5ßΣς\t\"Дд";
+  private static final String ALPHABET = "aAbBiIİkK\u212a 5ßΣς\t\"Дд\u0301";
 
   @Test
   void passesEachMatchAndRejectsMostOtherTexts() {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class TermFilterTest {
   private static final int[] ALPHABET =
-      "abAB \t\n1äÄéßЖжΣς船体\u212a\u0130\u00a0🐈".codePoints().toArray();
+      "abAB \t\n1äÄéßЖжΣς船体\u212a\u0130\u00a0\u0301🐈".codePoints().toArray();
 
   @Test
   void findsEveryTermOfStringBetweenBinaryFields() {
@@ -38,6 +38,16 @@ class TermFilterTest {
           .as("query %s in text %s", query, text)
           .isTrue();
     }
+  }
+
+  @Test
+  void matchSkipsCombiningAccentsInTextAndQuery() {
+    for (String query : List.of("cafe", "café", "cafe\u0301")) {
+      assertThat(SearchText.parseTerms(query)).containsExactly("cafe");
+    }
+    String text = "La cafe\u0301te\u0301ria";
+    assertThat(SearchText.findTerm(text, "cafeteria", 0)).isEqualTo(3);
+    assertThat(SearchText.findMatchEnd(text, "cafe", 3)).isEqualTo(8);
   }
 
   @Test

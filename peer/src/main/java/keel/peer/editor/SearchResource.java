@@ -92,8 +92,9 @@ final class SearchResource implements Handler {
     for (String term : terms) {
       int start = SearchText.findTerm(text, term, 0);
       while (start >= 0 && ranges.size() < EXCERPT_LENGTH) {
-        ranges.add(new int[] {start, start + term.length()});
-        start = SearchText.findTerm(text, term, start + term.length());
+        int end = SearchText.findMatchEnd(text, term, start);
+        ranges.add(new int[] {start, end});
+        start = SearchText.findTerm(text, term, end);
       }
     }
     ranges.sort(Comparator.comparingInt(range -> range[0]));
