@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 import java.net.URLEncoder;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import keel.testkit.checker.history.Fault;
 import keel.testkit.checker.history.History;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,13 @@ import org.jspecify.annotations.Nullable;
 final class HealAuditor implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
 
+  /** More congest the recorder's link, which then drops the replies to edits. */
+  private static final int MAX_CONCURRENT_DOWNLOADS = 8;
+
+  /** Downloads alternate in slices, because a peer ends an export that is not read for a minute. */
+  private static final int SLICE_BYTES = 16 << 20;
+
+  private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS, true);
   private final RunContext context;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -139,12 +147,28 @@ final class HealAuditor implements AutoCloseable {
                     .manual()
                     .readSnapshot(body, peer.index(), startMillis, endMillis, true, _ -> {}));
       } else {
-        body.transferTo(OutputStream.nullOutputStream());
+        readInSlices(body);
       }
       if (includesConflicts) {
         digestConflicts(peer, digest);
       }
       return HexFormat.of().formatHex(digest.digest());
+    }
+  }
+
+  private void readInSlices(InputStream body) throws IOException, InterruptedException {
+    byte[] buffer = new byte[64 << 10];
+    while (true) {
+      downloadPermits.acquire();
+      try {
+        for (int offset = 0; offset < SLICE_BYTES; offset += buffer.length) {
+          if (body.readNBytes(buffer, 0, buffer.length) < buffer.length) {
+            return;
+          }
+        }
+      } finally {
+        downloadPermits.release();
+      }
     }
   }
 
