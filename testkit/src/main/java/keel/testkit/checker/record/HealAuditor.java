@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class HealAuditor implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
 
-  /** More congest the recorder's link, which then drops the replies to edits. */
-  private static final int MAX_CONCURRENT_DOWNLOADS = 8;
+  /** 150 delayed the replies to edits, and 8 were slow; see journal/checker-design.md. */
+  private static final int MAX_CONCURRENT_DOWNLOADS = 24;
 
   /** Downloads alternate in slices, because a peer ends an export that is not read for a minute. */
   private static final int SLICE_BYTES = 16 << 20;
