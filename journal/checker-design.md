@@ -84,3 +84,23 @@ case that its load lacks.
 Two rare cases remained, and were [fixed later](paragraph-join.md#what-the-random-tests-found). In 4 of 150,000 such histories, text still went to the memory area without a
 conflict; in the three that were read, two engineers had deleted the same paragraph. In 4 of 40,000
 histories with many splits and joins, one conflict was listed twice.
+
+## The recorder's own downloads
+
+On 50 machines with three peers each, commit `ef392ed` failed P5 once in 246,513 edits: one save had no reply for 10 s. Other peers' event streams
+showed that edit 39 ms after it was sent, so it was saved. Its peer acknowledged 21 other edits meanwhile, and the retry got the same id.
+The recorder was reading 150 exports at once, at 285 MB a second. Reply times of the peers without process faults:
+
+| | Edits | Median | p99 | Over 2 s | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| While exports were read | 60,804 | 63 ms | 786 ms | 54 | 10.2 s |
+| Otherwise | 153,933 | 9 ms | 60 ms | 0 | 1.5 s |
+
+That fits TCP's retransmission backoff on a congested link to the recorder. No retransmission counters or peer logs were kept, so it is an inference.
+
+The recorder then read 8 exports at a time, in slices of 16 MB. An independent review found its rules, hashes and heal clock unchanged, and
+the four planted bugs were caught. But the estimate of 30 MB a second for each download was wrong. With the same seed and faults, reading
+took 116 and 184 s instead of 42, in rounds of 100 s. The first heal took 1.6 s. The recorder came to the second about 17 s late and
+timed it at 18.1 s; the exports that it read were identical. The run was stopped before a verdict.
+
+The limit is now 24, by interpolation. It has not run on 150 peers.

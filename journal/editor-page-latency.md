@@ -113,3 +113,6 @@ The editor's script takes 2.25 ms of a key in a profile of the table: 1.25 ms in
 and 0.3 ms each for the index of fields and for storing the unsaved queue. Without any of it, the control's p99 is 21 to 28 ms on
 the busy machine, and the counter page's is 21 ms. So 16 ms at p99 is out of the script's reach there. At p90 it is not: the
 control meets it with 13 to 15 ms, and the editor misses it with 17 to 20 ms.
+
+On four cores at a load average of 18 to 25, 13% of keys in a section and 23% in the table took over 16 ms. On an idle machine it is 4.8% and 6.3%,
+and 5.3% on the counter page. There, 15 of the section's 19 slow keys waited 9 ms or more for the display interval.

@@ -278,3 +278,41 @@ In the first run, six late peers had *started* a checkpoint during the heal: 1.9
 below the threshold for a backlog. One merged batch now postpones the start. **That did not move the slowest peer**,
 since some peer has always started just before. Pausing a running checkpoint was not built: the 2.40 s heal ended on
 machines that wrote none. On one core, the target of 2 s is at the limit of the slowest machine's CPU time.
+
+## The limit on two cores
+
+Commit `62df76d` on 150 two-core machines, with the same sampling. The 20 laptop heals took 0.72 to 1.53 s (median 1.02);
+the first eight were under 1 s and the last eight over it. Medians over the first 890 ms of a heal:
+
+| ms | the laptop | another peer |
+| --- | --- | --- |
+| the event loop runs | 640 | 358 |
+| it waits for a core | 116 | 74 |
+| the collector runs | 78 | 34 |
+| none of these, which includes noticing the heal | 56 | 424 |
+
+The laptop received 6 MB meanwhile, which is 50 ms at 1 Gbit/s. So the network and the protocol have little left to give. The merge
+is bound by [one core's instruction rate](merge-speed.md#what-stops-it). Only a merge on several threads would go further, and it was not built.
+
+**The heavy shift still took 11.1 s**, although 14 peers on one machine had gained 30%. It followed those heals, so a laptop downloaded
+a memory area of over 235,000 nodes. The median peer took 4.6 s (5.6 before) and the slowest connected peer 7.5 s (8.6).
+Each peer's times until its log, which is written once a second, reported no backlog:
+
+| s | median connected peer | fastest laptop | median laptop | slowest laptop |
+| --- | --- | --- | --- | --- |
+| until that report | 4.6 | 4.0 | 7.5 | 12.0 |
+| the event loop runs | 3.2 | 2.0 | 4.0 | 6.2 |
+| it waits for a core | 0.7 | 0.4 | 1.0 | 2.6 |
+| the collector runs | 0.4 | 0.7 | 1.1 | 1.6 |
+| system time, within the process's times | 0.8 | 1.1 | 1.9 | 2.8 |
+| taken from both cores by the host | 0.2 | 0 | 0.2 | 1.8 |
+
+- A laptop starts merging after 1.5 to 3 s of download and installation, and its event loop is then busy to the end.
+- The laptops merge nearly the same edits, yet their CPU times differ threefold. Those times correlate (0.68) with each machine's
+  CPU time for equal work in the earlier heals, so part of the spread is the machines'. The rest is not explained; the order
+  in which batches arrive differs too.
+- A laptop takes about 67,000 page faults as its heap grows. On eight one-core machines of the same kind, a program's first touch of a page took
+  10 to 17 µs, and 2 to 3 µs for pages that the machine had just used. That accounts for about 1 s.
+- The second slowest laptop reported at 10.1 s and the third at 9.9 s.
+
+The promise of 10 s is therefore broken for a heavy shift on machines as slow as the slowest of these.
