@@ -103,4 +103,4 @@ the four planted bugs were caught. But the estimate of 30 MB a second for each d
 took 116 and 184 s instead of 42, in rounds of 100 s. The first heal took 1.6 s. The recorder came to the second about 17 s late and
 timed it at 18.1 s; the exports that it read were identical. The run was stopped before a verdict.
 
-The limit is now 24, by interpolation. It has not run on 150 peers.
+The limit is now 24, by interpolation. With it, 150 peers passed on one machine, which has no link to congest. It has not run on separate machines.
