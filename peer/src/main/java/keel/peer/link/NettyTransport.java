@@ -63,6 +63,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private final EventLoop eventLoop;
   private final Path deviceKeyFile;
+
+  /** Keeps a worker from writing {@link #deviceKeyFile} after {@link #close} has returned. */
+  private final Object deviceKeyLock = new Object();
+
   private final Supplier<SslProvider> providerSupplier;
   private final ThreadPoolExecutor worker;
   private final HostResolver resolver;
@@ -220,7 +224,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Closes the listening socket and all links, without a call to the listener. */
   @Override
   public void close() {
-    isClosed = true;
+    synchronized (deviceKeyLock) {
+      isClosed = true;
+    }
     List.copyOf(links).forEach(NettyLink::close);
     if (serverChannel != null) {
       serverChannel.close();
@@ -273,7 +279,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 installTlsContext(policy, context);
                 return;
               }
-              if (isFirstAttempt) {
+              if (isFirstAttempt && !isClosed) {
                 getLogger()
                     .log(
                         Level.ERROR,
@@ -294,7 +300,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Synchronized so that two workers cannot each create a device key. */
   private synchronized DeviceKey loadDeviceKey() {
     try {
-      return DeviceKey.loadOrCreate(deviceKeyFile);
+      synchronized (deviceKeyLock) {
+        if (isClosed) {
+          throw new IllegalStateException("the transport is closed");
+        }
+        return DeviceKey.loadOrCreate(deviceKeyFile);
+      }
     } catch (IOException e) {
       throw new CompletionException(e);
     }
