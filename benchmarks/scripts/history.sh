@@ -9,14 +9,12 @@ if [ $# -ne 2 ]; then
 fi
 script=$(readlink -f "$0")
 checkout=${script%/benchmarks/scripts/history.sh}
-# shellcheck source=bin/lib/find-jdk.sh
-. "$checkout/bin/lib/find-jdk.sh"
-find_jdk
+# shellcheck source=benchmarks/scripts/run-java.sh
+. "$checkout/benchmarks/scripts/run-java.sh"
 
 mkdir "$1"
 "$checkout/bin/keel-bench" generate "$1/manual.jsonl"
 "$checkout/bin/keel" init --data "$1/data" --import "$1/manual.jsonl" --admin-key "$1/admin.key"
 "$checkout/bin/keel" export --data "$1/data" >"$1/export.jsonl"
-exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -Xms4g \
-  -cp "$checkout/benchmarks/target/classes:$checkout/benchmarks/target/driver/*" \
+run_java -XX:+UseParallelGC -Xms4g \
   keel.benchmarks.history.HistoryGenerator "$1/data" "$1/export.jsonl" "$2"

@@ -10,10 +10,8 @@ set -eu
 
 script=$(readlink -f "$0")
 checkout=${script%/benchmarks/scripts/merge.sh}
-# shellcheck source=bin/lib/find-jdk.sh
-. "$checkout/bin/lib/find-jdk.sh"
-find_jdk
-export JAVA_HOME
+# shellcheck source=benchmarks/scripts/run-java.sh
+. "$checkout/benchmarks/scripts/run-java.sh"
 peer_options=@$checkout/cli/src/main/launcher/jvm.options
 
 # $1 is a list of JVM options; the other parameters go to the benchmark.
@@ -21,9 +19,7 @@ run_benchmark() {
   jvm_options=$1
   shift
   # shellcheck disable=SC2086 # jvm_options is a list of words.
-  "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED $jvm_options \
-    -cp "$checkout/benchmarks/target/classes:$checkout/benchmarks/target/driver/*" \
-    keel.benchmarks.core.MergeBenchmark "$@"
+  run_java $jvm_options keel.benchmarks.core.MergeBenchmark "$@"
 }
 
 # Prints the variant $1 and the output of run_benchmark for the other parameters.
