@@ -33,7 +33,7 @@ final class Overlay {
   /** With more links above its target, a peer closes some to neighbours that can spare one. */
   static final int MAX_SPARE_LINK_COUNT = 2;
 
-  /** With this many, it refuses links, except from isolated peers that hold the manual. */
+  /** With this many above its target, it admits only isolated peers that hold the manual. */
   private static final int REFUSAL_SPARE_LINK_COUNT = 8;
 
   /** After several links fell silent, most members may be unreachable, so more are dialed. */

@@ -63,10 +63,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private final EventLoop eventLoop;
   private final Path deviceKeyFile;
-
-  /** Keeps a worker from writing {@link #deviceKeyFile} after {@link #close} has returned. */
-  private final Object deviceKeyLock = new Object();
-
   private final Supplier<SslProvider> providerSupplier;
   private final ThreadPoolExecutor worker;
   private final HostResolver resolver;
@@ -224,7 +220,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Closes the listening socket and all links, without a call to the listener. */
   @Override
   public void close() {
-    synchronized (deviceKeyLock) {
+    synchronized (this) {
       isClosed = true;
     }
     List.copyOf(links).forEach(NettyLink::close);
@@ -297,15 +293,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
-  /** Synchronized so that two workers cannot each create a device key. */
+  /** Synchronized so that only one worker creates a device key, and none after {@link #close}. */
   private synchronized DeviceKey loadDeviceKey() {
+    if (isClosed) {
+      throw new IllegalStateException("the transport is closed");
+    }
     try {
-      synchronized (deviceKeyLock) {
-        if (isClosed) {
-          throw new IllegalStateException("the transport is closed");
-        }
-        return DeviceKey.loadOrCreate(deviceKeyFile);
-      }
+      return DeviceKey.loadOrCreate(deviceKeyFile);
     } catch (IOException e) {
       throw new CompletionException(e);
     }
