@@ -2,6 +2,7 @@ package keel.peer.editor;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,12 +14,19 @@ import keel.peer.api.NetworkControl;
 import keel.peer.http.Exchange;
 
 /**
- * {@code PUT /presence} and {@code GET /presence}: the open editors on all peers. Nothing is stored
- * or retried; an entry expires unless its editor repeats it. Owned by the event loop.
+ * {@code PUT /presence} and {@code GET /presence}: the open editors on all peers. Nothing is
+ * stored; an entry expires unless its editor repeats it. A peer that has been without links asks
+ * the others for theirs once an editor reads the list. Owned by the event loop.
  */
 final class PresenceResource implements NetworkControl.Listener {
   /** Browsers run the timers of a hidden tab only once a minute. */
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+  /** Asks every peer to broadcast its own editors again. */
+  private static final byte[] QUERY = {'Q'};
+
+  /** Many peers that return together share one answer. */
+  private static final long ANSWER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int MAX_ENTRY_COUNT = 5000;
   private static final int MAX_PATH_LENGTH = 64;
@@ -35,6 +43,12 @@ final class PresenceResource implements NetworkControl.Listener {
   /** Starts from the clock, so that a client's value from before a restart does not match. */
   private long revision = System.currentTimeMillis();
 
+  /** Whether broadcasts from and to this peer may have been lost. */
+  private boolean wasIsolated = true;
+
+  private boolean isAnswerDue;
+  private long nextAnswerNanos = System.nanoTime();
+
   PresenceResource(ApiContext context) {
     this.context = context;
     context.network().addListener(this);
@@ -48,6 +62,11 @@ final class PresenceResource implements NetworkControl.Listener {
   }
 
   void listPresences(Exchange exchange) {
+    if (wasIsolated && isConnected()) {
+      wasIsolated = false;
+      isAnswerDue = true;
+      context.network().broadcastEphemeral(QUERY);
+    }
     removeExpiredEntries();
     String current = Long.toString(revision);
     boolean isUnchanged = current.equals(exchange.getQueryParameter("revision"));
@@ -71,6 +90,10 @@ final class PresenceResource implements NetworkControl.Listener {
 
   @Override
   public void onEphemeral(byte[] payload) {
+    if (Arrays.equals(payload, QUERY)) {
+      isAnswerDue = true;
+      return;
+    }
     try {
       Presence presence = Presence.decode(payload);
       if (presence != null) {
@@ -85,6 +108,26 @@ final class PresenceResource implements NetworkControl.Listener {
   public void onOffline() {
     entries.values().removeIf(entry -> !entry.isLocal);
     revision++;
+    wasIsolated = true;
+  }
+
+  @Override
+  public void onMaintenance() {
+    wasIsolated |= !isConnected();
+    if (isAnswerDue && System.nanoTime() - nextAnswerNanos >= 0) {
+      isAnswerDue = false;
+      nextAnswerNanos = System.nanoTime() + ANSWER_INTERVAL_NANOS;
+      removeExpiredEntries();
+      for (Entry entry : entries.values()) {
+        if (entry.isLocal) {
+          context.network().broadcastEphemeral(entry.presence.encode());
+        }
+      }
+    }
+  }
+
+  private boolean isConnected() {
+    return context.network().getStatus().connectedPeerCount() > 0;
   }
 
   private void storeEntry(Presence presence, boolean isLocal) {
