@@ -5,7 +5,7 @@ import "./styles/review.css";
 import { render } from "preact";
 import { ApiClient, ApiError } from "./api/client";
 import { App, StartScreen } from "./shell/app";
-import { retryUntilAnswered } from "./shell/scheduling";
+import { retryUntilAnswered } from "./scheduling";
 import { consumeFragmentParameter, preferences } from "./shell/preferences";
 import { Workspace } from "./shell/workspace";
 

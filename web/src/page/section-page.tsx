@@ -83,7 +83,7 @@ export class SectionPage implements Page {
     host.events.subscribe({
       onEdit: (event) => this.handleEdit(event),
       onReset: () => {
-        if (this.session.model.section) this.session.handleReset();
+        this.session.handleReset();
         this.references.scheduleRefresh();
       },
     });
@@ -226,13 +226,14 @@ export class SectionPage implements Page {
   }
 
   private handleEdit(event: EditEvent): void {
-    const { nodes, ancestors, section } = this.session.model;
+    const { nodes, ancestors } = this.session.model;
     for (const { op, node } of event.changes) {
       if (op === "delete" && (nodes.has(node) || ancestors.some(({ id }) => id === node))) {
         this.deleters.set(node, event.author);
+        this.showState(); // A page with the deletion may have arrived before its event.
       }
     }
-    if (section) this.session.handleEdit(event);
+    this.session.handleEdit(event);
     this.references.handleEdit(event);
   }
 

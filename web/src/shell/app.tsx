@@ -1,5 +1,5 @@
 import { useSignalEffect } from "@preact/signals";
-import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import logoUrl from "../styles/logo.svg";
 import { Dialogs, Notices } from "./dialogs";
 import { Guide } from "./guide";
@@ -113,7 +113,7 @@ function LocationBar({ workspace }: { workspace: Workspace }) {
 export function App({ workspace }: { workspace: Workspace }) {
   const pageContainer = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => workspace.attachPage(pageContainer.current!), [workspace]);
-  useEffect(() => {
+  useLayoutEffect(() => {
     const listener = (event: KeyboardEvent) => handleGlobalKey(workspace, event);
     addEventListener("keydown", listener, { capture: true });
     return () => removeEventListener("keydown", listener, { capture: true });

@@ -5,7 +5,7 @@ import type { NodeId, NodeLocation, TreeChange } from "../api/types";
 import type { Page } from "../page-contract";
 import type { Feedback } from "./feedback";
 import { preferences } from "./preferences";
-import { RefreshLoop, retryUntilAnswered } from "./scheduling";
+import { RefreshLoop, retryUntilAnswered } from "../scheduling";
 
 const REFRESH_INTERVAL_MILLIS = 300;
 
@@ -39,6 +39,7 @@ export class Navigation {
   /** The node that was last navigated to: the open section or a node in it. */
   readonly target = signal<NodeLocation | null>(null);
 
+  private readonly loop = new RefreshLoop(() => this.refreshSection(), REFRESH_INTERVAL_MILLIS);
   private page?: Page;
   private requestCount = 0;
 
@@ -47,12 +48,11 @@ export class Navigation {
     events: EventStream,
     private readonly feedback: Feedback,
   ) {
-    const loop = new RefreshLoop(() => this.refreshSection(), REFRESH_INTERVAL_MILLIS);
     events.subscribe({
-      onReset: () => loop.requestRefresh(),
-      onEdit({ changes }) {
+      onReset: () => this.loop.requestRefresh(),
+      onEdit: ({ changes }) => {
         if (changes.some((change) => isStructural(change) || change.op === "relabel")) {
-          loop.requestRefresh();
+          this.loop.requestRefresh();
         }
       },
     });
@@ -100,6 +100,7 @@ export class Navigation {
     const isOpen = section.id === this.sectionId.value;
     this.section.value = section;
     this.target.value = target;
+    this.loop.requestRefresh(); // An event that overtook the reply refreshed the previous section.
     preferences.lastSection.value = section.id;
     if (!isOpen) await this.page!.openSection(section.id);
     if (requestNumber === this.requestCount) {

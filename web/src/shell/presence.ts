@@ -4,7 +4,7 @@ import type { NodeId, NodeLocation, Presence } from "../api/types";
 import type { Collaborator, Cursor } from "../page-contract";
 import { waitForTypingGap } from "../typing";
 import { preferences } from "./preferences";
-import { RefreshLoop } from "./scheduling";
+import { RefreshLoop } from "../scheduling";
 import { formatAuthor } from "./wording";
 
 const POLL_INTERVAL_MILLIS = 250;

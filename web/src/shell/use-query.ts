@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { RefreshLoop } from "./scheduling";
+import { RefreshLoop } from "../scheduling";
 import { describeError } from "./wording";
 import type { Workspace } from "./workspace";
 

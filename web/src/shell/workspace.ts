@@ -15,7 +15,7 @@ import { Feedback } from "./feedback";
 import { formatLink, Navigation } from "./navigation";
 import { preferences } from "./preferences";
 import { PresenceTracker } from "./presence";
-import { RefreshLoop, retryUntilAnswered } from "./scheduling";
+import { RefreshLoop, retryUntilAnswered } from "../scheduling";
 import { describeError } from "./wording";
 
 const STATUS_INTERVAL_MILLIS = 500;

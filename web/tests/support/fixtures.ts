@@ -3,6 +3,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test as base, expect, type BrowserContext, type Page } from "@playwright/test";
 import type { NewNode, NodeId } from "../../src/api/types";
+import { injectDelays } from "./delays";
 import { runKeel, TestPeer } from "./peer";
 import type { SlowLink } from "./slow-link";
 
@@ -23,7 +24,8 @@ interface Fixtures {
   ) => Promise<[TestPeer, TestPeer, ...TestPeer[]]>;
   /**
    * Opens the editor of `peer` in a new browser profile, as the user `name` (null: a first visit).
-   * An uncaught error or a violation of the Content-Security-Policy fails the test.
+   * Resolves once it receives events. An uncaught error or a violation of the
+   * Content-Security-Policy fails the test.
    */
   openEditor: (peer: TestPeer, name: string | null, node?: NodeId) => Promise<Page>;
 }
@@ -94,6 +96,7 @@ export const test = base.extend<Fixtures>({
         permissions: ["clipboard-read", "clipboard-write"],
       });
       contexts.push(context);
+      await injectDelays(context);
       context.on("weberror", (error) => errors.push(error.error().stack ?? error.error().message));
       context.on("console", (message) => {
         if (message.text().includes("Content Security Policy")) errors.push(message.text());
@@ -104,7 +107,10 @@ export const test = base.extend<Fixtures>({
         }, name);
       }
       const page = await context.newPage();
-      await page.goto(peer.endpoint.editorUrl + (node ? `&node=${node}` : ""));
+      await Promise.all([
+        page.waitForResponse("**/api/v1/events?*"),
+        page.goto(peer.endpoint.editorUrl + (node ? `&node=${node}` : "")),
+      ]);
       return page;
     });
     await Promise.all(contexts.map((context) => context.close()));

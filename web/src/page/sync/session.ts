@@ -7,6 +7,7 @@
  */
 import { ApiError, type ApiClient } from "../../api/client";
 import type { EditEvent, EditReply, NodeId } from "../../api/types";
+import { sleep } from "../../scheduling";
 import { waitForTypingGap } from "../../typing";
 import { createModel, findTextHost, getStoredId } from "../model/page-model";
 import type { PageModel, PageReply } from "../model/page-model";
@@ -43,8 +44,6 @@ const BACKGROUND_READ_DELAY_MILLIS = 1000;
 /** Keeps the request line short; the queue's first intents come first. */
 const MAX_INCLUDED_COUNT = 100;
 
-const sleep = (millis: number) => new Promise((resolve) => setTimeout(resolve, millis));
-
 export class PageSession {
   model: PageModel = { section: "", ancestors: [], nodes: new Map() };
   /** Why the last request failed, while it is being retried. */
@@ -53,6 +52,8 @@ export class PageSession {
   requestedSection: NodeId = "root";
   readonly savedEdits = new SavedEdits();
 
+  /** Whether a section has been requested. Events count from then on, not from the first reply. */
+  private isOpen = false;
   private confirmed = this.model;
   private revealedNode: NodeId | undefined;
   private readonly windowStarts = new Map<NodeId, number>();
@@ -76,6 +77,7 @@ export class PageSession {
 
   /** Reads the section that holds `node`, with long lists opened at that node. */
   openNode(node: NodeId, section = node): Promise<void> {
+    this.isOpen = true;
     this.requestedSection = section;
     this.revealedNode = node;
     this.windowStarts.clear();
@@ -140,14 +142,14 @@ export class PageSession {
 
   handleReset(): void {
     this.sequence = -1;
-    this.requestRead();
+    if (this.isOpen) this.requestRead();
   }
 
   /** Events only say that a read is due; the page never replays them. */
   handleEdit(event: EditEvent): void {
     if (this.bufferedEvents) {
       this.bufferedEvents.push(event);
-    } else if (event.sequence <= this.sequence) {
+    } else if (!this.isOpen || event.sequence <= this.sequence) {
       return;
     } else if (this.affectsPage(event)) {
       this.requestRead();

@@ -1,5 +1,6 @@
 import { ApiError, type ApiClient } from "../../api/client";
 import type { EditEvent, NodeId, NodeSummary } from "../../api/types";
+import { TaskQueue } from "../../scheduling";
 import { waitForTypingPause } from "../../typing";
 import { isLocalId } from "../sync/intents";
 import type { ReferenceSource } from "./render";
@@ -15,6 +16,8 @@ export class References implements ReferenceSource {
   private summaries = new Map<NodeId, NodeSummary | null | undefined>();
   private readonly anchors = new Map<string, NodeId | null | undefined>();
   private timer: ReturnType<typeof setTimeout> | undefined;
+  /** Refreshes run in order, so that an older reply cannot replace a newer one. */
+  private readonly refreshes = new TaskQueue();
 
   constructor(
     private readonly api: ApiClient,
@@ -56,6 +59,10 @@ export class References implements ReferenceSource {
 
   private async refresh(isDeferrable: boolean): Promise<void> {
     if (isDeferrable) await waitForTypingPause();
+    await this.refreshes.submitTask(() => this.readAll());
+  }
+
+  private async readAll(): Promise<void> {
     this.timer = undefined;
     try {
       const [hasNewAnchor, hasNewSummary] = [await this.readAnchors(), await this.readSummaries()];

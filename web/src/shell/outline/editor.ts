@@ -1,7 +1,7 @@
 import { ApiError } from "../../api/client";
 import type { ManualNode, NodeId, NodeSummary, Operation, OutlineRow } from "../../api/types";
 import { LOST_UNDO_MESSAGE } from "../../page-contract";
-import { retryUntilAnswered } from "../scheduling";
+import { retryUntilAnswered } from "../../scheduling";
 import { formatTitle } from "../wording";
 import type { OutlineModel } from "./model";
 

@@ -1,7 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import type { NodeId, NodeLocation, OutlineRow, OutlineWindow } from "../../api/types";
 import { isStructural } from "../navigation";
-import { RefreshLoop, retryUntilAnswered, TaskQueue } from "../scheduling";
+import { RefreshLoop, retryUntilAnswered, TaskQueue } from "../../scheduling";
 import type { Workspace } from "../workspace";
 
 export const ROW_HEIGHT = 28;
@@ -37,12 +37,15 @@ export class OutlineModel {
   private selectedIndex = 0;
   /** The node that the outline itself is opening; the selection may have moved on since. */
   private openedId: NodeId | null = null;
+  /** The nodes that have changed since the pending window was requested; null without one. */
+  private changedIds: Set<NodeId> | null = null;
 
   constructor(readonly workspace: Workspace) {
     const shownIds = computed(() => new Set(this.window.value.rows.map(({ id }) => id)));
     workspace.events.subscribe({
       onReset: () => this.loop.requestRefresh(),
       onEdit: ({ changes }) => {
+        for (const { node } of changes) this.changedIds?.add(node);
         if (changes.some((change) => isStructural(change) || shownIds.value.has(change.node))) {
           this.loop.requestRefresh();
         }
@@ -177,9 +180,11 @@ export class OutlineModel {
 
   private async fetchWindow(position: { start?: number; anchor?: NodeId }): Promise<OutlineWindow> {
     const body = { ...position, count: WINDOW_ROW_COUNT, expanded: [...this.expanded.value] };
+    const changedIds = (this.changedIds = new Set<NodeId>());
     const window = await retryUntilAnswered(() =>
       this.workspace.api.requestJson<OutlineWindow>("POST", "/outline", { body }),
-    );
+    ).finally(() => (this.changedIds = null));
+    if (window.rows.some(({ id }) => changedIds.has(id))) this.loop.requestRefresh();
     this.window.value = window;
     return window;
   }

@@ -1,5 +1,5 @@
-import { ApiError } from "../api/client";
-import { waitForTypingPause } from "../typing";
+import { ApiError } from "./api/client";
+import { waitForTypingPause } from "./typing";
 
 const RETRY_DELAY_MILLIS = 400;
 
@@ -7,7 +7,7 @@ const RETRY_DELAY_MILLIS = 400;
 const IDLE_FACTOR = 8;
 const MAX_IDLE_MILLIS = 10_000;
 
-function sleep(millis: number): Promise<void> {
+export function sleep(millis: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, millis));
 }
 
