@@ -84,7 +84,9 @@ test("a half-screen window with an open panel shows every toolbar button and ind
   await page.setViewportSize({ width: 680, height: 700 });
   await openPanel(page, "History");
   await expect(page.getByRole("button", { name: "Reference" })).toBeVisible();
-  for (const control of await page.locator(".page-toolbar button, .indicator").all()) {
+  // The catch-up indicator is left out, because it can disappear between the listing and its check.
+  const controls = page.locator(".page-toolbar button, .indicator:not([data-testid=catch-up])");
+  for (const control of await controls.all()) {
     await expect(control).toBeInViewport({ ratio: 0.99 });
   }
 });

@@ -14,6 +14,16 @@ function findChromium(): string {
   return executable;
 }
 
+const DISABLED_FEATURES = [
+  // Each window would start a process for the address bar's popups: over a second of CPU time.
+  "WebUIOmniboxPopup,WebUIOmniboxAimPopup",
+  // Chromium reads only the last --disable-features, so these repeat Playwright's.
+  "AvoidUnnecessaryBeforeUnloadCheckSync,DestroyProfileOnBrowserClose,HttpsUpgrades,LensOverlay",
+  "HttpsFirstBalancedModeAutoEnable,MediaRouter,PaintHolding,SuppressFullscreenFromUnfocusedView",
+  "ThirdPartyStoragePartitioning,AvoidCorsURLLoaderRestartOnRedirect,OptimizationHints",
+  "NetworkTimeServiceQuerying,AimEnabled,PreconnectToSearch",
+];
+
 /** The system's Chromium, without its background traffic. */
 export const launchOptions = {
   executablePath: findChromium(),
@@ -24,5 +34,7 @@ export const launchOptions = {
     "--disable-background-networking",
     "--disable-component-update",
     "--disable-sync",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    `--disable-features=${DISABLED_FEATURES.join()}`,
   ],
 };

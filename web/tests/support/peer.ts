@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { ApiClient, createRandomKey } from "../../src/api/client";
 import type { EditReply, NodeContent, NodeId, Operation } from "../../src/api/types";
+import { reserveAddress } from "./ports";
 
 const WEB_DIRECTORY = resolve(import.meta.dirname, "../..");
 const LAUNCHER = join(WEB_DIRECTORY, "../bin/keel");
@@ -46,8 +47,8 @@ export class TestPeer {
   async start(): Promise<void> {
     const previous = this.endpoint as Endpoint | undefined;
     const args = ["serve", "--data", this.dataDirectory, "--no-discovery", ...this.extraArguments];
-    args.push("--listen", previous?.listen ?? "127.0.0.1:0");
-    args.push("--http", previous?.http ?? "127.0.0.1:0");
+    args.push("--listen", previous?.listen ?? (await reserveAddress()));
+    args.push("--http", previous?.http ?? (await reserveAddress()));
     const child = spawn(LAUNCHER, args, { env: ENVIRONMENT, stdio: ["ignore", "ignore", "pipe"] });
     this.child = child;
     let errorOutput = "";
