@@ -39,9 +39,10 @@ public final class InverseDecoder extends EntryDecoder {
     return switch (tag) {
       case InverseEncoder.DELETE_NODE -> new Inverse.DeleteNode(node);
       case InverseEncoder.RESTORE_NODE -> new Inverse.RestoreNode(node);
+      case InverseEncoder.SEPARATE_TEXT -> new Inverse.SeparateText(node);
       case InverseEncoder.REVERT_MOVE ->
           new Inverse.RevertMove(
-              node, readKey(), (Entry.Placement) readEntry(), readBoolean(), readId());
+              node, readKey(), (Entry.Placement) readEntry(), readDeleteMarkers(), readId());
       case InverseEncoder.JOIN_CHILDREN -> new Inverse.JoinChildren(node, readId());
       case InverseEncoder.JOIN_TEXT -> new Inverse.JoinText(node, readId());
       case InverseEncoder.REVERT_VALUE ->
@@ -58,6 +59,14 @@ public final class InverseDecoder extends EntryDecoder {
           new Inverse.RevertMark(node, (Entry.Markup) readEntry(), readBoolean());
       default -> throw new MalformedDataException("inverse with unknown tag " + tag);
     };
+  }
+
+  private List<Entry.DeleteMarker> readDeleteMarkers() {
+    List<Entry.DeleteMarker> markers = new ArrayList<>();
+    for (int count = input.readCount(); count > 0; count--) {
+      markers.add((Entry.DeleteMarker) readEntry());
+    }
+    return markers;
   }
 
   private List<Run> readRuns() {

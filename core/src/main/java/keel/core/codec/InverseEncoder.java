@@ -24,6 +24,7 @@ public final class InverseEncoder extends EntryEncoder {
   static final int REVERT_VALUE = 5;
   static final int REVERT_SPLICE = 6;
   static final int REVERT_MARK = 7;
+  static final int SEPARATE_TEXT = 8;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -50,11 +51,13 @@ public final class InverseEncoder extends EntryEncoder {
       }
       case Inverse.DeleteNode _ -> writeTag(DELETE_NODE, inverse);
       case Inverse.RestoreNode _ -> writeTag(RESTORE_NODE, inverse);
+      case Inverse.SeparateText _ -> writeTag(SEPARATE_TEXT, inverse);
       case Inverse.RevertMove move -> {
         writeTag(REVERT_MOVE, inverse);
         writeKey(move.key());
         writeEntry(move.previous());
-        writeBoolean(move.wasDeleted());
+        output.writeVarint(move.deleteMarkers().size());
+        move.deleteMarkers().forEach(this::writeEntry);
         writeId(move.joinFamily());
       }
       case Inverse.JoinChildren join -> {

@@ -136,8 +136,9 @@ public final class EditBuilder {
   private void applyInverse(Inverse inverse) {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
-      case Inverse.DeleteNode _ -> inserts.revertInsert(node);
+      case Inverse.DeleteNode _ -> moves.deleteUnlessExtended(node, List.of());
       case Inverse.RestoreNode _ -> moves.revertDelete(node);
+      case Inverse.SeparateText _ -> joins.separateText(node);
       case Inverse.RevertMove move -> revertMove(node, move);
       case Inverse.JoinChildren join ->
           inserts.joinChildren(node, edit.nodes.getNode(join.sibling()));
@@ -156,8 +157,8 @@ public final class EditBuilder {
     }
     if (move.joinFamily() != PackedIds.NONE) {
       joins.rejoinText(node, move.joinFamily());
-    } else if (move.wasDeleted()) {
-      moves.deleteNode(node);
+    } else if (!move.deleteMarkers().isEmpty()) {
+      moves.deleteUnlessExtended(node, move.deleteMarkers());
     }
   }
 }

@@ -1,19 +1,23 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
-import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.tree.ChildLists;
 import keel.core.tree.NodeText;
 
 /**
- * Finds what other devices have added to a node, which the undo of its creation must not delete.
+ * Finds what other devices have added to a node, which the undo of its creation or restoration must
+ * not delete.
+ *
+ * @param deleteMarkers earlier deletions of the node; what one of them saw does not count
  */
-record ForeignContent(EditContext edit) {
+record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) {
   /** Includes the nodes that others have inserted or moved below {@code root}. */
   boolean isInSubtree(Node root) {
     NodeSource nodes = edit.nodes.createUncachedSource();
@@ -39,8 +43,7 @@ record ForeignContent(EditContext edit) {
         return true;
       }
       for (Run run : segment.slice().getText().getRuns()) {
-        boolean isInitial = run.getSiteIndex() == SiteTable.INITIAL_SITE;
-        if (isForeign(isInitial ? segment.member().textFamily : run.getNewestId())) {
+        if (isForeign(run, segment.member())) {
           return true;
         }
       }
@@ -48,8 +51,19 @@ record ForeignContent(EditContext edit) {
     return false;
   }
 
-  boolean isForeign(long id) {
-    return !edit.keys.isOwnSite(PackedIds.getSiteIndex(id));
+  /** Initial text has the author of its family, and is seen with the {@code member} that has it. */
+  private boolean isForeign(Run run, Node member) {
+    return run.getSiteIndex() == SiteTable.INITIAL_SITE
+        ? isForeign(member.textFamily) && !wasDeleted(member.id)
+        : isForeign(run.getNewestId());
+  }
+
+  private boolean isForeign(long id) {
+    return !edit.keys.isOwn(id) && !wasDeleted(id);
+  }
+
+  private boolean wasDeleted(long id) {
+    return deleteMarkers.stream().anyMatch(marker -> marker.covers(id));
   }
 
   private boolean hasForeignEntry(Node node, EntryKind kind) {

@@ -70,13 +70,6 @@ final class InsertOperations {
     edit.inverses.add(new Inverse.DeleteNode(id));
   }
 
-  /** Keeps the subtree if others have added to it. */
-  void revertInsert(Node node) {
-    if (node.state == NodeState.LIVE && !new ForeignContent(edit).isInSubtree(node)) {
-      moves.deleteNode(node);
-    }
-  }
-
   void splitChildren(Node node, Node at, @Nullable String label) {
     checkSplittable(node);
     int index = ChildLists.findChild(edit.nodes, node, at.id);
@@ -255,7 +248,7 @@ final class InsertOperations {
   void joinChildren(Node node, Node sibling) {
     if (node.state == NodeState.LIVE
         && sibling.state == NodeState.LIVE
-        && !new ForeignContent(edit).isInNode(sibling)
+        && !new ForeignContent(edit, List.of()).isInNode(sibling)
         && edit.nodes.getOwner(node.placement).id == edit.nodes.getOwner(sibling.placement).id) {
       while (sibling.getChildCount() > 0) {
         moves.moveNode(edit.nodes.getNode(sibling.getChild(0)), node, Position.LAST);

@@ -8,6 +8,7 @@ import keel.core.NodeState;
 import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.tree.Joins;
@@ -62,6 +63,15 @@ final class JoinOperations {
     }
   }
 
+  /** Reverts a join. Does nothing if it is no longer in effect, or someone has deleted its text. */
+  void separateText(Node node) {
+    if (Joins.findJoin(nodes, node) != null
+        && moves.hasOwnDeletion(node)
+        && !Joins.isDeletedAfterJoin(nodes, node)) {
+      moves.restoreNode(node);
+    }
+  }
+
   /**
    * Makes {@code sibling} show all of {@code tail}, the segments that followed its split point. A
    * boundary takes along only what was joined to the member that it divides, and concurrent joins
@@ -88,7 +98,8 @@ final class JoinOperations {
     }
     moveChildren(node, target);
     NodeText text = NodeText.of(nodes, target);
-    insertJoin(node, moves.deleteNode(node), text);
+    insertJoin(node, moves.insertDeleteMarker(node), text);
+    edit.inverses.add(new Inverse.SeparateText(node.id));
     LongSet members = new LongOpenHashSet();
     text.segments().forEach(segment -> members.add(segment.member().id));
     for (Entry.JoinMarker marker : target.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {

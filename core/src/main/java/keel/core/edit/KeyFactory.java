@@ -194,7 +194,7 @@ public final class KeyFactory {
     return sites.getDeviceId(index) == sites.getDeviceId(siteIndex);
   }
 
-  private boolean isOwn(long id) {
+  boolean isOwn(long id) {
     return isOwnSite(PackedIds.getSiteIndex(id));
   }
 

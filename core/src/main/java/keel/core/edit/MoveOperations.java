@@ -62,8 +62,13 @@ final class MoveOperations {
     }
   }
 
-  /** Returns the id of the delete marker. */
-  long deleteNode(Node node) {
+  void deleteNode(Node node) {
+    insertDeleteMarker(node);
+    edit.inverses.add(new Inverse.RestoreNode(node.id));
+  }
+
+  /** Returns the id of the marker. The caller adds the inverse. */
+  long insertDeleteMarker(Node node) {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
@@ -72,17 +77,35 @@ final class MoveOperations {
     long markerId = edit.createId();
     edit.insertEntry(node.id, new Entry.DeleteMarker(markerId, edit.timestamp, context));
     tree.resolve();
-    edit.inverses.add(new Inverse.RestoreNode(node.id));
     return markerId;
   }
 
-  /** Does nothing if the node has been restored since, even if others have deleted it again. */
+  /**
+   * Reverts an insert, or a restore that removed {@code deleteMarkers}. Keeps the subtree if it has
+   * content of other devices that none of those had seen.
+   */
+  void deleteUnlessExtended(Node node, List<Entry.DeleteMarker> deleteMarkers) {
+    if (node.state == NodeState.LIVE
+        && !new ForeignContent(edit, deleteMarkers).isInSubtree(node)) {
+      deleteNode(node);
+    }
+  }
+
+  /**
+   * Does nothing if the node has been restored or moved since, even if it is deleted or joined
+   * again.
+   */
   void revertDelete(Node node) {
-    ForeignContent foreign = new ForeignContent(edit);
-    if (node.getList(EntryKind.DELETE).stream()
-        .anyMatch(marker -> !foreign.isForeign(marker.id()))) {
+    if (Joins.findJoin(nodes, node) == null
+        && hasOwnDeletion(Joins.excludeJoinDeletions(nodes, node))) {
       restoreNode(node);
     }
+  }
+
+  /** Returns whether a delete marker of this device has seen the placement of {@code node}. */
+  boolean hasOwnDeletion(Node node) {
+    return node.<Entry.DeleteMarker>getList(EntryKind.DELETE).stream()
+        .anyMatch(marker -> edit.keys.isOwn(marker.id()) && marker.covers(node.placement.id()));
   }
 
   /**
@@ -136,7 +159,10 @@ final class MoveOperations {
   void placeNode(Node node, long family, int[] key) {
     skipRejectedCandidates();
     Entry.Placement previous = node.placement;
-    boolean wasDeleted = node.state != NodeState.LIVE && node.hasKind(EntryKind.DELETE);
+    List<Entry.DeleteMarker> deleteMarkers =
+        node.state == NodeState.DELETED
+            ? Joins.excludeJoinDeletions(nodes, node).getList(EntryKind.DELETE)
+            : List.of();
     Entry.Join join = Joins.findJoin(nodes, node);
     List<Entry.Placement> origins = findOrigins(node, findOwner(family, key));
     edit.removeEntries(node, EntryKind.JOIN_MARKER);
@@ -161,7 +187,7 @@ final class MoveOperations {
     }
     tree.resolve();
     long joinFamily = join == null ? PackedIds.NONE : join.family();
-    edit.inverses.add(new Inverse.RevertMove(node.id, key, previous, wasDeleted, joinFamily));
+    edit.inverses.add(new Inverse.RevertMove(node.id, key, previous, deleteMarkers, joinFamily));
   }
 
   /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */

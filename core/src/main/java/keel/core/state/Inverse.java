@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,17 +14,25 @@ public sealed interface Inverse {
   /** Reverts an insert. */
   record DeleteNode(long node) implements Inverse {}
 
-  /** Reverts a delete or a join. */
+  /** Reverts a delete. */
   record RestoreNode(long node) implements Inverse {}
+
+  /** Reverts a join. */
+  record SeparateText(long node) implements Inverse {}
 
   /**
    * Reverts a move to {@code key}, or a restore.
    *
+   * @param deleteMarkers the markers under which the node was deleted, if it was
    * @param joinFamily the text family that the node was joined to, or none
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record RevertMove(
-      long node, int[] key, Entry.Placement previous, boolean wasDeleted, long joinFamily)
+      long node,
+      int[] key,
+      Entry.Placement previous,
+      List<Entry.DeleteMarker> deleteMarkers,
+      long joinFamily)
       implements Inverse {}
 
   /** Reverts the split that gave children of the node to {@code sibling}. */

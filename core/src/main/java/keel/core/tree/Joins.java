@@ -59,6 +59,22 @@ public final class Joins {
     return findHost(nodes, node) != node.id;
   }
 
+  /** Returns whether someone who saw the join of {@code member} has deleted its host. */
+  public static boolean isDeletedAfterJoin(NodeSource nodes, Node member) {
+    Node host = nodes.getNode(findHost(nodes, member));
+    if (host.id == member.id || host.state.isVisible() || findJoin(nodes, host) != null) {
+      return false; // A host that is itself joined is on a cycle, which nobody has deleted.
+    }
+    for (Node reaching : Deletions.findReaching(nodes, host)) {
+      Node deletion = excludeJoinDeletions(nodes, reaching);
+      if (member.getList(EntryKind.DELETE).stream()
+          .anyMatch(marker -> Deletions.covers(deletion, marker.id()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether a join, in effect or not, names {@code node} or its text family. */
   public static boolean hasJoinInFamily(NodeSource nodes, Node node) {
     return !listFamilyJoins(nodes, node).isEmpty();
@@ -133,7 +149,7 @@ public final class Joins {
    * Returns a copy of {@code node} without the delete markers of its joins if it also has others,
    * and else {@code node}. What a joiner has seen must not count as seen by a concurrent deleter.
    */
-  static Node excludeJoinDeletions(NodeSource nodes, Node node) {
+  public static Node excludeJoinDeletions(NodeSource nodes, Node node) {
     List<Entry> markers = node.getList(EntryKind.DELETE);
     if (markers.size() < 2) {
       return node;

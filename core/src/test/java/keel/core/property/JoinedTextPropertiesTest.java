@@ -1,5 +1,7 @@
 package keel.core.property;
 
+import static keel.core.property.ParagraphOperations.listCharacters;
+import static keel.core.property.ParagraphOperations.listVisibleCharacters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -56,7 +58,8 @@ class JoinedTextPropertiesTest {
         300,
         history -> {
           Document document = history.replicas.getFirst().document;
-          Set<Character> expected = new HashSet<>(listVisible(Dumps.listAllNodes(document)));
+          Set<Character> expected =
+              new HashSet<>(listVisibleCharacters(Dumps.listAllNodes(document)));
           Set<Character> removed = new HashSet<>();
           history.editCheck =
               (before, operation, replica, _) -> {
@@ -64,8 +67,10 @@ class JoinedTextPropertiesTest {
                   removed.addAll(listCharacters(Dumps.exportSubtree(replica.document, root)));
                 }
                 List<NodeView> after = Dumps.listAllNodes(replica.document);
-                expected.addAll(listVisible(after));
-                removed.addAll(subtractCharacters(listVisible(before), listVisible(after)));
+                expected.addAll(listVisibleCharacters(after));
+                removed.addAll(
+                    subtractCharacters(
+                        listVisibleCharacters(before), listVisibleCharacters(after)));
                 removed.addAll(subtractCharacters(listCharacters(before), listCharacters(after)));
               };
           history.runSteps(5 + history.random.nextInt(60));
@@ -133,7 +138,7 @@ class JoinedTextPropertiesTest {
 
   private static void checkCharacters(Document document, Set<String> situations) {
     List<NodeView> nodes = Dumps.listAllNodes(document);
-    List<Character> visible = listVisible(nodes);
+    List<Character> visible = listVisibleCharacters(nodes);
     assertThat(visible).doesNotHaveDuplicates();
     assertThat(document.listConflicts()).extracting(Conflict::id).doesNotHaveDuplicates();
     MemoryArea area = document.createSnapshot().getMemoryArea();
@@ -167,7 +172,7 @@ class JoinedTextPropertiesTest {
   private static Map<Character, Boolean> describeMarks(List<NodeView> nodes) {
     Map<Character, Boolean> isMarked = new HashMap<>();
     for (NodeView node : nodes) {
-      for (char character : listVisible(List.of(node))) {
+      for (char character : listVisibleCharacters(List.of(node))) {
         int index = node.text().indexOf(character);
         isMarked.put(
             character,
@@ -177,19 +182,7 @@ class JoinedTextPropertiesTest {
     return isMarked;
   }
 
-  private static List<Character> listVisible(List<NodeView> nodes) {
-    return listCharacters(nodes.stream().filter(node -> node.state().isVisible()).toList());
-  }
-
   private static List<Character> subtractCharacters(List<Character> first, List<Character> second) {
     return first.stream().filter(character -> !second.contains(character)).toList();
-  }
-
-  private static List<Character> listCharacters(List<NodeView> nodes) {
-    return nodes.stream().flatMap(node -> listCharacters(node).stream()).toList();
-  }
-
-  private static List<Character> listCharacters(NodeView node) {
-    return node.text().replace(" ", "").chars().mapToObj(unit -> (char) unit).toList();
   }
 }

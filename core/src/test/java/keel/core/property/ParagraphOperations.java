@@ -85,6 +85,19 @@ public final class ParagraphOperations {
     };
   }
 
+  /** Returns the unique characters of the text of {@code node}. */
+  static List<Character> listCharacters(NodeView node) {
+    return node.text().replace(" ", "").chars().mapToObj(unit -> (char) unit).toList();
+  }
+
+  static List<Character> listCharacters(List<NodeView> nodes) {
+    return nodes.stream().flatMap(node -> listCharacters(node).stream()).toList();
+  }
+
+  static List<Character> listVisibleCharacters(List<NodeView> nodes) {
+    return listCharacters(nodes.stream().filter(node -> node.state().isVisible()).toList());
+  }
+
   private static boolean isParagraph(NodeView node) {
     return node.type().equals("para");
   }

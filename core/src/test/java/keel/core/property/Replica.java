@@ -24,6 +24,7 @@ final class Replica {
   /** An edit, its steps at the author's indexes, and the edits that the author had seen. */
   record Message(Edit edit, List<Step> steps, Set<Id> context, List<Id> created) {}
 
+  final int deviceId;
   final Document document;
   final ListState state;
   final List<Message> log = new ArrayList<>();
@@ -39,7 +40,8 @@ final class Replica {
   private DocumentSnapshot unfinishedCheckpoint;
 
   Replica(SiteTable sites, Random random) {
-    document = Document.createObserved(sites, random.nextInt(4), random, observedSteps::add);
+    deviceId = random.nextInt(4);
+    document = Document.createObserved(sites, deviceId, random, observedSteps::add);
     state = new ListState(new EntryOrder(sites));
     reference = new PairwiseIntegrator(new EntryOrder(sites));
     mirror = random.nextBoolean() ? new MirrorTree() : null;

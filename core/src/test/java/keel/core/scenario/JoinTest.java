@@ -352,6 +352,45 @@ class JoinTest {
   }
 
   @Test
+  void undoAndRedoOfAJoinKeepAConcurrentDeletionAndItsConflict() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer joiner = peers.getFirst();
+    joiner.joinText("r", "q");
+    Id edit = joiner.joinText("q", "p");
+    peers.getLast().deleteNode("q");
+    Peer.synchronize(peers);
+    for (int count = 0; count < 2; count++) {
+      edit = joiner.undoEdit(edit);
+      assertThat(joiner.renderTree()).isEqualTo("P(p'Open it. ')");
+      assertThat(joiner.describeConflicts()).containsExactly("edited_while_deleted:q");
+    }
+  }
+
+  @Test
+  void undoOfAJoinKeepsALaterDeletionOfTheJoinedText() {
+    for (String deleted : List.of("p", "S")) {
+      List<Peer> peers = Scenario.createPeers("P(S(p'Open it. ' q'Set 50 Nm. '))", 2);
+      Id join = peers.getFirst().joinText("q", "p");
+      Peer.synchronize(peers);
+      peers.getLast().deleteNode(deleted);
+      Peer.synchronize(peers);
+      peers.getFirst().undoEdit(join);
+      assertThat(peers.getFirst().renderTree()).isEqualTo(peers.getLast().renderTree());
+    }
+  }
+
+  @Test
+  void undoOfAJoinSeparatesTheTextFromAConcurrentlyDeletedTarget() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Id join = peers.getFirst().joinText("q", "p");
+    peers.getLast().deleteNode("p");
+    Peer.synchronize(peers);
+    peers.getFirst().undoEdit(join);
+    assertThat(peers.getFirst().renderTree()).isEqualTo("P(q'Set 50 Nm. ' r'Close it.')");
+    assertThat(peers.getFirst().describeConflicts()).isEmpty();
+  }
+
+  @Test
   void historyOfTheTargetIncludesTheJoinedText() {
     Peer peer = createPeer();
     Id join = peer.joinText("q", "p");

@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keel.core.Id;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo reverts its author's change and nothing else. */
 class UndoTest {
@@ -129,8 +131,9 @@ class UndoTest {
         .assertConflicts();
   }
 
-  @Test
-  void undoOfAnInsertKeepsTheNodeIfOthersHaveAddedToIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoOfAnInsertKeepsTheNodeIfOthersHaveAddedToIt(boolean isRedone) {
     List<Consumer<Peer>> additions =
         List.of(
             peer -> peer.spliceText("y", 0, 0, "wait"),
@@ -139,6 +142,9 @@ class UndoTest {
             peer -> peer.moveNode("a", "y", 0));
     for (Consumer<Peer> addition : additions) {
       Id insert = first.insertNode("D", 0, "x(y)");
+      if (isRedone) {
+        insert = first.undoEdit(first.undoEdit(insert));
+      }
       Peer.synchronize(peers);
       addition.accept(second);
       Peer.synchronize(peers);
@@ -177,6 +183,42 @@ class UndoTest {
     Peer.synchronize(peers);
     first.undoEdit(split);
     assertThat(first.renderTree()).isEqualTo("P(C(a) Title(b) D p'check the seal')");
+  }
+
+  @Test
+  void undoOfARedoneSplitKeepsWhatAnotherPeerHasInserted() {
+    Id redo = first.undoEdit(first.undoEdit(first.splitNode("C", "b", "N")));
+    Peer.synchronize(peers);
+    second.insertNode("N", 1, "x");
+    Peer.synchronize(peers);
+    first.undoEdit(redo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) N(x) D p'check the seal')");
+  }
+
+  @Test
+  void redoOfADeletionRemovesOnlyWhatTheDeletionHadSeen() {
+    second.spliceText("p", 0, 0, "now ");
+    second.splitText("p", "check", "q");
+    second.undoEdit(second.splitText("q", "seal", "r"));
+    second.replaceText("q", "the", "a");
+    Peer.synchronize(peers);
+    Id redo = first.undoEdit(first.undoEdit(first.deleteNode("q")));
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) D p'now ')");
+    Id undo = first.undoEdit(redo);
+    Peer.synchronize(peers);
+    second.replaceText("q", "seal", "pump");
+    Peer.synchronize(peers);
+    first.undoEdit(undo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) D p'now ' q'check a pump')");
+  }
+
+  @Test
+  void undoOfARestoreKeepsTheSectionThatHadSurvivedTheDeletion() {
+    first.moveNode("D", "C", 0);
+    second.deleteNode("C");
+    Peer.synchronize(peers);
+    first.undoEdit(first.restoreNode("C"));
+    assertThat(first.renderTree()).isEqualTo("P(C(D a b) p'check the seal')");
   }
 
   @Test
