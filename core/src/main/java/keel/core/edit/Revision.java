@@ -1,7 +1,5 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.state.KeyRange;
@@ -102,45 +100,6 @@ record Revision(long node, List<Part> parts) implements CharSequence {
             && offset < length()
             && (isReplacement || offset == 0 || Words.isSeparator(charAt(offset - 1)));
     return bindsRight ? findPartEndingAt(offset + 1) : left;
-  }
-
-  /**
-   * Returns the offset of one character in each piece of a {@link CompoundWords compound word} that
-   * a replacement of {@code from} to {@code to} by {@code insert} changes and does not remove.
-   */
-  IntList listChangedPieces(int from, int to, String insert) {
-    IntList offsets = new IntArrayList(0);
-    boolean startsWithWord =
-        insert.isEmpty() ? CompoundWords.isInWord(this, to) : !Words.isSeparator(insert.charAt(0));
-    boolean endsWithWord =
-        insert.isEmpty()
-            ? CompoundWords.isInWord(this, from - 1)
-            : !Words.isSeparator(insert.charAt(insert.length() - 1));
-    if (startsWithWord || (from < to && CompoundWords.isInWord(this, from))) {
-      for (int offset = CompoundWords.findStart(this, from); offset < from; offset++) {
-        addIfPieceEnds(offset, offset + 1, offset + 1 < from, offsets);
-      }
-    }
-    if (endsWithWord || (from < to && CompoundWords.isInWord(this, to - 1))) {
-      for (int offset = CompoundWords.findEnd(this, to) - 1; offset >= to; offset--) {
-        addIfPieceEnds(offset, offset - 1, offset > to, offsets);
-      }
-    }
-    return offsets;
-  }
-
-  /**
-   * Adds {@code offset} if its piece ends towards {@code neighbor}. The piece that adjoins a splice
-   * within one part is recorded with the splice itself.
-   */
-  private void addIfPieceEnds(int offset, int neighbor, boolean isNeighborInWord, IntList offsets) {
-    if (neighbor >= 0
-        && neighbor < length()
-        && charAt(offset) != ' '
-        && ((isNeighborInWord && charAt(neighbor) == ' ')
-            || findPartEndingAt(offset + 1).offset() != findPartEndingAt(neighbor + 1).offset())) {
-      offsets.add(offset);
-    }
   }
 
   @Override

@@ -68,7 +68,7 @@ final class TextOperations {
   /** Makes a splice collide with a concurrent change of any piece of a compound word. */
   private void recordOtherPieces(
       Revision revision, int from, int to, String insert, @Nullable String revisionName) {
-    for (int offset : revision.listChangedPieces(from, to, insert).toIntArray()) {
+    for (int offset : ChangedPieces.findOffsets(revision, from, to, insert)) {
       Revision.Part part = revision.findPartEndingAt(offset + 1);
       Node family = edit.nodes.getNode(part.family());
       List<Entry.WordChange> unseen =

@@ -54,10 +54,10 @@ final class CompoundConflicts {
     }
     int from = conflict.from();
     int to = conflict.to();
-    while (to - from < Words.MAX_EXTENT && isInsideWord(text, from)) {
+    while (to - from < Words.MAX_EXTENT && Words.spansOffset(text, from)) {
       from--;
     }
-    while (to - from < Words.MAX_EXTENT && isInsideWord(text, to)) {
+    while (to - from < Words.MAX_EXTENT && Words.spansOffset(text, to)) {
       to++;
     }
     String prefix = text.substring(from, conflict.from());
@@ -65,13 +65,6 @@ final class CompoundConflicts {
     return to - from < Words.MAX_EXTENT
         ? replaceRange(conflict, from, to, side -> prefix + side.value() + suffix)
         : conflict;
-  }
-
-  private static boolean isInsideWord(String text, int offset) {
-    return offset > 0
-        && offset < text.length()
-        && !Words.isSeparator(text.charAt(offset - 1))
-        && !Words.isSeparator(text.charAt(offset));
   }
 
   private static Conflict replaceRange(

@@ -28,6 +28,11 @@ public final class CompoundWords {
     return end;
   }
 
+  /** Returns whether the characters on both sides of {@code offset} are in one word. */
+  public static boolean spansOffset(CharSequence text, int offset) {
+    return isInWord(text, offset - 1) && isInWord(text, offset);
+  }
+
   /** Returns false also for an {@code index} outside {@code text}. */
   public static boolean isInWord(CharSequence text, int index) {
     if (index < 0 || index >= text.length()) {

@@ -14,6 +14,14 @@ public final class Words {
     return character <= ' ' || (character >= '\u3000' && character <= '\u3002');
   }
 
+  /** Returns whether a word character is on both sides of {@code offset}. */
+  public static boolean spansOffset(CharSequence text, int offset) {
+    return offset > 0
+        && offset < text.length()
+        && !isSeparator(text.charAt(offset - 1))
+        && !isSeparator(text.charAt(offset));
+  }
+
   /** Returns the index of the first word character from {@code index} on, or {@code limit}. */
   public static int skipSeparators(Text text, int index, int limit) {
     int start = index;

@@ -68,12 +68,6 @@ class RecoveryPropertiesTest {
     RandomHistory.forEachSeed(100, RecoveryPropertiesTest::checkSomeHistories);
   }
 
-  /** In this history a split redirects a join, so the state no longer names its first target. */
-  @Test
-  void versionsContinueAfterARedirectedJoin() {
-    checkSomeHistories(new RandomHistory(269, true));
-  }
-
   private static void checkSomeHistories(RandomHistory history) {
     history.runSteps(70);
     history.synchronizeAll();

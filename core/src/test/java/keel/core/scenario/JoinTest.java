@@ -396,13 +396,26 @@ class JoinTest {
     Id join = peer.joinText("q", "p");
     peer.replaceText("p", "50", "55");
     peer.undoEdit(join);
-    NodeHistory history = peer.document.createSnapshot().startHistory(peer.getId("p"));
-    assertThat(
-            peer.log.stream()
-                .map(history::applyEdit)
-                .filter(Objects::nonNull)
-                .map(NodeVersion::text))
+    assertThat(listTextVersions(peer, "p"))
         .containsExactly("Open it. ", "Open it. Set 50 Nm. ", "Open it. Set 55 Nm. ", "Open it. ");
+  }
+
+  /** The state no longer names w, the target of the join that lost. */
+  @Test
+  void historyContinuesAfterASplitHasRedirectedAJoin() {
+    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    peers.getFirst().insertNode("P", 1, "w'Wait. '");
+    peers.getFirst().joinText("q", "w");
+    Peer peer = peers.get(1);
+    JOIN.accept(peers.getLast());
+    peer.insertNode("P", 1, "v'Stop now. '");
+    peer.joinText("v", "p");
+    Peer.synchronize(peers);
+    peer.splitText("p", "now", "x");
+    assertThat(peer.getText("x")).isEqualTo("now. Set 50 Nm. ");
+    peer.restoreNode("q");
+    peer.replaceText("q", "50", "55");
+    assertThat(listTextVersions(peer, "q")).startsWith("Set 50 Nm. ").endsWith("Set 55 Nm. ");
   }
 
   @Test
@@ -442,6 +455,15 @@ class JoinTest {
     assertThatThrownBy(() -> peer.joinText("r", "q")).hasMessageContaining("expected live");
     JOIN.andThen(JOIN).accept(peer);
     assertThat(peer.renderTree()).isEqualTo("P(p'Open it. Set 50 Nm. ')");
+  }
+
+  private static List<String> listTextVersions(Peer peer, String name) {
+    NodeHistory history = peer.document.createSnapshot().startHistory(peer.getId(name));
+    return peer.log.stream()
+        .map(history::applyEdit)
+        .filter(Objects::nonNull)
+        .map(NodeVersion::text)
+        .toList();
   }
 
   private static Peer createPeer() {

@@ -10,6 +10,8 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Concurrent changes to text and marks, and edits against an earlier revision. */
 class TextMergeTest {
@@ -63,6 +65,23 @@ class TextMergeTest {
             })
         .assertConvergesTo("P(p'at 2 500 300 Pa')")
         .forEachOutcome(peers -> assertResolvable(peers.getFirst(), "2 500 000", "1 500 300"));
+  }
+
+  /** One peer turns {@code text} into a number with digit groups; the other changes its 5. */
+  @ParameterizedTest
+  @CsvSource({
+    "50, 2, 0, ' 000'",
+    "500, 0, 0, '1 '",
+    "5 00, 4, 0, 0",
+    "5 0000, 5, 1, ''",
+    "'1, 500', 1, 1, ''"
+  })
+  void editThatCreatesDigitGroupsChangesTheWholeNumber(
+      String text, int offset, int deleteCount, String insert) {
+    Scenario.parseTree("P(p'" + text + "')")
+        .editOffline(peer -> peer.spliceText("p", offset, deleteCount, insert))
+        .editOffline(peer -> peer.replaceText("p", "5", "6"))
+        .assertConflicts("concurrent_text:p");
   }
 
   @Test
