@@ -1,7 +1,6 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -75,31 +74,22 @@ final class ValueOperations {
     }
     Node node = edit.getNode(nodeId);
     LongArrayList fingerprints = new LongArrayList();
-    List<Conflict> pieces = ConflictFinder.findAll(edit.nodes, node);
-    for (Conflict conflict : pieces) {
+    for (Conflict conflict : ConflictFinder.findAll(edit.nodes, node)) {
       fingerprints.add(ConflictFinder.getFingerprint(conflict));
     }
     for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
       if (!fingerprints.contains(dismissal.fingerprint())) {
         edit.removeEntry(node.id, dismissal.id());
       }
-      pieces.removeIf(piece -> ConflictFinder.getFingerprint(piece) == dismissal.fingerprint());
     }
     for (Conflict conflict : ConflictFinder.findOpen(edit.nodes, node)) {
-      for (Conflict piece : conflict.id().equals(conflictId) ? pieces : List.<Conflict>of()) {
-        if (piece.id().equals(conflictId) || containsTextRange(conflict, piece)) {
+      if (conflict.id().equals(conflictId)) {
+        for (Conflict piece : ConflictFinder.findOpenPieces(edit.nodes, node, conflict)) {
           edit.insertEntry(
               node.id, new Entry.Dismissal(edit.createId(), ConflictFinder.getFingerprint(piece)));
         }
       }
     }
-  }
-
-  private static boolean containsTextRange(Conflict conflict, Conflict piece) {
-    return conflict.kind() == Conflict.Kind.CONCURRENT_TEXT
-        && piece.kind() == conflict.kind()
-        && conflict.from() <= piece.from()
-        && piece.to() <= conflict.to();
   }
 
   private static @Nullable String getValue(Node node, EntryKind kind, String name) {

@@ -30,6 +30,15 @@ final class CompoundConflicts {
     return merged;
   }
 
+  /** Returns whether {@link #mergePieces} made {@code merged} from {@code piece}. */
+  static boolean containsPiece(Conflict merged, Conflict piece) {
+    return piece.id().equals(merged.id())
+        || (merged.kind() == Conflict.Kind.CONCURRENT_TEXT
+            && piece.kind() == merged.kind()
+            && merged.from() <= piece.from()
+            && piece.to() <= merged.to());
+  }
+
   /** Also requires one side from each of the same sites. */
   private static boolean arePiecesOfOneWord(Conflict first, Conflict second, String text) {
     if (first.kind() != Conflict.Kind.CONCURRENT_TEXT || second.kind() != first.kind()) {

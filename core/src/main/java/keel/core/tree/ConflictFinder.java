@@ -77,12 +77,18 @@ public final class ConflictFinder {
   public static List<Conflict> findOpen(NodeSource nodes, Node node) {
     ConflictFinder finder = runFinder(nodes, node);
     List<Conflict> conflicts = finder.conflicts;
-    for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
-      conflicts.removeIf(conflict -> getFingerprint(conflict) == dismissal.fingerprint());
-    }
+    conflicts.removeIf(conflict -> isDismissed(node, getFingerprint(conflict)));
     return conflicts.isEmpty()
         ? conflicts
         : CompoundConflicts.mergePieces(conflicts, finder.text.getCharacters());
+  }
+
+  /** Returns those of {@link #findAll} that the open {@code conflict} of {@code node} presents. */
+  public static List<Conflict> findOpenPieces(NodeSource nodes, Node node, Conflict conflict) {
+    return findAll(nodes, node).stream()
+        .filter(piece -> CompoundConflicts.containsPiece(conflict, piece))
+        .filter(piece -> !isDismissed(node, getFingerprint(piece)))
+        .toList();
   }
 
   /**
@@ -121,12 +127,14 @@ public final class ConflictFinder {
   /** Returns whether someone has dismissed {@code collision} in the text of {@code member}. */
   public static boolean isDismissed(
       Node member, WordConflicts.Collision collision, SiteTable sites) {
-    if (!member.hasKind(EntryKind.DISMISSAL)) {
-      return false;
-    }
-    long fingerprint =
-        computeFingerprint(Conflict.Kind.CONCURRENT_TEXT, createWordSides(collision, sites));
-    for (Entry.Dismissal dismissal : member.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
+    return member.hasKind(EntryKind.DISMISSAL)
+        && isDismissed(
+            member,
+            computeFingerprint(Conflict.Kind.CONCURRENT_TEXT, createWordSides(collision, sites)));
+  }
+
+  private static boolean isDismissed(Node node, long fingerprint) {
+    for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
       if (dismissal.fingerprint() == fingerprint) {
         return true;
       }

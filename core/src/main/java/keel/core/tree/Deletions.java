@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -125,6 +126,17 @@ final class Deletions {
       }
     }
     return node.isPlain;
+  }
+
+  /** Returns a copy of {@code node} with only the delete markers whose ids pass {@code filter}. */
+  static Node selectMarkers(Node node, LongPredicate filter) {
+    Node copy = node.copy();
+    for (Entry marker : node.getList(EntryKind.DELETE)) {
+      if (!filter.test(marker.id())) {
+        copy.removeEntry(copy.findEntry(marker.id()));
+      }
+    }
+    return copy;
   }
 
   static boolean coversAll(Node deletion, LongArrayList ids) {

@@ -58,13 +58,9 @@ final class JoinConflicts {
    */
   static LongArrayList findUnseenJoins(NodeSource nodes, NodeText text, Node deletion) {
     Joins resolver = new Joins(nodes);
-    List<Entry> markers = deletion.getList(EntryKind.DELETE);
     List<LongArrayList> idsByDeleter = new ArrayList<>();
-    for (Entry marker : markers) {
-      Node single = deletion.copy();
-      markers.stream()
-          .filter(other -> other.id() != marker.id())
-          .forEach(other -> single.removeEntry(single.findEntry(other.id())));
+    for (Entry marker : deletion.getList(EntryKind.DELETE)) {
+      Node single = Deletions.selectMarkers(deletion, id -> id == marker.id());
       LongArrayList ids = new LongArrayList();
       text.listJoinedSegments()
           .forEach(segment -> addUnseenJoins(resolver, segment.member(), single, ids));
@@ -80,17 +76,14 @@ final class JoinConflicts {
   private static void addUnseenJoins(
       Joins resolver, Node member, Node deletion, LongArrayList ids) {
     List<Entry.Join> joins = resolver.listCandidates(member);
-    Node seen = member.copy();
-    LongArrayList unseenIds = new LongArrayList();
-    for (Entry marker : member.getList(EntryKind.DELETE)) {
-      if (!Deletions.covers(deletion, marker.id())) {
-        unseenIds.add(marker.id());
-        seen.removeEntry(seen.findEntry(marker.id()));
-      }
-    }
+    Node seen = Deletions.selectMarkers(member, id -> Deletions.covers(deletion, id));
     List<Entry.Join> seenJoins = resolver.listCandidates(seen);
     if (seenJoins.isEmpty() || !Joins.hasSameTarget(seenJoins.getLast(), joins.getLast())) {
-      ids.addAll(unseenIds);
+      for (Entry marker : member.getList(EntryKind.DELETE)) {
+        if (seen.findEntry(marker.id()) < 0) {
+          ids.add(marker.id());
+        }
+      }
     }
   }
 

@@ -150,16 +150,13 @@ public final class Joins {
    * and else {@code node}. What a joiner has seen must not count as seen by a concurrent deleter.
    */
   public static Node excludeJoinDeletions(NodeSource nodes, Node node) {
-    List<Entry> markers = node.getList(EntryKind.DELETE);
-    if (markers.size() < 2) {
+    if (node.getList(EntryKind.DELETE).size() < 2) {
       return node;
     }
-    Node copy = node.copy();
-    for (Entry.Join join : listFamilyJoins(nodes, node)) {
-      if (join.member() == node.id && copy.findEntry(join.markerId()) >= 0) {
-        copy.removeEntry(copy.findEntry(join.markerId()));
-      }
-    }
+    List<Entry.Join> joins = listFamilyJoins(nodes, node);
+    Node copy =
+        Deletions.selectMarkers(
+            node, id -> joins.stream().noneMatch(join -> join.markerId() == id));
     return copy.hasKind(EntryKind.DELETE) ? copy : node;
   }
 
