@@ -26,13 +26,14 @@ public interface DocumentView {
   /** Returns all children in order, with the deleted and joined ones. */
   List<Id> getAllChildren(Id id);
 
+  /**
+   * As {@link #getAllChildren}, without the childless joined nodes, whose hosts show all their
+   * content.
+   */
+  List<Id> getContentChildren(Id id);
+
   /** Returns the node that shows the text of {@code id}: itself, unless it is joined. */
   Id findTextHost(Id id);
-
-  /** Returns whether {@code id} is joined and has no children, so its deletion hides nothing. */
-  default boolean isJoinedLeaf(Id id) {
-    return !findTextHost(id).equals(id) && getAllChildren(id).isEmpty();
-  }
 
   /** Visits {@code id} and its descendants under {@link #getChildren}, at any depth. */
   void walkSubtree(Id id, Visitor visitor);

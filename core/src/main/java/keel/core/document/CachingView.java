@@ -2,6 +2,7 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,14 @@ import org.jspecify.annotations.Nullable;
  * thread of its source, and is invalid after the source's next edit.
  */
 public class CachingView extends StateView {
+  /** Receives what {@link #walkTypes} reads of each node. */
+  public interface TypeVisitor {
+    /** Returns whether to visit the children of {@code id}. */
+    boolean enterNode(Id id, String type, Id parent);
+  }
+
+  private record Edge(Id parent, Id child) {}
+
   private final StateView source;
   private final NodeSource nodes;
 
@@ -68,6 +77,24 @@ public class CachingView extends StateView {
   /** Returns the type of {@code id}, which must be a node, at a fraction of a view's cost. */
   public final String getType(Id id) {
     return nodes.getType(header.sites.pack(id));
+  }
+
+  /** Visits the descendants of {@code root}, and decodes only those whose children it lists. */
+  public final void walkTypes(Id root, TypeVisitor visitor) {
+    new PreorderWalk<Edge>() {
+      @Override
+      public Edge readChild(long id, Edge parent) {
+        return new Edge(parent.child(), header.sites.unpack(id));
+      }
+
+      @Override
+      public LongList enterNode(Edge edge, int depth) {
+        Id id = edge.child();
+        return depth == 0 || visitor.enterNode(id, getType(id), edge.parent())
+            ? listChildren(lookUp(id))
+            : LongList.of();
+      }
+    }.walkFrom(new Edge(root, root));
   }
 
   @Override

@@ -2,6 +2,7 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import keel.core.tree.TextSlice;
 
 /** The read methods that a document and its snapshots share. */
 abstract class StateView implements DocumentView {
-  private record Frame(NodeView view, LongArrayList children, int[] nextIndex) {}
+  private record ViewedNode(Node node, NodeView view) {}
 
   final Header header;
 
@@ -96,6 +97,13 @@ abstract class StateView implements DocumentView {
   }
 
   @Override
+  public List<Id> getContentChildren(Id id) {
+    LongArrayList children = listAllChildren(lookUp(id));
+    children.removeIf(child -> isJoinedLeaf(getNodes().getNode(child)));
+    return unpackIds(children);
+  }
+
+  @Override
   public Id findTextHost(Id id) {
     return header.sites.unpack(Joins.findHost(getNodes(), lookUp(id)));
   }
@@ -103,19 +111,28 @@ abstract class StateView implements DocumentView {
   @Override
   public void walkSubtree(Id id, Visitor visitor) {
     NodeSource nodes = getNodes();
-    List<Frame> path = new ArrayList<>();
     Node root = lookUp(id);
-    enterNode(root, createView(root), path, visitor);
-    while (!path.isEmpty()) {
-      Frame frame = path.getLast();
-      if (frame.nextIndex()[0] < frame.children().size()) {
-        Node child = nodes.getNode(frame.children().getLong(frame.nextIndex()[0]++));
-        enterNode(child, NodeViews.createView(nodes, child, frame.view().id()), path, visitor);
-      } else {
-        path.removeLast();
-        visitor.leaveNode(frame.view(), path.size());
+    new PreorderWalk<ViewedNode>() {
+      @Override
+      public ViewedNode readChild(long childId, ViewedNode parent) {
+        Node child = nodes.getNode(childId);
+        return new ViewedNode(child, NodeViews.createView(nodes, child, parent.view().id()));
       }
-    }
+
+      @Override
+      public LongList enterNode(ViewedNode viewed, int depth) {
+        Node node = viewed.node();
+        return visitor.enterNode(viewed.view(), depth)
+                && (node.getChildCount() > 0 || node.state == NodeState.DELETED)
+            ? listChildren(node)
+            : LongList.of();
+      }
+
+      @Override
+      public void leaveNode(ViewedNode viewed, int depth) {
+        visitor.leaveNode(viewed.view(), depth);
+      }
+    }.walkFrom(new ViewedNode(root, createView(root)));
   }
 
   @Override
@@ -192,16 +209,11 @@ abstract class StateView implements DocumentView {
     return NodeLookup.getNode(getNodes(), header.version, id);
   }
 
-  private void enterNode(Node node, NodeView view, List<Frame> path, Visitor visitor) {
-    boolean visitsChildren = visitor.enterNode(view, path.size());
-    if (visitsChildren && (node.getChildCount() > 0 || node.state == NodeState.DELETED)) {
-      path.add(new Frame(view, listChildren(node), new int[1]));
-    } else {
-      visitor.leaveNode(view, path.size());
-    }
+  private boolean isJoinedLeaf(Node node) {
+    return Joins.isJoined(getNodes(), node) && listAllChildren(node).isEmpty();
   }
 
-  private LongArrayList listChildren(Node node) {
+  final LongArrayList listChildren(Node node) {
     return node.state.isVisible()
         ? ChildLists.getVisibleChildren(getNodes(), node)
         : listAllChildren(node);

@@ -122,11 +122,7 @@ public final class ManualIndex {
   private boolean indexNode(NodeView node) {
     parentNodes.add(node.parent());
     if (node.state() == NodeState.RETAINED) {
-      retainedChildren.put(
-          node.id(),
-          document.getAllChildren(node.id()).stream()
-              .filter(id -> !document.isJoinedLeaf(id))
-              .toList());
+      retainedChildren.put(node.id(), document.getContentChildren(node.id()));
     }
     List<Conflict> conflicts = allConflicts.isEmpty() ? null : allConflicts.get(node.id());
     if (conflicts != null) {

@@ -65,10 +65,10 @@ final class NodeResource implements Handler {
       throws IOException {
     int index = 0;
     json.writeArrayFieldStart("missing");
-    for (Id child : document.getAllChildren(id)) {
+    for (Id child : document.getContentChildren(id)) {
       if (index < visibleChildren.size() && child.equals(visibleChildren.get(index))) {
         index++;
-      } else if (!document.isJoinedLeaf(child)) {
+      } else {
         json.writeStartObject();
         json.writeStringField("node", child.toString());
         json.writeNumberField("index", index);

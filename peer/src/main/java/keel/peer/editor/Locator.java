@@ -2,10 +2,8 @@ package keel.peer.editor;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import keel.core.ArchiveUnavailableException;
@@ -42,8 +40,6 @@ final class Locator {
   interface Query {
     void writeFields(JsonGenerator json, Locator locator) throws IOException;
   }
-
-  private record Siblings(Id parent, Iterator<Id> remaining) {}
 
   private static final class ReadLimitException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -235,23 +231,16 @@ final class Locator {
   /** Reads only the type of most children. */
   private Map<Id, Integer> computeOrdinals(Id owner) {
     Map<Id, Integer> ordinals = new HashMap<>();
-    ArrayDeque<Siblings> path = new ArrayDeque<>();
-    path.push(new Siblings(owner, getChildren(owner).iterator()));
-    while (!path.isEmpty()) {
-      Siblings siblings = path.getFirst();
-      if (!siblings.remaining().hasNext()) {
-        path.pop();
-        continue;
-      }
-      Id id = siblings.remaining().next();
-      countReads(1);
-      String type = document.getType(id);
-      if (Sections.isWrapper(type, getNode(siblings.parent()))) {
-        path.push(new Siblings(id, getChildren(id).iterator()));
-      } else if (Sections.isSectionType(type)) {
-        ordinals.put(id, ordinals.size() + 1);
-      }
-    }
+    document.walkTypes(
+        owner,
+        (id, type, parent) -> {
+          countReads(1);
+          boolean isWrapper = Sections.isWrapper(type, getNode(parent));
+          if (!isWrapper && Sections.isSectionType(type)) {
+            ordinals.put(id, ordinals.size() + 1);
+          }
+          return isWrapper;
+        });
     return ordinals;
   }
 

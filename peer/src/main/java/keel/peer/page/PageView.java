@@ -99,7 +99,7 @@ final class PageView extends CachingView {
     if (!children.isEmpty()
         && getNode(id).state() == NodeState.DELETED
         && !isRow(children.getLast())) {
-      children = children.stream().filter(child -> !isJoinedLeaf(child)).toList();
+      children = getContentChildren(id);
     }
     NodeView focusChild = focusPath.get(id);
     if (focusChild == null

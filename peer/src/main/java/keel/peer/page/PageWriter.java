@@ -215,11 +215,11 @@ public final class PageWriter {
     boolean isInWindow = window.from() == 0;
     Id previous = null;
     json.writeArrayFieldStart("missing");
-    for (Id child : view.getAllChildren(id)) {
+    for (Id child : view.getContentChildren(id)) {
       if (shown.contains(child) || visible.contains(child)) {
         isInWindow = shown.contains(child);
         previous = child;
-      } else if (isInWindow && !view.isJoinedLeaf(child)) {
+      } else if (isInWindow) {
         json.writeStartObject();
         writeSummary(json, view.getNode(child));
         Json.writeNullableField(json, "after", previous);
