@@ -222,6 +222,7 @@ final class InsertOperations {
     long targetId = edit.createId();
     int[] key =
         edit.keys.createSiblingKey(
+            kind,
             previous.placement.key(),
             previousBoundary,
             boundary,
