@@ -9,17 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import keel.core.codec.NodeDecoder;
-import keel.core.document.Document;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
-import keel.core.state.SiteTable;
-import keel.core.state.SymbolTable;
-import keel.storage.disk.LocalDisk;
 
 /**
  * Prints a lower bound on what the ids in a stopped peer's visible manual take in any coding. The
@@ -37,7 +32,6 @@ final class JoinEntropyBenchmark {
   private static final int BURST_DISTANCE = 1 << 10;
 
   private static final int IMPORT_SITE = 1;
-  private static final int MAX_SYMBOL_COUNT = 10_000;
 
   private enum Role {
     NODE,
@@ -53,23 +47,15 @@ final class JoinEntropyBenchmark {
   /** By what predicts the window of an id, the count of each window. */
   private final Map<List<?>, Map<Long, Integer>> windowCounts = new HashMap<>();
 
-  private JoinEntropyBenchmark(TableStore store, Document document) {
-    this.store = store;
-    // Only the indexes of sites and symbols matter here.
-    SiteTable sites = new SiteTable();
-    document.getVersion().forEachSite((site, _) -> sites.defineSite(site, 0, 1));
-    SymbolTable symbols = new SymbolTable();
-    for (int index = 0; index < MAX_SYMBOL_COUNT; index++) {
-      symbols.intern(Integer.toString(index));
-    }
-    decoder = new NodeDecoder(sites, symbols);
+  private JoinEntropyBenchmark(LiveRecords records) {
+    store = records.store;
+    decoder = records.decoder;
   }
 
   public static void main(String[] arguments) throws IOException {
-    TableStore store = Checkpoint.read(new LocalDisk(Path.of(arguments[0]))).store();
-    Document document = Document.open(store, 0, new SplittableRandom(1));
-    JoinEntropyBenchmark benchmark = new JoinEntropyBenchmark(store, document);
-    long root = PackedIds.pack(IMPORT_SITE, document.getRootId().counter());
+    LiveRecords records = new LiveRecords(Path.of(arguments[0]));
+    JoinEntropyBenchmark benchmark = new JoinEntropyBenchmark(records);
+    long root = PackedIds.pack(IMPORT_SITE, records.rootId.counter());
     benchmark.visitNode(root, new LongArrayList());
     benchmark.printResults();
   }

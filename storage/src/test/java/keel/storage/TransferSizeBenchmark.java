@@ -2,20 +2,12 @@ package keel.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
-import keel.core.ByteReader;
-import keel.core.NodeRecord;
 import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
-import keel.core.codec.NodeDecoder;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
-import keel.core.state.OverlayState;
 import keel.storage.Compression.FastCompressor;
-import keel.storage.disk.LocalDisk;
 
 /**
  * Prints what the live part of a stopped peer's checkpoint takes in a transfer, and the order-0
@@ -23,7 +15,6 @@ import keel.storage.disk.LocalDisk;
  * journal/history-record-size.md.
  */
 final class TransferSizeBenchmark {
-  private static final int CHUNK_BYTES = 1 << 20;
   private static final int TEXT_COLUMN_COUNT = 4;
   private static final List<String> GROUPS = List.of("text", "raw bits", "structure symbols");
 
@@ -34,49 +25,23 @@ final class TransferSizeBenchmark {
   private TransferSizeBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
-    TableStore store = Checkpoint.read(new LocalDisk(Path.of(arguments[0]))).store();
-    TokenDictionary dictionary = LiveChunks.createDictionary(store.liveTables().getLast());
+    LiveRecords records = new LiveRecords(Path.of(arguments[0]));
+    TokenDictionary dictionary = records.dictionary;
     System.out.printf("dictionary: %d bytes%n", Compression.compress(dictionary.getList()).length);
-    measureRecords("all", store, dictionary, _ -> true);
-    measureRecords(
-        "not pinned",
-        store,
-        dictionary,
-        record -> !NodeDecoder.hasState(new ByteReader(record.bytes()), OverlayState.PINNED));
-  }
-
-  private static void measureRecords(
-      String name, TableStore store, TokenDictionary dictionary, Predicate<NodeRecord> filter) {
     TransferSizeBenchmark benchmark = new TransferSizeBenchmark();
     ColumnSet columns = new ColumnSet();
-    long recordCount = 0;
-    Iterator<NodeRecord> records = store.scanRecords(false).toIterator();
-    while (records.hasNext()) {
-      List<NodeRecord> chunk = readChunk(records);
-      chunk.removeIf(filter.negate());
-      recordCount += chunk.size();
-      RecordColumns.encodeRecords(RecordScan.fromIterator(chunk.iterator()), dictionary, columns);
-      benchmark.columnIndex = 0;
-      columns.forEachColumn(benchmark::addColumn);
-    }
-    System.out.printf("%s: %d records%n", name, recordCount);
+    records.forEachChunk(
+        chunk -> {
+          RecordColumns.encodeRecords(
+              RecordScan.fromIterator(chunk.iterator()), dictionary, columns);
+          benchmark.columnIndex = 0;
+          columns.forEachColumn(benchmark::addColumn);
+        });
     for (int group = 0; group < GROUPS.size(); group++) {
       System.out.printf(
-          "  %s: %d bytes, entropy %.0f%n",
+          "%s: %d bytes, entropy %.0f%n",
           GROUPS.get(group), benchmark.sentBytes[group], benchmark.entropyBytes[group]);
     }
-  }
-
-  private static List<NodeRecord> readChunk(Iterator<NodeRecord> records) {
-    List<NodeRecord> chunk = new ArrayList<>();
-    for (int byteCount = 0; byteCount < CHUNK_BYTES && records.hasNext(); ) {
-      NodeRecord record = records.next();
-      byteCount += record.bytes().length;
-      if (!record.isArchivable()) {
-        chunk.add(record);
-      }
-    }
-    return chunk;
   }
 
   private void addColumn(byte[] bytes, int length, boolean isText) {
