@@ -39,6 +39,12 @@ final class EditSender {
     }
   }
 
+  /** A request that is not retried. */
+  @FunctionalInterface
+  interface Query<T> {
+    T sendQuery() throws IOException;
+  }
+
   private final History history;
   private final FaultSchedule faults;
   private final Tokens tokens;
@@ -115,15 +121,34 @@ final class EditSender {
   /** Repeats an acknowledged edit, as a client does that missed the reply. */
   void repeatEdit(PeerConnection peer, Request request, EditRecord edit) throws IOException {
     if (mayRetry(peer, edit.sendMillis())) {
-      Reply reply = peer.postEdit(tokens.formatKey(request.token()), request.formatBody());
-      if (reply.statusCode() < 500) {
-        String editId = reply.body().path("edit").asText(reply.toString());
-        history
-            .retries()
-            .add(
-                new History.Retry(
-                    edit.token(), System.currentTimeMillis(), editId, listCreatedIds(reply)));
-      }
+      Reply reply =
+          runQuery(
+              peer,
+              () -> {
+                Reply repeated =
+                    peer.postEdit(tokens.formatKey(request.token()), request.formatBody());
+                if (repeated.statusCode() >= 500) {
+                  throw new IOException("a repeated edit gave " + repeated);
+                }
+                return repeated;
+              });
+      String editId = reply.body().path("edit").asText(reply.toString());
+      history
+          .retries()
+          .add(
+              new History.Retry(
+                  edit.token(), System.currentTimeMillis(), editId, listCreatedIds(reply)));
+    }
+  }
+
+  /** Runs {@code query}, and records its failure as one of {@code peer} before it throws. */
+  <T> T runQuery(PeerConnection peer, Query<T> query) throws IOException {
+    long startMillis = System.currentTimeMillis();
+    try {
+      return query.sendQuery();
+    } catch (IOException e) {
+      recordFailure(peer, startMillis, e.toString());
+      throw e;
     }
   }
 

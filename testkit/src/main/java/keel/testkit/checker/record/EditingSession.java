@@ -61,13 +61,7 @@ final class EditingSession {
     }
     readMillis = System.currentTimeMillis();
     readTokens = List.of();
-    Request request;
-    try {
-      request = planEdit();
-    } catch (IOException e) {
-      context.sender().recordFailure(peer, readMillis, e.toString());
-      throw e;
-    }
+    Request request = context.sender().runQuery(peer, this::planEdit);
     EditRecord edit = context.sender().sendEdit(peer, request);
     if (edit.outcome() != Outcome.ACKNOWLEDGED) {
       return;

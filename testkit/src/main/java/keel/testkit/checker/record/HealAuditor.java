@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -84,7 +85,7 @@ final class HealAuditor implements AutoCloseable {
       throws InterruptedException {
     CountDownLatch pendingHeaders = new CountDownLatch(context.peers().size());
     int parsedPeer = context.history().heals().size() % context.peers().size();
-    List<Future<String>> digests = new ArrayList<>();
+    List<Future<Optional<String>>> digests = new ArrayList<>();
     for (PeerConnection peer : context.peers()) {
       digests.add(
           executor.submit(
@@ -99,18 +100,16 @@ final class HealAuditor implements AutoCloseable {
     List<String> errors = new ArrayList<>();
     for (PeerConnection peer : context.peers()) {
       try {
-        peersByDigest
-            .computeIfAbsent(digests.get(peer.index()).get(), _ -> new ArrayList<>())
-            .add(peer.index());
+        digests
+            .get(peer.index())
+            .get()
+            .ifPresent(
+                digest ->
+                    peersByDigest
+                        .computeIfAbsent(digest, _ -> new ArrayList<>())
+                        .add(peer.index()));
       } catch (ExecutionException e) {
-        if (context
-            .faults()
-            .affectsPeer(
-                Fault.Kind.PAUSE, peer.index(), exportMillis, System.currentTimeMillis())) {
-          System.err.println("  the next fault cut off the export of " + peer);
-        } else {
-          errors.add(peer + " gave no whole export: " + e.getCause());
-        }
+        errors.add(peer + " gave no whole export: " + e.getCause());
       }
     }
     History.Heal heal = new History.Heal(healMillis, exportMillis, peersByDigest, errors);
@@ -118,8 +117,11 @@ final class HealAuditor implements AutoCloseable {
     return heal;
   }
 
-  /** Equal digests extend the checks on the one parsed export to all of them. */
-  private String digestExport(
+  /**
+   * Equal digests extend the checks on the one parsed export to all of them. The result is empty if
+   * a fault of the peer's process began while the body was read, and the read failed.
+   */
+  private Optional<String> digestExport(
       PeerConnection peer,
       CountDownLatch pendingHeaders,
       boolean isParsed,
@@ -132,8 +134,8 @@ final class HealAuditor implements AutoCloseable {
     } finally {
       pendingHeaders.countDown();
     }
+    long endMillis = System.currentTimeMillis();
     try (export) {
-      long endMillis = System.currentTimeMillis();
       // Bodies would compete for bandwidth with the headers, whose arrival is timed.
       pendingHeaders.await();
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
@@ -152,7 +154,13 @@ final class HealAuditor implements AutoCloseable {
       if (includesConflicts) {
         digestConflicts(peer, digest);
       }
-      return HexFormat.of().formatHex(digest.digest());
+      return Optional.of(HexFormat.of().formatHex(digest.digest()));
+    } catch (IOException e) {
+      long failureMillis = System.currentTimeMillis();
+      if (!context.faults().affectsPeer(Fault.Kind.PAUSE, peer.index(), endMillis, failureMillis)) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 

@@ -5,13 +5,16 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import keel.testkit.process.Json;
 
 /** One section as {@code peer} showed it at one instant, at {@code readMillis} or later. */
 record Page(PeerConnection peer, String section, long readMillis, Map<String, JsonNode> nodes) {
-  static Page readPage(PeerConnection peer, String section) throws IOException {
+  /** The result is empty if {@code peer} has not received {@code section}. */
+  static Optional<Page> readPage(PeerConnection peer, String section) throws IOException {
     long readMillis = System.currentTimeMillis();
-    return fromNodes(peer, section, readMillis, peer.getJson("/pages/" + section).path("nodes"));
+    return peer.findJson("/pages/" + section)
+        .map(page -> fromNodes(peer, section, readMillis, page.path("nodes")));
   }
 
   static Page fromNodes(PeerConnection peer, String section, long readMillis, JsonNode array) {

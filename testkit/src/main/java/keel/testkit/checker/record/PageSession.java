@@ -93,7 +93,11 @@ abstract class PageSession {
   }
 
   private Page readAndCheckPage(PeerConnection peer, String section) throws IOException {
-    Page page = Page.readPage(peer, section);
+    Page page =
+        context
+            .sender()
+            .runQuery(peer, () -> Page.readPage(peer, section))
+            .orElseThrow(() -> new IOException(peer + " has not received section " + section));
     context
         .history()
         .pageReads()

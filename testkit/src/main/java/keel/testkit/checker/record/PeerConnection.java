@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.Optional;
 import keel.testkit.process.Json;
 
 /**
@@ -52,20 +53,21 @@ record PeerConnection(int index, String address, String token) {
   }
 
   JsonNode getJson(String path) throws IOException {
+    return findJson(path).orElseThrow(() -> new IOException(path + " gave status 404"));
+  }
+
+  /** The result is empty for status 404. */
+  Optional<JsonNode> findJson(String path) throws IOException {
     Reply reply = readReply(createConnection(path, REPLY_TIMEOUT_MILLIS));
-    if (reply.statusCode() != 200) {
-      throw new IOException(path + " gave " + reply);
-    }
-    return reply.body();
+    return switch (reply.statusCode()) {
+      case 200 -> Optional.of(reply.body());
+      case 404 -> Optional.empty();
+      default -> throw new IOException(path + " gave " + reply);
+    };
   }
 
   boolean hasEdit(String editId, int waitMillis) throws IOException {
-    String path = "/edits/" + editId + "?waitMs=" + waitMillis;
-    Reply reply = readReply(createConnection(path, REPLY_TIMEOUT_MILLIS));
-    if (reply.statusCode() != 200 && reply.statusCode() != 404) {
-      throw new IOException(path + " gave " + reply);
-    }
-    return reply.statusCode() == 200;
+    return findJson("/edits/" + editId + "?waitMs=" + waitMillis).isPresent();
   }
 
   /** Returns once the headers have arrived, by which time the peer has taken its snapshot. */

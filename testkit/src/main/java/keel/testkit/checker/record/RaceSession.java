@@ -114,9 +114,9 @@ final class RaceSession {
         context.sender().sendEdit(movingPeer, planMove(pair.section(), pair.container()));
     if (move.outcome() == Outcome.ACKNOWLEDGED) {
       Request request = planDelete(pair.container());
-      boolean showedBefore = firstPeer.hasEdit(move.editId(), random.nextInt(50));
+      boolean showedBefore = hasEdit(firstPeer, move, random.nextInt(50));
       EditRecord delete = context.sender().sendEdit(firstPeer, request);
-      boolean showedAfter = firstPeer.hasEdit(move.editId(), 0);
+      boolean showedAfter = hasEdit(firstPeer, move, 0);
       if (delete.outcome() == Outcome.ACKNOWLEDGED) {
         context
             .history()
@@ -130,6 +130,10 @@ final class RaceSession {
                     System.currentTimeMillis()));
       }
     }
+  }
+
+  private boolean hasEdit(PeerConnection peer, EditRecord edit, int waitMillis) throws IOException {
+    return context.sender().runQuery(peer, () -> peer.hasEdit(edit.editId(), waitMillis));
   }
 
   private Request planMove(String node, String parent) {

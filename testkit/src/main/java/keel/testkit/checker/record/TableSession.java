@@ -60,7 +60,9 @@ final class TableSession extends PageSession {
       for (JsonNode entry : page.listNodes(row.path("children"))) {
         String column = findColumn(page, table, row, entry);
         String values = tokens.removeTokens(entry.path("text").asText());
-        if (!values.replace(formatValue(column), "").isEmpty()) {
+        if (entry.isMissingNode()) {
+          return "lacks an entry that row " + row.path("id").asText() + " lists";
+        } else if (!values.replace(formatValue(column), "").isEmpty()) {
           return "has the values \"%s\" of entry %s in column \"%s\""
               .formatted(values, entry.path("id").asText(), column);
         }

@@ -93,9 +93,11 @@ public final class HistoryChecker {
   }
 
   private void checkHeals() {
+    int interruptedCount = 0;
     for (History.Heal heal : history.heals()) {
-      verdict.countChecks(
-          Rule.CONVERGENCE, heal.peersByDigest().values().stream().mapToInt(List::size).sum());
+      int exportCount = heal.peersByDigest().values().stream().mapToInt(List::size).sum();
+      verdict.countChecks(Rule.CONVERGENCE, exportCount);
+      interruptedCount += history.addresses().size() - exportCount - heal.errors().size();
       String prefix = "after the heal at " + heal.healMillis() + ": ";
       long elapsedMillis = heal.exportMillis() - heal.healMillis();
       heal.errors().forEach(error -> verdict.addViolation(Rule.CONVERGENCE, prefix + error));
@@ -111,6 +113,7 @@ public final class HistoryChecker {
     verdict.putFigure(
         "ms from heal to exports",
         history.heals().stream().map(heal -> heal.exportMillis() - heal.healMillis()).toList());
+    verdict.putFigure("exports not compared, because the next fault began", interruptedCount);
   }
 
   private void checkSnapshots() {
