@@ -20,7 +20,9 @@ final class Compression {
   private static final long MAX_CONTENT_BYTES = 1 << 30;
 
   /** Creating a context costs more than a small frame. There is one for each concurrent caller. */
-  private static final Queue<ZstdDecompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+  private static final Queue<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedQueue<>();
 
   /** Does the work of {@link #compressFast} for many small frames, with one context. */
   static final class FastCompressor implements AutoCloseable {
@@ -55,7 +57,15 @@ final class Compression {
   private Compression() {}
 
   static byte[] compress(byte[] content) {
-    return Zstd.compress(content, LEVEL);
+    ZstdCompressCtx context = IDLE_COMPRESSORS.poll();
+    if (context == null) {
+      context = new ZstdCompressCtx().setLevel(LEVEL);
+    }
+    try {
+      return context.compress(content);
+    } finally {
+      IDLE_COMPRESSORS.add(context);
+    }
   }
 
   static byte[] compressFast(byte[] content) {
@@ -77,7 +87,7 @@ final class Compression {
       throw new MalformedDataException(
           "compressed frame of " + frame.length + " bytes declares content size " + size);
     }
-    ZstdDecompressCtx context = IDLE_CONTEXTS.poll();
+    ZstdDecompressCtx context = IDLE_DECOMPRESSORS.poll();
     if (context == null) {
       context = new ZstdDecompressCtx();
     }
@@ -90,7 +100,7 @@ final class Compression {
     } catch (ZstdException e) {
       throw new MalformedDataException("invalid compressed frame: " + e.getMessage());
     } finally {
-      IDLE_CONTEXTS.add(context);
+      IDLE_DECOMPRESSORS.add(context);
     }
   }
 }
