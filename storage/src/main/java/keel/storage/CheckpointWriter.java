@@ -39,11 +39,18 @@ final class CheckpointWriter implements AutoCloseable {
 
   private final Disk disk;
   private final AtomicLong fileNumbers;
+  private final boolean mergesTables;
   private final List<RecordTable> unreferencedTables = new ArrayList<>();
 
   CheckpointWriter(Disk disk, AtomicLong fileNumbers) {
+    this(disk, fileNumbers, true);
+  }
+
+  /** Without {@code mergesTables}, new records form new tables, which a later checkpoint merges. */
+  CheckpointWriter(Disk disk, AtomicLong fileNumbers, boolean mergesTables) {
     this.disk = disk;
     this.fileNumbers = fileNumbers;
+    this.mergesTables = mergesTables;
   }
 
   /** Deletes each table in {@code tables} that {@code current} does not reference. */
@@ -127,7 +134,10 @@ final class CheckpointWriter implements AutoCloseable {
     return records.advance() && isKept.test(records);
   }
 
-  private static int countTablesToMerge(List<RecordTable> tables, long newBytes, long maxBytes) {
+  private int countTablesToMerge(List<RecordTable> tables, long newBytes, long maxBytes) {
+    if (!mergesTables) {
+      return 0;
+    }
     int mergeCount = 0;
     long bytes = Math.max(newBytes, MIN_TIER_BYTES);
     for (int index = 0;

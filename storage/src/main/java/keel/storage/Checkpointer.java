@@ -155,7 +155,7 @@ final class Checkpointer {
     Cut cut = cutLog(log.getIndex().hasEdits());
     Document document = replica.getDocument();
     DocumentSnapshot snapshot = document.createSnapshot();
-    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot))
+    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, true))
         .thenCompose(
             next ->
                 switchCheckpoint(
@@ -277,7 +277,8 @@ final class Checkpointer {
     }
     cut.gaps().add(new Checkpoint.Gap(cut.firstLog() - 1, gained.encode()));
     DocumentSnapshot snapshot = document.createSnapshot();
-    return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot));
+    // Remote edits wait for this commit, so it does not merge tables.
+    return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot, false));
   }
 
   private Cut cutLog(boolean isRotationNeeded) {
@@ -298,9 +299,10 @@ final class Checkpointer {
   }
 
   /** Runs on a worker. */
-  private Checkpoint commitCheckpoint(Cut cut, TableStore base, DocumentSnapshot snapshot)
+  private Checkpoint commitCheckpoint(
+      Cut cut, TableStore base, DocumentSnapshot snapshot, boolean mergesTables)
       throws IOException {
-    try (CheckpointWriter writer = new CheckpointWriter(disk, fileNumbers)) {
+    try (CheckpointWriter writer = new CheckpointWriter(disk, fileNumbers, mergesTables)) {
       Checkpoint next =
           new Checkpoint(
               writer.writeNodes(base, snapshot),
