@@ -49,6 +49,8 @@ final class FakeReplica implements Replica {
   int readEditCount;
   long estimatedEditBytes;
   long checkpointBytes;
+  long mergeMicrosPerEdit;
+  long memoryAreaChunkMillis;
   boolean defersEdits;
   boolean recordsDependencies = true;
   int deferredNodeCount;
@@ -167,6 +169,7 @@ final class FakeReplica implements Replica {
         throw new ArchiveUnavailableException(edit + " needs the memory area");
       }
       applyEdit(edit);
+      peer.consumeCpuTime(mergeMicrosPerEdit);
     }
   }
 
@@ -300,7 +303,12 @@ final class FakeReplica implements Replica {
           installCheckpoint(received);
         }
         hasMemoryArea |= chunk[0] == 2;
-        return completedFuture(chunk[0] == 2);
+        if (chunk[0] == 0 || memoryAreaChunkMillis == 0) {
+          return completedFuture(chunk[0] == 2);
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        peer.schedule(() -> result.complete(chunk[0] == 2), memoryAreaChunkMillis);
+        return result;
       }
 
       @Override

@@ -3,9 +3,9 @@ package keel.replication;
 import keel.core.Edit;
 
 /**
- * Measures the real replicator on the simulated network, in virtual time and without CPU cost. The
- * argument is {@code catch-up}, {@code slow-links}, or the number of sides of a partition. See
- * journal/replication-overlay.md and journal/replication-dissemination.md.
+ * Measures the real replicator on the simulated network, in virtual time. The argument is {@code
+ * catch-up}, {@code slow-links}, the number of sides of a partition, or {@code heavy-shift}, which
+ * alone has CPU costs. See journal/replication-overlay.md and journal/replication-dissemination.md.
  */
 final class OverlayBenchmark {
   private static final int PEER_COUNT = 150;
@@ -16,10 +16,12 @@ final class OverlayBenchmark {
 
   public static void main(String[] arguments) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      SimulatedCluster cluster = new SimulatedCluster(seed, PEER_COUNT);
+      SimulatedCluster cluster =
+          new SimulatedCluster(seed, arguments[0].equals("heavy-shift") ? 50 : PEER_COUNT);
       switch (arguments[0]) {
         case "catch-up" -> measureCatchUp(cluster);
         case "slow-links" -> measureSlowLinks(cluster);
+        case "heavy-shift" -> System.out.println(HeavyShift.runHeal(cluster, 20, 2000));
         default -> measurePartition(cluster, Integer.parseInt(arguments[0]));
       }
     }
@@ -59,13 +61,14 @@ final class OverlayBenchmark {
     laptop.replicator.setOnline(false);
     laptop.makeEdits(2000, 480);
     cluster.network.runFor(3000);
-    long before = countReceivedBytes(cluster);
+    long before = SimulatedPeer.countReceivedBytes(cluster.peers);
     laptop.replicator.setOnline(true);
     long millis = cluster.awaitConvergence();
     cluster.network.runFor(200);
     System.out.printf(
         "catch-up: %d ms, %.2f MB received by each peer%n",
-        millis, (countReceivedBytes(cluster) - before) / 1e6 / cluster.peers.size());
+        millis,
+        (SimulatedPeer.countReceivedBytes(cluster.peers) - before) / 1e6 / cluster.peers.size());
   }
 
   /** One peer fetches 3.3 MB from 20 authors over links of 250 KB a second, as loss makes them. */
@@ -85,11 +88,5 @@ final class OverlayBenchmark {
     System.out.printf(
         "slow links: %d ms, %.2f MB received%n",
         millis, (laptop.replicator.getStatus().receivedByteCount() - before) / 1e6);
-  }
-
-  private static long countReceivedBytes(SimulatedCluster cluster) {
-    return cluster.peers.stream()
-        .mapToLong(peer -> peer.replicator.getStatus().receivedByteCount())
-        .sum();
   }
 }

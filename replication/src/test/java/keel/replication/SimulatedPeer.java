@@ -34,6 +34,10 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
         new PeerAddress("0.0.0.0", address.port()));
   }
 
+  static long countReceivedBytes(List<SimulatedPeer> peers) {
+    return peers.stream().mapToLong(peer -> peer.replicator.getStatus().receivedByteCount()).sum();
+  }
+
   /** Makes an edit whose body is incompressible. */
   Edit makeEdit(int byteCount) {
     return makeEdit(byteCount, 2);

@@ -31,6 +31,7 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
   private boolean isStopped;
   private long sleepStartMicros;
   private long sleptMicros;
+  private long busyUntilMicros;
 
   @SuppressWarnings("this-escape") // The network calls the process only from later events.
   protected SimulatedProcess(SimulatedNetwork network, PeerAddress address) {
@@ -81,6 +82,11 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
     }
     this.isAsleep = isAsleep;
     dispatchReadyTasks();
+  }
+
+  /** Makes the running task take {@code micros} longer, which delays the later tasks. */
+  public final void consumeCpuTime(long micros) {
+    busyUntilMicros = Math.max(busyUntilMicros, network.getMicros()) + micros;
   }
 
   /** Ends the process. Its machine closes its links, unless it has lost power. */
@@ -134,7 +140,8 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
   }
 
   private long getMonotonicMicros() {
-    return (isAsleep ? sleepStartMicros : network.getMicros()) - sleptMicros;
+    return (isAsleep ? sleepStartMicros : Math.max(busyUntilMicros, network.getMicros()))
+        - sleptMicros;
   }
 
   private void expireTimer(Runnable task, long dueMicros) {
@@ -159,7 +166,9 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
   }
 
   private void runNextTask() {
-    if (isRunning() && !readyTasks.isEmpty()) {
+    if (network.getMicros() < busyUntilMicros) {
+      network.schedule(busyUntilMicros - network.getMicros(), dispatcher);
+    } else if (isRunning() && !readyTasks.isEmpty()) {
       runTask(readyTasks.remove());
     }
   }
