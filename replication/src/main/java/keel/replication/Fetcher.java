@@ -1,5 +1,7 @@
 package keel.replication;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides from which neighbour to fetch each announced batch, so that edits on offer from several
  * are downloaded about once.
@@ -10,7 +12,9 @@ package keel.replication;
  *
  * <p>Each link has at most two <i>runs</i> of batches outstanding, which spreads a long catch-up
  * over all neighbours: with packet loss, one TCP connection is too slow. Two neighbours cut their
- * batches at different edits, so a run wastes about one batch, and must be several long.
+ * batches at different edits, so a run wastes about one batch, and must be several long. They also
+ * order concurrent edits differently, which wastes more. So while one link delivers faster than
+ * this peer merges, the others fetch nothing.
  */
 final class Fetcher {
   private static final long STALL_MILLIS = 400;
@@ -73,15 +77,31 @@ final class Fetcher {
         planStream(waiting, 3 * RUN_BYTES);
       }
     }
+    Connection sufficient = findSufficientSource();
     for (Connection connection : context.neighbors) {
       if (!connection.isSuspect()) {
-        planStream(connection, connection.inbox.awaitedBytes <= RUN_BYTES ? RUN_BYTES : 0);
+        boolean isNeeded = sufficient == null || connection == sufficient;
+        planStream(
+            connection, isNeeded && connection.inbox.awaitedBytes <= RUN_BYTES ? RUN_BYTES : 0);
       }
     }
     if (isStalled) {
       recordProgress();
     }
     return progressMillis + STALL_MILLIS;
+  }
+
+  /** Returns the link that is furthest ahead of the merge, if it is ahead by a run. */
+  private @Nullable Connection findSufficientSource() {
+    Connection source = null;
+    long maxReadyBytes = RUN_BYTES;
+    for (Connection connection : context.neighbors) {
+      if (!connection.isSuspect() && connection.inbox.getReadyBytes() > maxReadyBytes) {
+        maxReadyBytes = connection.inbox.getReadyBytes();
+        source = connection;
+      }
+    }
+    return source;
   }
 
   /** Advances through the unplanned announcements until it has fetched {@code maxBytes}. */

@@ -56,6 +56,9 @@ final class Inbox {
   /** The uncompressed size of the batches that were fetched and have not arrived. */
   long awaitedBytes;
 
+  /** The uncompressed size of the batches in {@link #items} that were fetched. */
+  private long fetchedBytes;
+
   /** The edits of the announcements in {@link #items}. */
   long announcedEditCount;
 
@@ -120,9 +123,15 @@ final class Inbox {
 
   void fetchBody(Announcement announcement) {
     announcement.isFetched = true;
+    fetchedBytes += announcement.batch.byteCount;
     awaitedBytes += announcement.batch.byteCount;
     awaitedBodies.put(announcement.index, announcement.batch);
     connection.send(MessageType.FETCH.encodeMessage(announcement.index));
+  }
+
+  /** Returns the uncompressed size of the batches that have arrived and wait for the merge. */
+  long getReadyBytes() {
+    return Math.max(0, fetchedBytes - awaitedBytes);
   }
 
   void onBody(long index, byte[] body) {
@@ -152,6 +161,7 @@ final class Inbox {
     unacknowledgedBytes += item.getByteCount();
     if (item instanceof Announcement announcement) {
       announcedEditCount -= announcement.batch.editCount;
+      fetchedBytes -= announcement.isFetched ? announcement.batch.byteCount : 0;
       hasConsumedBatch = true;
       if (!unplanned.isEmpty() && unplanned.element().index == announcement.index) {
         unplanned.remove();

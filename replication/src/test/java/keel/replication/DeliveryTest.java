@@ -147,6 +147,14 @@ class DeliveryTest {
     assertThat(cluster.awaitConvergence()).isLessThan(4500);
   }
 
+  @Test
+  void laptopsThatMergeSlowerThanTheyDownloadFetchEachEditAboutOnce() {
+    HeavyShift.Result result = HeavyShift.runHeal(new SimulatedCluster(1, 18), 8, 3000);
+
+    assertThat(result.installCount()).isEqualTo(8);
+    assertThat(result.laptopRatio()).isLessThan(1.25f);
+  }
+
   /** The last of 30 peers is offline, with 3,000 unsent edits of 1,000 bytes. */
   private static SimulatedCluster createClusterWithOfflineEdits() {
     SimulatedCluster cluster = new SimulatedCluster(1, 30);
