@@ -26,6 +26,9 @@ final class Merger {
   /** The same for a round that sends a local edit. */
   private static final long LOCAL_INTERVAL_MILLIS = 2;
 
+  /** The least time between writes to the links while rounds follow each other without a pause. */
+  private static final long BULK_WRITE_INTERVAL_MILLIS = 10;
+
   private static final long SLICE_NANOS = 1_000_000;
   private static final int MAX_STAGED_BYTES = 32 << 10;
   static final int BULK_EDIT_COUNT = 2000;
@@ -45,6 +48,7 @@ final class Merger {
   private long stagedBytes;
 
   private long roundMillis = -ROUND_INTERVAL_MILLIS;
+  private long writeMillis = -BULK_WRITE_INTERVAL_MILLIS;
   private boolean hasLiveEdits;
   private long pausedUntilMillis;
   private int firstNeighborIndex;
@@ -130,9 +134,13 @@ final class Merger {
   private void runRound() {
     roundMillis = context.getMillis();
     publishLocalEdits();
-    if (!isPaused() && !context.neighbors.isEmpty()) {
-      mergeSlice();
+    if (!isPaused() && !context.neighbors.isEmpty() && !mergeSlice()) {
+      requestRound();
+      if (context.getMillis() - writeMillis < BULK_WRITE_INTERVAL_MILLIS) {
+        return;
+      }
     }
+    writeMillis = context.getMillis();
     if (isPaused()) {
       fetcher.recordProgress();
       timer.scheduleAt(pausedUntilMillis);
@@ -152,7 +160,8 @@ final class Merger {
     }
   }
 
-  private void mergeSlice() {
+  /** Returns false if the slice ended before the work did. */
+  private boolean mergeSlice() {
     long deadlineNanos = context.scheduler.getNanoTime() + SLICE_NANOS;
     List<Connection> connections = new ArrayList<>(context.neighbors);
     // The rotation keeps a busy link from starving the others.
@@ -164,11 +173,11 @@ final class Merger {
       for (Connection connection : connections) {
         hasProgress |= mergeNextBatch(connection);
         if (hasProgress && context.scheduler.getNanoTime() - deadlineNanos >= 0) {
-          requestRound();
-          return;
+          return false;
         }
       }
     }
+    return true;
   }
 
   /** Merges the eager items at the heads of the streams in one call; returns whether any were. */
