@@ -111,7 +111,11 @@ final class CheckpointClient {
       return; // It refers to the version before the latest installation.
     }
     connection.inbox.isCheckpointFaster = isFaster;
-    connection.inbox.adviceCount++;
+    // A backlog may hold the edits that the neighbour lacks, so the last advice must follow it.
+    connection.inbox.adviceCount =
+        Math.min(
+            connection.inbox.adviceCount + 1,
+            REQUIRED_ADVICE_COUNT - (merger.getPendingEditCount() > 0 ? 1 : 0));
     connection.inbox.adviceMillis = context.getMillis();
     maintainDownload();
   }

@@ -52,12 +52,15 @@ class CheckpointTransferTest {
     assertThat(laptop.replica.installedCheckpointCount).isEqualTo(hasFetchedHistory ? 1 : 2);
   }
 
-  @Test
-  void adviceIsIgnoredWhileAnotherNeighborHasTheEdits() {
+  /** A slow merge outlasts several advices, all of which are out of date at its end. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void adviceIsIgnoredWhileAnotherNeighborHasTheEdits(int mergeMicrosPerEdit) {
     SimulatedCluster cluster = new SimulatedCluster(3, 2);
     SimulatedPeer laptop = cluster.peers.getLast();
     laptop.replicator.setOnline(false);
-    cluster.peers.getFirst().makeEdits(500, 100);
+    laptop.replica.mergeMicrosPerEdit = mergeMicrosPerEdit;
+    cluster.peers.getFirst().makeEdits(5000, 1000);
     SimulatedPeer joiner = cluster.joinPeer(cluster.peers.getFirst());
     joiner.replica.isHistoryWritable = false;
     cluster.network.runFor(5000);
