@@ -52,11 +52,7 @@ class TransferTest {
 
     CheckpointSource source = runtime.await(origin.openCatchUpSource(0, true));
     runtime.await(origin.writeCheckpoint()); // The image outlives its checkpoint.
-    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
-      for (int index = 0; index < source.getChunkCount(); index++) {
-        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
-      }
-    }
+    installCheckpoint(source, laptop);
 
     assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).hasSize(2);
     sendEdits(runtime, origin, laptop);
@@ -77,11 +73,7 @@ class TransferTest {
     CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
     assertThat(runtime.await(origin.openCheckpointSource(0)).getId()).isNotEqualTo(source.getId());
     assertThat(runtime.await(origin.openCatchUpSource(source.getId(), false))).isSameAs(source);
-    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
-      for (int index = 0; index < source.getChunkCount(); index++) {
-        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
-      }
-    }
+    installCheckpoint(source, laptop);
 
     assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).isEmpty();
     runtime.await(laptop.close());
@@ -169,6 +161,22 @@ class TransferTest {
     }
     assertThat(laptop.getHistoryGap()).isNull();
     assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void installationLeavesTheMergeOfTablesToTheNextCheckpoint() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = join(runtime, origin, laptopDisk);
+    saveInserts(runtime, laptop, 1);
+    saveInserts(runtime, origin, 1);
+    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
+
+    installCheckpoint(source, laptop);
+    assertThat(laptopDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(3);
+
+    saveInserts(runtime, laptop, 1);
+    runtime.await(laptop.writeCheckpoint());
+    assertThat(laptopDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(2);
   }
 
   @Test
@@ -329,5 +337,13 @@ class TransferTest {
     }
     assertThat(dump(join(runtime, origin, joinedDisk).getDocument()))
         .isEqualTo(dump(origin.getDocument()));
+  }
+
+  private void installCheckpoint(CheckpointSource source, Replica laptop) {
+    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
+      for (int index = 0; index < source.getChunkCount(); index++) {
+        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
+      }
+    }
   }
 }
