@@ -130,9 +130,7 @@ public final class NodeDecoder extends EntryDecoder {
     }
     if (readsRuns) {
       for (Run run : runDecoder.readRuns(textLength)) {
-        if (run.getSiteIndex() != SiteTable.INITIAL_SITE) {
-          outline.contentIds.add(run.getNewestId());
-        }
+        run.forEachId(outline.contentIds::add);
       }
     }
   }

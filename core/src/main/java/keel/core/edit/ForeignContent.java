@@ -53,9 +53,12 @@ record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) 
 
   /** Initial text has the author of its family, and is seen with the {@code member} that has it. */
   private boolean isForeign(Run run, Node member) {
-    return run.getSiteIndex() == SiteTable.INITIAL_SITE
-        ? isForeign(member.textFamily) && !wasDeleted(member.id)
-        : isForeign(run.getNewestId());
+    LongArrayList ids = new LongArrayList();
+    run.forEachId(ids::add);
+    if (run.getSiteIndex() == SiteTable.INITIAL_SITE && !wasDeleted(member.id)) {
+      ids.add(member.textFamily);
+    }
+    return ids.longStream().anyMatch(this::isForeign);
   }
 
   private boolean isForeign(long id) {

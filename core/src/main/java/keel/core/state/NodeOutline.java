@@ -43,7 +43,7 @@ public final class NodeOutline {
   /** The ids of the targets and origins. */
   public final LongArrayList moveIds = new LongArrayList();
 
-  /** The ids of the other entries and the newest id of each typed run. */
+  /** The ids of the other entries and the {@link Run#forEachId ids} of each run. */
   public final LongArrayList contentIds = new LongArrayList();
 
   /** The listed children, in order. */

@@ -1,6 +1,7 @@
 package keel.core.state;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,18 @@ public record Run(int[] key, int length, long[] copies) {
     int offset = OrderKeys.getOffset(key);
     int newest = offset < 0 ? -offset : offset + OrderKeys.OFFSET_STEP * (length - 1);
     return PackedIds.pack(OrderKeys.getSiteIndex(key), newest / OrderKeys.OFFSET_STEP);
+  }
+
+  /** Reports the newest id unless the text is initial, and the id of each restored copy. */
+  public void forEachId(LongConsumer consumer) {
+    if (getSiteIndex() != SiteTable.INITIAL_SITE) {
+      consumer.accept(getNewestId());
+    }
+    for (long copy : copies) {
+      if (copy != ORIGINAL) {
+        consumer.accept(copy);
+      }
+    }
   }
 
   public boolean hasCopy(long copy) {

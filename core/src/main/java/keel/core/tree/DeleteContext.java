@@ -41,7 +41,7 @@ final class DeleteContext {
     }
     if (!text.isInitial()) {
       for (Run run : text.getRuns()) {
-        addId(run.getNewestId());
+        run.forEachId(this::addId);
       }
     }
   }

@@ -14,7 +14,6 @@ import keel.core.state.NodeOutline.Detail;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.Run;
-import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
 
@@ -180,13 +179,18 @@ final class Deletions {
     return ids;
   }
 
-  /** Adds to {@code ids} an id of each run of {@code text} that the deleter did not see. */
+  /**
+   * Adds to {@code ids} the {@link Run#forEachId ids} in {@code text} that the deleter did not see.
+   */
   static void addLateText(Text text, Node deletion, LongArrayList ids) {
     if (!text.isInitial()) {
       for (Run run : text.getRuns()) {
-        if (run.getSiteIndex() != SiteTable.INITIAL_SITE && !covers(deletion, run.getNewestId())) {
-          ids.add(run.getNewestId());
-        }
+        run.forEachId(
+            id -> {
+              if (!covers(deletion, id)) {
+                ids.add(id);
+              }
+            });
       }
     }
   }

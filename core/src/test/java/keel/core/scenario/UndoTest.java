@@ -213,6 +213,30 @@ class UndoTest {
   }
 
   @Test
+  void textThatAnUndoRestoresInAConcurrentlyDeletedNodeIsALateEdit() {
+    Id erasure = second.replaceText("p", "the seal", "");
+    Peer.synchronize(peers);
+    Id deletion = first.deleteNode("p");
+    second.undoEdit(erasure);
+    Peer.synchronize(peers);
+    for (Peer peer : peers) {
+      assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:p");
+    }
+    first.undoEdit(first.undoEdit(deletion));
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) D p'check the seal')");
+  }
+
+  @Test
+  void deletionOfStoredTextThatAnUndoHadRestoredIsNoConflict() {
+    second.moveNode("p", "C", 0);
+    second.undoEdit(second.replaceText("p", "the seal", ""));
+    Peer.synchronize(peers);
+    first.restart();
+    first.deleteNode("C");
+    assertText("check the seal");
+  }
+
+  @Test
   void undoOfARestoreKeepsTheSectionThatHadSurvivedTheDeletion() {
     first.moveNode("D", "C", 0);
     second.deleteNode("C");
