@@ -178,7 +178,7 @@ final class WordChangeRecorder {
     LongSet disputedIds = new LongOpenHashSet();
     for (WordConflicts.Collision collision : collisions) {
       String shown = before.substring(collision.from(), collision.to());
-      if (removesDisputedCharacter(collision, shown) || isDismissed(collision)) {
+      if (isWithinEdit(collision) || removesDisputedCharacter(collision, shown) || isDismissed(collision)) {
         continue;
       }
       // A side that only repeats a shown word is superseded, so keystrokes do not pile up sides.
@@ -190,6 +190,11 @@ final class WordChangeRecorder {
       }
     }
     return changes.removeIf(change -> disputedIds.contains(change.id()));
+  }
+
+  /** The words that an earlier splice of an undo has separated are one word in {@link #before}. */
+  private boolean isWithinEdit(WordConflicts.Collision collision) {
+    return collision.changes().stream().allMatch(change -> ownChanges.contains(change.id()));
   }
 
   private boolean isDismissed(WordConflicts.Collision collision) {

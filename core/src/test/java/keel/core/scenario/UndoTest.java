@@ -47,6 +47,14 @@ class UndoTest {
   }
 
   @Test
+  void redoAroundLaterTypingDoesNotConflictWithItself() {
+    Id undo = first.undoEdit(first.replaceText("p", "he seal", " "));
+    first.spliceText("p", 9, 0, "ir");
+    first.undoEdit(undo);
+    assertText("check t ir");
+  }
+
+  @Test
   void everyOperationUndoesAndRedoes() {
     List<Supplier<Id>> edits =
         List.of(
