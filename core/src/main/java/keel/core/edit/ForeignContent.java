@@ -1,6 +1,8 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -18,9 +20,16 @@ import keel.core.tree.NodeText;
  * @param deleteMarkers earlier deletions of the node; what one of them saw does not count
  */
 record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) {
-  /** Includes the nodes that others have inserted or moved below {@code root}. */
+  /**
+   * Includes the nodes that others have inserted or moved below {@code root}. Without delete
+   * markers, it also includes what this device has moved or joined into the subtree. With them it
+   * cannot: a redo repeats a move or join under an id that no marker has seen.
+   */
   boolean isInSubtree(Node root) {
     NodeSource nodes = edit.nodes.createUncachedSource();
+    LongSet subtreeFamilies = LongOpenHashSet.of(root.childFamily);
+    LongSet initialFamilies = new LongOpenHashSet();
+    addJoinedFamilies(root, initialFamilies);
     LongArrayList ids = new LongArrayList();
     ChildLists.pushChildren(root, ids);
     while (!ids.isEmpty()) {
@@ -28,9 +37,24 @@ record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) 
       if (isForeign(node.id) || isForeign(node.placement.id()) || isInNode(node)) {
         return true;
       }
+      subtreeFamilies.add(node.childFamily);
+      initialFamilies.add(node.getInitialPlacement().family());
+      addJoinedFamilies(node, initialFamilies);
       ChildLists.pushChildren(node, ids);
     }
-    return isInNode(root);
+    return isInNode(root)
+        || (deleteMarkers.isEmpty() && !subtreeFamilies.containsAll(initialFamilies));
+  }
+
+  /**
+   * Adds the child families in which the nodes of other texts that {@code host} shows were created.
+   */
+  private void addJoinedFamilies(Node host, LongSet families) {
+    for (NodeText.Segment segment : NodeText.of(edit.nodes, host).segments()) {
+      if (segment.member().textFamily != host.textFamily) {
+        families.add(segment.member().getInitialPlacement().family());
+      }
+    }
   }
 
   /** Returns whether others have written a label of {@code node}, or typed or joined its text. */

@@ -81,8 +81,8 @@ final class MoveOperations {
   }
 
   /**
-   * Reverts an insert, or a restore that removed {@code deleteMarkers}. Keeps the subtree if it has
-   * content of other devices that none of those had seen.
+   * Reverts an insert, or a restore that removed {@code deleteMarkers}. Keeps a subtree with {@link
+   * ForeignContent}.
    */
   void deleteUnlessExtended(Node node, List<Entry.DeleteMarker> deleteMarkers) {
     if (node.state == NodeState.LIVE

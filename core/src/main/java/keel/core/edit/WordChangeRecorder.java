@@ -178,7 +178,9 @@ final class WordChangeRecorder {
     LongSet disputedIds = new LongOpenHashSet();
     for (WordConflicts.Collision collision : collisions) {
       String shown = before.substring(collision.from(), collision.to());
-      if (isWithinEdit(collision) || removesDisputedCharacter(collision, shown) || isDismissed(collision)) {
+      if (isWithinEdit(collision)
+          || removesDisputedCharacter(collision, shown)
+          || isDismissed(collision)) {
         continue;
       }
       // A side that only repeats a shown word is superseded, so keystrokes do not pile up sides.

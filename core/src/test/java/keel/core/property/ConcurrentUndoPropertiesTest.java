@@ -33,6 +33,12 @@ class ConcurrentUndoPropertiesTest {
     /** For each device, the characters that it has written, restored, moved or joined. */
     private final Map<Integer, Set<Character>> charactersByDevice = new HashMap<>();
 
+    /**
+     * For each device, the nodes that it has moved to another parent, and so also what others have
+     * typed in them.
+     */
+    private final Map<Integer, Set<Id>> movedNodesByDevice = new HashMap<>();
+
     UndoCheck(Replica creator) {
       getCharacters(creator).addAll(findPaths(Dumps.listAllNodes(creator.document)).keySet());
     }
@@ -43,14 +49,24 @@ class ConcurrentUndoPropertiesTest {
       Map<Character, List<Id>> oldPaths = findPaths(before);
       List<NodeView> after = Dumps.listAllNodes(replica.document);
       Map<Character, List<Id>> newPaths = findPaths(after);
+      Set<Id> movedNodes =
+          movedNodesByDevice.computeIfAbsent(replica.deviceId, _ -> new HashSet<>());
+      if (operation instanceof Operation.Move move
+          && before.stream()
+              .noneMatch(
+                  node -> node.id().equals(move.node()) && move.parent().equals(node.parent()))) {
+        movedNodes.add(move.node());
+      }
       Operation original = operation;
       if (operation instanceof Operation.Undo(Id edit)) {
         original = originalOperations.get(edit);
         Set<Character> hidden = new HashSet<>(oldPaths.keySet());
         hidden.removeAll(ParagraphOperations.listVisibleCharacters(after));
-        assertThat(hidden)
-            .as("characters hidden by an undo or redo of %s", original)
-            .isSubsetOf(keepsAllText(original) ? Set.of() : getCharacters(replica));
+        if (!keepsAllText(original)) {
+          hidden.removeAll(getCharacters(replica));
+          hidden.removeIf(character -> movedNodes.contains(oldPaths.get(character).getLast()));
+        }
+        assertThat(hidden).as("characters hidden by an undo or redo of %s", original).isEmpty();
       }
       originalOperations.put(message.edit().getId(), original);
       newPaths.entrySet().removeAll(oldPaths.entrySet());

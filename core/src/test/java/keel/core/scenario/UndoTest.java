@@ -82,6 +82,17 @@ class UndoTest {
   }
 
   @Test
+  void redoOfADeletionAlsoRemovesWhatEarlierRedosHavePutIntoIt() {
+    second.insertNode("P", 3, "q' twice'");
+    List<Id> edits =
+        List.of(second.joinText("q", "p"), second.moveNode("p", "D", 0), second.deleteNode("D"));
+    List<Id> undos = edits.reversed().stream().map(second::undoEdit).toList();
+    assertThat(second.renderTree()).isEqualTo("P(C(a b) D p'check the seal' q' twice')");
+    undos.reversed().forEach(second::undoEdit);
+    assertThat(second.renderTree()).isEqualTo("P(C(a b))");
+  }
+
+  @Test
   void undoFollowsTheTailOfAnUndoneSplit() {
     Id typing = first.spliceText("p", 14, 0, " twice");
     Id replacement = first.replaceText("p", "seal", "pump");
@@ -181,6 +192,30 @@ class UndoTest {
     Peer.synchronize(peers);
     first.undoEdit(insert);
     assertThat(first.renderTree()).isEqualTo(second.renderTree());
+  }
+
+  @Test
+  void undoOfAnInsertKeepsOlderContentThatTheSamePeerHasPutIntoIt() {
+    List<Consumer<Peer>> transfers =
+        List.of(peer -> peer.moveNode("imported", "x", 0), peer -> peer.joinText("imported", "x"));
+    for (Consumer<Peer> transfer : transfers) {
+      first.insertNode("D", 0, "imported'Drain it.'");
+      Id insert = first.insertNode("D", 0, "x'Then: '");
+      transfer.accept(first);
+      String expected = first.renderTree();
+      first.undoEdit(insert);
+      assertThat(first.renderTree()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void undoOfAnInsertDeletesItAfterOwnEditsWithinIt() {
+    Id insert = first.insertNode("D", 0, "x(s'one' t'two' u)");
+    first.joinText("t", "s");
+    first.splitText("s", "wo", "v");
+    first.moveNode("v", "u", 0);
+    first.undoEdit(insert);
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) D p'check the seal')");
   }
 
   @Test
