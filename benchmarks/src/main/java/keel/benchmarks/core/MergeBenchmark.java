@@ -21,6 +21,7 @@ import keel.core.state.SiteTable;
  *
  * <pre>
  * prepare TRACE DIR    encodes a trace into DIR
+ * heavy AGE DIR        generates a heavy shift into DIR, on a manual with AGE earlier edits
  * indexed DIR [BATCH]  merges with the integrator that peers run, BATCH edits a call
  * control DIR          alternates that merge with {@link MergeControl}, and prints each round
  * pairwise DIR         transforms the same edits with the classic pairwise integrator
@@ -30,7 +31,7 @@ public final class MergeBenchmark {
   private static final int ROUND_COUNT = 15;
 
   /** About the 32 KB that a peer merges in one call. */
-  private static final int DEFAULT_BATCH_SIZE = 300;
+  static final int DEFAULT_BATCH_SIZE = 300;
 
   private MergeBenchmark() {}
 
@@ -38,6 +39,11 @@ public final class MergeBenchmark {
     switch (arguments.length < 2 ? "" : arguments[0]) {
       case "prepare" ->
           new MergeFixture(Path.of(arguments[arguments.length - 1])).create(Path.of(arguments[1]));
+      case "heavy" ->
+          HeavyShiftGenerator.fillFixture(
+              new MergeFixture(Path.of(arguments[arguments.length - 1])),
+              Integer.parseInt(arguments[1]),
+              Long.getLong("seed", 1));
       case "indexed" ->
           timeIndexed(
               new MergeFixture(Path.of(arguments[1])),
@@ -46,7 +52,8 @@ public final class MergeBenchmark {
       case "pairwise" -> timePairwise(new MergeFixture(Path.of(arguments[1])));
       default ->
           throw new IllegalArgumentException(
-              "expected: prepare TRACE DIR | indexed DIR [BATCH] | control DIR | pairwise DIR");
+              "expected: prepare TRACE DIR | heavy AGE DIR | indexed DIR [BATCH]"
+                  + " | control DIR | pairwise DIR");
     }
   }
 
@@ -57,7 +64,7 @@ public final class MergeBenchmark {
     double[] totalMillis = new double[millis.length];
     long treeHash = 0;
     for (int round = 0; round < millis.length; round++) {
-      Document document = fixture.getOfflinePeer().openReadOnly().document();
+      Document document = fixture.openDocument();
       long startNanos = System.nanoTime();
       integrateEdits(document, remote, batchSize);
       millis[round] = (System.nanoTime() - startNanos) / 1e6;
@@ -86,7 +93,7 @@ public final class MergeBenchmark {
     List<byte[]> remote = fixture.readEdits("remote");
     MergeControl control = new MergeControl(remote);
     for (int round = 0; round < Integer.getInteger("rounds", ROUND_COUNT); round++) {
-      Document document = fixture.getOfflinePeer().openReadOnly().document();
+      Document document = fixture.openDocument();
       long startNanos = System.nanoTime();
       integrateEdits(document, remote, DEFAULT_BATCH_SIZE);
       System.out.printf(

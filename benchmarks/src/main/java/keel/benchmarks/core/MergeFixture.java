@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -37,23 +39,44 @@ import keel.storage.StorageEnvironment;
  * own.
  */
 record MergeFixture(Path directory) {
+  private static final int EDITS_PER_CHECKPOINT = 200_000;
+
   /** Reads {@code manual.jsonl}, {@code local.jsonl} and {@code remote.jsonl} of {@code trace}. */
   void create(Path trace) throws IOException {
+    importManual(trace.resolve("manual.jsonl"));
+    saveBranches(
+        replayBranch(trace.resolve("local.jsonl")), replayBranch(trace.resolve("remote.jsonl")));
+  }
+
+  void importManual(Path file) throws IOException {
+    getOfflinePeer().create(Formats.importFile(file).root());
+  }
+
+  /** Writes the edits of both branches, and adds {@code local} to the data directory. */
+  void saveBranches(List<Edit> local, List<Edit> remote) throws IOException {
+    writeEdits("remote", remote);
+    saveEdits("local", local);
+  }
+
+  /** Appends {@code edits} to {@code branch} and to the data directory. */
+  void saveEdits(String branch, List<Edit> edits) throws IOException {
     DataDirectory data = getOfflinePeer();
-    data.create(Formats.importFile(trace.resolve("manual.jsonl")).root());
-    List<Edit> local = replayBranch(trace.resolve("local.jsonl"));
-    writeEdits("local", local);
-    writeEdits("remote", replayBranch(trace.resolve("remote.jsonl")));
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Replica replica =
           data.open(
               new StorageEnvironment(
                   thread, thread, thread, InstantSource.system(), new SplittableRandom(1)));
-      writeEdits("base", readCreation(replica, thread));
-      CompletableFuture.runAsync(() -> replica.appendRemoteEdits(local), thread)
-          .thenComposeAsync(_ -> replica.writeCheckpoint(), thread)
-          .thenComposeAsync(_ -> replica.close(), thread)
-          .join();
+      if (Files.notExists(getEditFile("base"))) {
+        writeEdits("base", readCreation(replica, thread));
+      }
+      writeEdits(branch, edits);
+      for (List<Edit> batch :
+          edits.stream().gather(Gatherers.windowFixed(EDITS_PER_CHECKPOINT)).toList()) {
+        CompletableFuture.runAsync(() -> replica.appendRemoteEdits(batch), thread)
+            .thenComposeAsync(_ -> replica.writeCheckpoint(), thread)
+            .join();
+      }
+      CompletableFuture.completedFuture(replica).thenComposeAsync(Replica::close, thread).join();
     }
   }
 
@@ -74,15 +97,19 @@ record MergeFixture(Path directory) {
     }
   }
 
-  DataDirectory getOfflinePeer() {
+  /** Returns a new document with the state of the data directory, which it never changes. */
+  Document openDocument() throws IOException {
+    return getOfflinePeer().openReadOnly().document();
+  }
+
+  private DataDirectory getOfflinePeer() {
     return new DataDirectory(directory.resolve("offline"));
   }
 
   /** Returns the encoded edits of the branch {@code base}, {@code local} or {@code remote}. */
   List<byte[]> readEdits(String branch) throws IOException {
     List<byte[]> edits = new ArrayList<>();
-    for (ByteReader input =
-            new ByteReader(Files.readAllBytes(directory.resolve(branch + ".edits")));
+    for (ByteReader input = new ByteReader(Files.readAllBytes(getEditFile(branch)));
         input.hasRemaining(); ) {
       edits.add(input.readBytes(input.readCount()));
     }
@@ -95,14 +122,22 @@ record MergeFixture(Path directory) {
       output.writeVarint(edit.bytes().length);
       output.writeBytes(edit.bytes());
     }
-    Files.write(directory.resolve(branch + ".edits"), output.toByteArray());
+    Files.write(
+        getEditFile(branch),
+        output.toByteArray(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+  }
+
+  private Path getEditFile(String branch) {
+    return directory.resolve(branch + ".edits");
   }
 
   /** Each peer sees all earlier edits of its branch, as the trace assumes. */
   private List<Edit> replayBranch(Path file) throws IOException {
     Map<Integer, LocalSite> sites = new HashMap<>();
     Map<Integer, Id> ids = new HashMap<>();
-    Document document = getOfflinePeer().openReadOnly().document();
+    Document document = openDocument();
     document.walkSubtree(document.getRootId(), (node, _) -> ids.put(ids.size(), node.id()) == null);
     List<Edit> edits = new ArrayList<>();
     ObjectMapper json = new ObjectMapper();

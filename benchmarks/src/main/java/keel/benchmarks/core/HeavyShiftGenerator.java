@@ -1,0 +1,136 @@
+package keel.benchmarks.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.document.Document;
+import keel.core.document.LocalSite;
+import keel.core.document.PendingEdit;
+import keel.peer.api.EditRequest;
+import keel.testkit.workload.EditGenerator;
+import keel.testkit.workload.ExportedNode;
+import keel.testkit.workload.ManualGenerator;
+import keel.testkit.workload.ManualModel;
+import keel.testkit.workload.PlannedEdit;
+
+/**
+ * Fills a {@link MergeFixture} with the backlog of {@code keel-bench run heavy_shift}. The local
+ * branch has the edits of the connected peers, and the remote branch those of the isolated laptops.
+ */
+final class HeavyShiftGenerator {
+  private static final int NODE_COUNT = 400_000;
+  private static final int PEER_COUNT = 150;
+  private static final int LAPTOP_COUNT = 45;
+  private static final int OFFLINE_EDIT_COUNT = 300_000;
+  private static final int EDIT_COUNT = 1_300_000;
+
+  /** The connected peers share their {@code document} and their {@code edits}. */
+  private record Author(Document document, LocalSite site, List<Edit> edits) {}
+
+  private HeavyShiftGenerator() {}
+
+  /** All peers make {@code earlierEditCount} edits together before the laptops are isolated. */
+  static void fillFixture(MergeFixture fixture, int earlierEditCount, long seed)
+      throws IOException {
+    Path manual = Files.createDirectories(fixture.directory()).resolve("manual.jsonl");
+    ManualGenerator.writeManual(
+        seed, NODE_COUNT, ManualGenerator.Shape.ORDINARY, Files.newOutputStream(manual));
+    fixture.importManual(manual);
+    SplittableRandom random = new SplittableRandom(seed);
+    Document connected = fixture.openDocument();
+    List<Edit> connectedEdits = new ArrayList<>();
+    List<Author> authors = new ArrayList<>();
+    for (int peer = 0; peer < PEER_COUNT; peer++) {
+      authors.add(
+          new Author(connected, connected.createLocalSite(peer, random.split()), connectedEdits));
+    }
+    EditGenerator generator = new EditGenerator(new ManualModel(listNodes(connected), seed), seed);
+    long millis = System.currentTimeMillis();
+    for (int index = 0; index < earlierEditCount; index++) {
+      addEdit(generator, authors, random.nextInt(PEER_COUNT), millis++);
+      generator.setReplicatedInsertCount(generator.getInsertCount());
+    }
+    fixture.saveEdits("base", connectedEdits);
+    connectedEdits.clear();
+    for (int peer = 0; peer < LAPTOP_COUNT; peer++) {
+      Document laptop = fixture.openDocument();
+      authors.set(
+          peer,
+          new Author(laptop, laptop.createLocalSite(peer, random.split()), new ArrayList<>()));
+    }
+    for (int index = 0; index < EDIT_COUNT; index++) {
+      boolean isOffline = (long) index * OFFLINE_EDIT_COUNT % EDIT_COUNT < OFFLINE_EDIT_COUNT;
+      int peer =
+          isOffline ? random.nextInt(LAPTOP_COUNT) : random.nextInt(LAPTOP_COUNT, PEER_COUNT);
+      addEdit(generator, authors, peer, millis++);
+    }
+    fixture.saveBranches(connectedEdits, interleaveBatches(authors.subList(0, LAPTOP_COUNT)));
+  }
+
+  private static List<ExportedNode> listNodes(Document document) {
+    List<ExportedNode> nodes = new ArrayList<>();
+    document.walkSubtree(
+        document.getRootId(),
+        (node, _) ->
+            nodes.add(
+                new ExportedNode(
+                    node.id().toString(),
+                    Objects.toString(node.parent(), null),
+                    node.type(),
+                    node.label(),
+                    node.text(),
+                    "live")));
+    return nodes;
+  }
+
+  private static void addEdit(
+      EditGenerator generator, List<Author> authors, int peer, long wallClockMillis)
+      throws IOException {
+    PlannedEdit edit;
+    do {
+      edit = generator.generateEdits(EditGenerator.Mix.USUAL, List.of(peer)).getFirst();
+    } while (!applyEdit(authors.get(peer), edit, wallClockMillis));
+  }
+
+  /** Returns false if the document rejects {@code edit}, as the generator's model drifts. */
+  private static boolean applyEdit(Author author, PlannedEdit edit, long wallClockMillis)
+      throws IOException {
+    Document document = author.document();
+    EditRequest request =
+        EditRequest.parse(
+            new ByteArrayInputStream(edit.formatRequest().getBytes(UTF_8)), document.getRootId());
+    try {
+      PendingEdit pending =
+          document.prepareEdit(
+              author.site(), request.author(), request.operations(), wallClockMillis);
+      pending.commit();
+      edit.onAcknowledged().accept(pending.getCreated().stream().map(Id::toString).toList());
+      author.edits().add(pending.getEdit());
+      return true;
+    } catch (InvalidOperationException e) {
+      return false;
+    }
+  }
+
+  /** Takes one batch of each laptop in turn, as they all upload at once. */
+  private static List<Edit> interleaveBatches(List<Author> laptops) {
+    List<Edit> edits = new ArrayList<>();
+    int batchSize = MergeBenchmark.DEFAULT_BATCH_SIZE;
+    for (int start = 0; edits.size() < OFFLINE_EDIT_COUNT; start += batchSize) {
+      for (Author laptop : laptops) {
+        laptop.edits().stream().skip(start).limit(batchSize).forEach(edits::add);
+      }
+    }
+    return edits;
+  }
+}
