@@ -1,6 +1,8 @@
 package keel.storage;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A compressed run of records, in memory-area segments and in transfers of deleted records. An
- * object is one such run, decompressed, and is immutable.
+ * object holds one such run at a time, decompressed, and is used by one thread at a time.
  *
  * <p>Layout: four length-prefixed columns. The first has each key minus the previous key; it is not
  * compressed, so that a lookup that misses is cheap. The others are Zstandard frames, since prose
@@ -23,38 +25,48 @@ import org.jspecify.annotations.Nullable;
  * NodeRecord}). The fourth has the structures: the bytes around the text and its length.
  */
 final class CompressedRecords {
-  private final long[] keys;
-  private final byte[] headers;
-  private final byte[] texts;
-  private final byte[] structures;
+  private int recordCount;
+  private long[] keys = LongArrays.EMPTY_ARRAY;
+  private byte[] headers = ByteArrays.EMPTY_ARRAY;
+  private byte[] texts = ByteArrays.EMPTY_ARRAY;
+  private byte[] structures = ByteArrays.EMPTY_ARRAY;
 
-  /** For each record, its offsets in the three columns above. */
-  private final int[] offsets;
+  /** For each record, and for the end of the last one, the offsets in the three columns above. */
+  private int[] offsets = IntArrays.EMPTY_ARRAY;
+
+  /** Creates an empty run. */
+  CompressedRecords() {}
 
   CompressedRecords(byte[] encoded) {
-    ByteReader columns = new ByteReader(encoded);
-    LongArrayList keyList = new LongArrayList(128);
+    load(new ByteReader(encoded));
+  }
+
+  /** Replaces the run by that of {@code columns}, and reuses the arrays that are long enough. */
+  void load(ByteReader columns) {
+    recordCount = 0;
     long key = 0;
-    for (ByteReader deltas = new ByteReader(Encodings.readField(columns));
-        deltas.hasRemaining(); ) {
+    ByteReader deltas = openField(columns);
+    keys = LongArrays.ensureCapacity(keys, deltas.getEnd() - deltas.getPosition(), 0);
+    while (deltas.hasRemaining()) {
       key += deltas.readVarint();
-      keyList.add(key);
+      keys[recordCount++] = key;
     }
-    keys = keyList.toLongArray();
-    headers = Compression.decompress(Encodings.readField(columns));
-    texts = Compression.decompress(Encodings.readField(columns));
-    structures = Compression.decompress(Encodings.readField(columns));
-    offsets = new int[3 * keys.length];
-    ByteReader header = new ByteReader(headers);
+    ByteReader header = decompressField(columns, headers);
+    ByteReader text = decompressField(columns, texts);
+    ByteReader structure = decompressField(columns, structures);
+    headers = header.getArray();
+    texts = text.getArray();
+    structures = structure.getArray();
+    offsets = IntArrays.ensureCapacity(offsets, 3 * (recordCount + 1), 0);
     int textOffset = 0;
     int structureOffset = 0;
-    for (int index = 0; index < keys.length; index++) {
+    for (int index = 0; index < recordCount; index++) {
       offsets[3 * index] = header.getPosition();
       offsets[3 * index + 1] = textOffset;
       offsets[3 * index + 2] = structureOffset;
-      textOffset += header.readInt(texts.length - textOffset);
+      textOffset += header.readInt(text.getEnd() - textOffset);
       int tag = header.readInt(Integer.MAX_VALUE);
-      if (tag >> 2 == 0 || tag >> 2 > structures.length - structureOffset) {
+      if (tag >> 2 == 0 || tag >> 2 > structure.getEnd() - structureOffset) {
         throw new MalformedDataException("record " + keys[index] + " has length " + (tag >> 2));
       }
       structureOffset += tag >> 2;
@@ -62,6 +74,23 @@ final class CompressedRecords {
         header.readVarint();
       }
     }
+    offsets[3 * recordCount + 1] = textOffset;
+    offsets[3 * recordCount + 2] = structureOffset;
+  }
+
+  private static ByteReader openField(ByteReader columns) {
+    int start = columns.advance(columns.readCount());
+    return new ByteReader(columns.getArray(), start, columns.getPosition());
+  }
+
+  /** Returns the content of the next column, which is in {@code buffer} if it fits. */
+  private static ByteReader decompressField(ByteReader columns, byte[] buffer) {
+    int length = columns.readCount();
+    int start = columns.advance(length);
+    int size = Compression.getContentSize(columns.getArray(), start, length);
+    byte[] content = ByteArrays.ensureCapacity(buffer, size, 0);
+    Compression.decompress(columns.getArray(), start, length, content, size);
+    return new ByteReader(content, 0, size);
   }
 
   static byte[] encode(List<NodeRecord> records) {
@@ -101,16 +130,16 @@ final class CompressedRecords {
 
   static List<NodeRecord> decode(byte[] encoded) {
     CompressedRecords block = new CompressedRecords(encoded);
-    List<NodeRecord> records = new ArrayList<>(block.keys.length);
-    for (int index = 0; index < block.keys.length; index++) {
+    List<NodeRecord> records = new ArrayList<>(block.recordCount);
+    for (int index = 0; index < block.recordCount; index++) {
       records.add(block.getRecord(index));
     }
     return records;
   }
 
-  /** Returns whether the run {@code encoded} has {@code key}; its keys must ascend. */
-  static boolean containsKey(byte[] encoded, long key) {
-    ByteReader deltas = new ByteReader(Encodings.readField(new ByteReader(encoded)));
+  /** Returns whether the run of {@code columns} has {@code key}; its keys must ascend. */
+  static boolean containsKey(ByteReader columns, long key) {
+    ByteReader deltas = openField(columns);
     long current = 0;
     while (current < key && deltas.hasRemaining()) {
       current += deltas.readVarint();
@@ -120,7 +149,7 @@ final class CompressedRecords {
 
   /** Returns the bytes of the record with {@code key}, or null; the keys must ascend. */
   byte @Nullable [] findRecord(long key) {
-    int index = Arrays.binarySearch(keys, key);
+    int index = Arrays.binarySearch(keys, 0, recordCount, key);
     return index < 0 ? null : getRecord(index).bytes();
   }
 
@@ -128,18 +157,18 @@ final class CompressedRecords {
   boolean visitCandidates(NodeStore.RecordVisitor visitor) {
     int textCandidate = -1;
     int structureCandidate = -1;
-    for (int index = 0; index < keys.length; index++) {
+    for (int index = 0; index < recordCount; index++) {
       int textStart = offsets[3 * index + 1];
       int structureStart = offsets[3 * index + 2];
       if (textCandidate < textStart) {
-        textCandidate = visitor.findCandidate(texts, textStart, texts.length);
+        textCandidate = visitor.findCandidate(texts, textStart, offsets[3 * recordCount + 1]);
       }
       if (structureCandidate < structureStart) {
-        structureCandidate = visitor.findCandidate(structures, structureStart, structures.length);
+        structureCandidate =
+            visitor.findCandidate(structures, structureStart, offsets[3 * recordCount + 2]);
       }
-      boolean isLast = index == keys.length - 1;
-      if (textCandidate < (isLast ? texts.length : offsets[3 * index + 4])
-          || structureCandidate < (isLast ? structures.length : offsets[3 * index + 5])
+      if (textCandidate < offsets[3 * index + 4]
+          || structureCandidate < offsets[3 * index + 5]
           || visitor.isAlwaysVisited(structures[structureStart])) {
         byte[] record = getRecord(index).bytes();
         if (!visitor.visitRecord(keys[index], record, 0, record.length)) {

@@ -82,21 +82,32 @@ final class Compression {
 
   /** Decompresses to the start of the array that {@code allocator} gives for the content's size. */
   static byte[] decompress(byte[] frame, IntFunction<byte[]> allocator) {
-    long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
-    if (size < 0 || size > Math.min(MAX_CONTENT_BYTES, frame.length * MAX_RATIO)) {
+    int size = getContentSize(frame, 0, frame.length);
+    byte[] content = allocator.apply(size);
+    decompress(frame, 0, frame.length, content, size);
+    return content;
+  }
+
+  /** Returns the content size of the frame of {@code length} bytes at {@code start}. */
+  static int getContentSize(byte[] bytes, int start, int length) {
+    long size = length == 0 ? -1 : Zstd.getFrameContentSize(bytes, start, length);
+    if (size < 0 || size > Math.min(MAX_CONTENT_BYTES, length * MAX_RATIO)) {
       throw new MalformedDataException(
-          "compressed frame of " + frame.length + " bytes declares content size " + size);
+          "compressed frame of " + length + " bytes declares content size " + size);
     }
+    return (int) size;
+  }
+
+  /** Decompresses that frame, whose content size is {@code size}, into {@code content}. */
+  static void decompress(byte[] bytes, int start, int length, byte[] content, int size) {
     ZstdDecompressCtx context = IDLE_DECOMPRESSORS.poll();
     if (context == null) {
       context = new ZstdDecompressCtx();
     }
     try {
-      byte[] content = allocator.apply((int) size);
-      if (context.decompressByteArray(content, 0, (int) size, frame, 0, frame.length) != size) {
+      if (context.decompressByteArray(content, 0, size, bytes, start, length) != size) {
         throw new MalformedDataException("compressed frame is shorter than its size " + size);
       }
-      return content;
     } catch (ZstdException e) {
       throw new MalformedDataException("invalid compressed frame: " + e.getMessage());
     } finally {

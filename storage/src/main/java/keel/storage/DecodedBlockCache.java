@@ -1,62 +1,58 @@
 package keel.storage;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.BitSet;
+import keel.core.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decompressed blocks of one {@link MemorySegmentTable}, in two direct-mapped parts. A block
- * enters the small part when it is first decoded, which is all that a walk needs. It enters the
- * large part when it is decoded again, as in a merge that keeps returning to deleted chapters. See
- * journal/merge-speed.md. Thread-safe; a race only changes which blocks are kept.
+ * The most recently used blocks of one {@link MemorySegmentTable}, decompressed. A new block takes
+ * over the arrays of the one that it evicts, so a miss leaves no garbage. The cache starts small,
+ * which is all that a walk needs, and grows when a busy interval decodes a block again, as in a
+ * merge that keeps returning to deleted chapters. See journal/merge-speed.md. Used by one thread at
+ * a time.
  */
 final class DecodedBlockCache {
-  private static final int SMALL_PART_SIZE = 32;
-  private static final int LARGE_PART_SIZE = 1024;
+  private static final int MIN_CAPACITY = 32;
+  private static final int MAX_CAPACITY = 4096;
+  private static final int CAPACITY_INCREMENT = 8;
 
   /** An interval with fewer lookups is not part of a merge. */
-  private static final int MIN_BUSY_LOOKUP_COUNT = 2000;
+  private static final int MIN_BUSY_LOOKUP_COUNT = 1000;
 
-  private record Slot(int blockIndex, CompressedRecords records) {}
-
-  private final AtomicReferenceArray<@Nullable Slot> slots =
-      new AtomicReferenceArray<>(SMALL_PART_SIZE + LARGE_PART_SIZE);
-
-  private final boolean[] wasDecoded;
+  private final Int2ObjectLinkedOpenHashMap<CompressedRecords> blocks =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final BitSet decodedIndexes = new BitSet();
+  private int capacity = MIN_CAPACITY;
   private int lookupCount;
 
-  DecodedBlockCache(int blockCount) {
-    wasDecoded = new boolean[blockCount];
-  }
-
+  /** The result is valid until the next {@link #addBlock}. */
   @Nullable CompressedRecords findBlock(int blockIndex) {
     lookupCount++;
-    Slot slot = slots.get(getSlotIndex(blockIndex, true));
-    if (slot == null || slot.blockIndex() != blockIndex) {
-      slot = slots.get(getSlotIndex(blockIndex, false));
-    }
-    return slot != null && slot.blockIndex() == blockIndex ? slot.records() : null;
+    return blocks.getAndMoveToLast(blockIndex);
   }
 
-  void addBlock(int blockIndex, CompressedRecords records) {
-    slots.set(getSlotIndex(blockIndex, wasDecoded[blockIndex]), new Slot(blockIndex, records));
-    wasDecoded[blockIndex] = true;
+  /** Decodes and adds a block that the cache lacks. The result is valid until the next call. */
+  CompressedRecords addBlock(int blockIndex, ByteReader encoded) {
+    boolean isBusy = capacity > MIN_CAPACITY || lookupCount >= MIN_BUSY_LOOKUP_COUNT;
+    if (isBusy && decodedIndexes.get(blockIndex)) {
+      capacity = Math.min(MAX_CAPACITY, capacity + CAPACITY_INCREMENT);
+    }
+    decodedIndexes.set(blockIndex);
+    CompressedRecords block =
+        blocks.size() < capacity ? new CompressedRecords() : blocks.removeFirst();
+    block.load(encoded);
+    blocks.put(blockIndex, block);
+    return block;
   }
 
   /** Call it once a second. It empties the cache unless that second was busy. */
   void endInterval() {
     if (lookupCount < MIN_BUSY_LOOKUP_COUNT) {
-      for (int index = 0; index < slots.length(); index++) {
-        slots.setRelease(index, null);
-      }
-      Arrays.fill(wasDecoded, false);
+      blocks.clear();
+      decodedIndexes.clear();
+      capacity = MIN_CAPACITY;
     }
     lookupCount = 0;
-  }
-
-  private static int getSlotIndex(int blockIndex, boolean isLargePart) {
-    return isLargePart
-        ? SMALL_PART_SIZE + blockIndex % LARGE_PART_SIZE
-        : blockIndex % SMALL_PART_SIZE;
   }
 }

@@ -2,6 +2,8 @@ package keel.storage;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import keel.core.ByteReader;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.RecordScan;
@@ -15,20 +17,28 @@ final class MemorySegmentTable extends RecordTable {
   /** Each read maps up to 64 KB, so this bounds the resident pages of a segment. */
   private static final int MAX_UNRELEASED_READ_COUNT = 128;
 
-  private final DecodedBlockCache cache;
+  /** Guards the fields below. No thread waits for it, so a worker cannot delay the event loop. */
+  private final ReentrantLock cacheLock = new ReentrantLock();
 
-  /** A race only changes when the pages are released. */
+  private final DecodedBlockCache cache = new DecodedBlockCache();
+  private byte[] encodedBlock = {};
   private int unreleasedReadCount;
 
   MemorySegmentTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.MEMORY_SEGMENT);
-    cache = new DecodedBlockCache(firstKeys.length);
   }
 
   @Override
   void limitResidentPages() {
-    cache.endInterval();
-    releaseReadPages();
+    if (cacheLock.tryLock()) {
+      try {
+        cache.endInterval();
+        encodedBlock = new byte[0];
+        releaseReadPages();
+      } finally {
+        cacheLock.unlock();
+      }
+    }
   }
 
   private void releaseReadPages() {
@@ -63,17 +73,29 @@ final class MemorySegmentTable extends RecordTable {
 
   @Override
   byte @Nullable [] searchBlock(int blockIndex, long key) {
+    if (!cacheLock.tryLock()) {
+      return new CompressedRecords(readBlock(blockIndex)).findRecord(key);
+    }
+    try {
+      return searchCachedBlock(blockIndex, key);
+    } finally {
+      cacheLock.unlock();
+    }
+  }
+
+  private byte @Nullable [] searchCachedBlock(int blockIndex, long key) {
     CompressedRecords block = cache.findBlock(blockIndex);
     if (block == null) {
-      byte[] encoded = readBlock(blockIndex);
+      encodedBlock = reserveBlock(blockIndex, encodedBlock);
+      readBlock(blockIndex, encodedBlock);
       if (++unreleasedReadCount >= MAX_UNRELEASED_READ_COUNT) {
         releaseReadPages();
       }
-      if (!CompressedRecords.containsKey(encoded, key)) {
+      int length = file.getLength(blockIndex);
+      if (!CompressedRecords.containsKey(new ByteReader(encodedBlock, 0, length), key)) {
         return null;
       }
-      block = new CompressedRecords(encoded);
-      cache.addBlock(blockIndex, block);
+      block = cache.addBlock(blockIndex, new ByteReader(encodedBlock, 0, length));
     }
     return block.findRecord(key);
   }

@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import keel.core.ByteReader;
@@ -46,6 +49,26 @@ class TableCursorTest {
       byte[] actual =
           record == null ? null : record.readBytes(record.getEnd() - record.getPosition());
       assertThat(actual).as("key %d", key).isEqualTo(store.readRecord(key));
+    }
+  }
+
+  @Test
+  void concurrentLookupsInASegmentGetTheirOwnRecords() throws IOException {
+    RecordTable segment = writeTable(FileNames.Kind.MEMORY, 1, 1);
+    List<NodeRecord> records = new ArrayList<>();
+    segment.scanRecords().toIterator().forEachRemaining(records::add);
+    assertThat(records).hasSize(MAX_KEY);
+    try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+      random
+          .ints(10_000, 0, MAX_KEY)
+          .mapToObj(records::get)
+          .map(
+              record ->
+                  CompletableFuture.runAsync(
+                      () -> assertThat(segment.findRecord(record.key())).isEqualTo(record.bytes()),
+                      threads))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 
