@@ -58,18 +58,34 @@ public final class ByteReader {
   }
 
   public long readLong() {
-    int at = advance(Long.BYTES);
-    return (bytes[at] & 0xffL)
-        | (bytes[at + 1] & 0xffL) << 8
-        | (bytes[at + 2] & 0xffL) << 16
-        | (bytes[at + 3] & 0xffL) << 24
-        | (bytes[at + 4] & 0xffL) << 32
-        | (bytes[at + 5] & 0xffL) << 40
-        | (bytes[at + 6] & 0xffL) << 48
-        | (bytes[at + 7] & 0xffL) << 56;
+    return LittleEndian.getLong(bytes, advance(Long.BYTES));
   }
 
   public long readVarint() {
+    // Nearly all values have up to three bytes, and the first compiler tier unrolls no loop.
+    int at = position;
+    if (end - at >= 3) {
+      byte[] source = bytes;
+      int value = source[at];
+      if (value >= 0) {
+        position = at + 1;
+        return value;
+      }
+      value = (value & 0x7f) | source[at + 1] << 7;
+      if (value >= 0) {
+        position = at + 2;
+        return value;
+      }
+      value = (value & 0x3fff) | source[at + 2] << 14;
+      if (value >= 0) {
+        position = at + 3;
+        return value;
+      }
+    }
+    return readAnyVarint();
+  }
+
+  private long readAnyVarint() {
     // Locals keep the first compiler tier from loading and storing a field for each byte.
     byte[] source = bytes;
     int at = position;
