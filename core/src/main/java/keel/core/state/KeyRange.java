@@ -1,7 +1,5 @@
 package keel.core.state;
 
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys between two boundaries that belong to one member of a family; null is unbounded. */
@@ -30,19 +28,28 @@ public record KeyRange(int @Nullable [] lower, int @Nullable [] upper) {
     if (!family.hasKind(kind)) {
       return family.id;
     }
-    List<Entry.Boundary> boundaries = family.getList(kind);
-    int count = countBoundariesBefore(boundaries, kind, key, sites);
-    return count == 0 ? family.id : boundaries.get(count - 1).member();
+    int start = family.getStart(kind);
+    int count = countBoundariesBefore(family, kind, key, sites);
+    return count == 0
+        ? family.id
+        : ((Entry.Boundary) family.getEntries()[start + count - 1]).member();
   }
 
-  /**
-   * Returns how many of {@code boundaries}, a list of {@code kind}, have a key below {@code key}.
-   */
-  public static int countBoundariesBefore(
-      List<Entry.Boundary> boundaries, EntryKind kind, int[] key, SiteTable sites) {
-    // No boundary has this id, which precedes all others.
-    Entry probe = new Entry.Boundary(PackedIds.NONE, kind, key, PackedIds.NONE);
-    return ~Collections.binarySearch(boundaries, probe, new EntryOrder(sites));
+  /** Returns how many boundaries of {@code kind} in {@code family} have a key below {@code key}. */
+  public static int countBoundariesBefore(Node family, EntryKind kind, int[] key, SiteTable sites) {
+    Entry[] entries = family.getEntries();
+    int start = family.getStart(kind);
+    int low = start;
+    int high = family.getEnd(kind);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (OrderKeys.compare(((Entry.Boundary) entries[middle]).key(), key, sites) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - start;
   }
 
   /** Returns the index in {@code text} of the first character in this range. */

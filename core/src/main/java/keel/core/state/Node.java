@@ -72,8 +72,15 @@ public final class Node {
   /** What the deferred edits that were applied at loading add to the tree hash; not stored. */
   public long deferredHashChange;
 
-  /** The cached node that {@code placement.family()} names; not stored. */
-  @Nullable Node placementFamily;
+  /**
+   * The parent as {@link NodeTable} last found it, and its {@link #childRangeVersion} at that time.
+   */
+  @Nullable Node knownParent;
+
+  int knownParentVersion;
+
+  /** Changes whenever a split or a rollback may narrow the children's key range; not stored. */
+  public int childRangeVersion;
 
   /** The copy from the start of the open transaction; the node itself if it was created there. */
   @Nullable Node before;
@@ -139,7 +146,8 @@ public final class Node {
     text = source.text;
     wordChanges = source.wordChanges;
     placement = source.placement;
-    placementFamily = null;
+    knownParent = null;
+    childRangeVersion++;
     state = source.state;
     isListed = source.isListed;
     isPinned = source.isPinned;
@@ -247,7 +255,7 @@ public final class Node {
 
   public void setPlacement(Entry.Placement candidate) {
     placement = candidate;
-    placementFamily = null;
+    knownParent = null;
   }
 
   public int getChildCount() {
@@ -324,19 +332,23 @@ public final class Node {
   }
 
   /**
-   * Copies the child arrays on their first change in a transaction, as copies of the node share
-   * them.
+   * Makes the child arrays writable. On their first change in a transaction, the new arrays go to
+   * {@link #before} if possible, as that dies before the garbage collector has to copy them.
    */
   @SuppressWarnings("ReferenceEquality")
   private void prepareChildren(int capacity) {
-    if (capacity > children.length
-        || (before != this && Objects.requireNonNull(before).children == children)) {
-      int length = capacity + 1 + (capacity >> 3);
-      children = Arrays.copyOf(children, length);
-      int[][] keys = new int[length][]; // C1 compiles copyOf with a reflective allocation.
-      System.arraycopy(childKeys, 0, keys, 0, childCount);
-      childKeys = keys;
+    if (capacity > children.length) {
+      copyChildren(capacity + 2 + (capacity >> 2));
+    } else if (before != this && Objects.requireNonNull(before).children == children) {
+      before.copyChildren(before.childCount);
     }
+  }
+
+  private void copyChildren(int capacity) {
+    children = Arrays.copyOf(children, capacity);
+    int[][] keys = new int[capacity][]; // C1 compiles copyOf with a reflective allocation.
+    System.arraycopy(childKeys, 0, keys, 0, childCount);
+    childKeys = keys;
   }
 
   private int countKindsBelow(int ordinal) {

@@ -106,19 +106,18 @@ public final class NodeTable extends NodeSource {
 
   @Override
   public @Nullable Node getParent(Node node) {
-    Node family = node.placementFamily;
-    if (family == null || family.isEvicted) {
-      if (node.placement.family() == PackedIds.NONE) {
+    Node parent = node.knownParent;
+    if (parent == null || parent.isEvicted || parent.childRangeVersion != node.knownParentVersion) {
+      long id = node.placement.family();
+      if (id == PackedIds.NONE) {
         return null;
       }
-      long id = node.placement.family();
-      family = requireNode(id, findNode(id, true));
-      node.placementFamily = family;
+      parent = getOwner(requireNode(id, findNode(id, true)), node.placement.key());
+      node.knownParent = parent;
+      node.knownParentVersion = parent.childRangeVersion;
     }
-    family.lastUse = transactionNumber;
-    return family.hasKind(EntryKind.CHILD_BOUNDARY)
-        ? getOwner(family, node.placement.key())
-        : family;
+    parent.lastUse = transactionNumber;
+    return parent;
   }
 
   /** Returns the current state as a source that leaves only long child lists on the heap. */
@@ -283,7 +282,7 @@ public final class NodeTable extends NodeSource {
         saveNode(node);
         cache.remove(node.id);
         node.isEvicted = true;
-        node.placementFamily = null;
+        node.knownParent = null;
       }
     }
   }

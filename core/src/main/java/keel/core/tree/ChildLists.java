@@ -142,6 +142,7 @@ public final class ChildLists {
   void splitChildren(Node owner, int[] key, Node member) {
     nodes.touch(owner);
     nodes.touch(member);
+    owner.childRangeVersion++;
     int start = getRank(nodes, owner, key, PackedIds.NONE);
     copyChildren(owner, start, owner.getChildCount(), member);
     copyChildren(owner, 0, start, owner);

@@ -61,17 +61,18 @@ final class Deletions {
     if (!node.hasKind(EntryKind.DELETE) && (reachingParent.length == 0 || isUnmoved(node))) {
       return reachingParent;
     }
-    Node[] reaching = new Node[reachingParent.length + 1];
+    boolean hasMarker = node.hasKind(EntryKind.DELETE);
+    Node[] reaching = new Node[reachingParent.length + (hasMarker ? 1 : 0)];
     int count = 0;
     for (Node deletion : reachingParent) {
       if (isObserved(node, deletion)) {
         reaching[count++] = deletion;
       }
     }
-    if (node.hasKind(EntryKind.DELETE) && isObserved(node, node)) {
+    if (hasMarker && isObserved(node, node)) {
       reaching[count++] = node;
     }
-    return Arrays.copyOf(reaching, count);
+    return count == reaching.length ? reaching : count == 0 ? NONE : Arrays.copyOf(reaching, count);
   }
 
   /**
@@ -201,8 +202,9 @@ final class Deletions {
 
   /** The deleter saw all moves of the node, and saw the node under the placement now in effect. */
   static boolean isObserved(Node node, Node deletion) {
-    Entry seen = null;
-    for (Entry entry : node.getEntries()) {
+    Entry.Placement seen = null;
+    for (Entry candidate : node.getEntries()) {
+      Entry.Placement entry = (Entry.Placement) candidate;
       if (entry.kind() == EntryKind.INITIAL) {
         return (seen == null ? entry : seen).id() == node.placement.id();
       }
@@ -217,7 +219,10 @@ final class Deletions {
   }
 
   private static boolean isSkippedWithin(Node node, long placementId, Node deletion) {
-    for (Entry.Skip skip : node.<Entry.Skip>getList(EntryKind.SKIP)) {
+    for (int index = node.getStart(EntryKind.SKIP), end = node.getEnd(EntryKind.SKIP);
+        index < end;
+        index++) {
+      Entry.Skip skip = (Entry.Skip) node.getEntries()[index];
       if (skip.placementId() == placementId && covers(deletion, skip.id())) {
         return true;
       }

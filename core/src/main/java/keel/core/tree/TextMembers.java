@@ -17,14 +17,14 @@ import keel.core.state.Text;
  * written one after the other are all split from the first, so a family can have very many.
  */
 final class TextMembers {
-  private final List<Entry.Boundary> boundaries;
+  private final Node family;
   private final SiteTable sites;
 
   /** Index 0 is the first member, and index i + 1 the member of boundary i. */
   private final BitSet changedIndexes = new BitSet();
 
-  private TextMembers(List<Entry.Boundary> boundaries, SiteTable sites) {
-    this.boundaries = boundaries;
+  private TextMembers(Node family, SiteTable sites) {
+    this.family = family;
     this.sites = sites;
   }
 
@@ -34,7 +34,7 @@ final class TextMembers {
     if (!before.hasKind(EntryKind.TEXT_BOUNDARY)) {
       return LongArrayList.of(before.id);
     }
-    TextMembers finder = new TextMembers(before.getList(EntryKind.TEXT_BOUNDARY), sites);
+    TextMembers finder = new TextMembers(before, sites);
     if (before.text != after.text) {
       for (TextDifference splice : TextDifference.compute(before.text, after.text, sites)) {
         finder.addCharacters(before.text, splice.oldIndex(), splice.deleteCount());
@@ -45,11 +45,10 @@ final class TextMembers {
       finder.addMissingEntries(before, after);
       finder.addMissingEntries(after, before);
     }
+    List<Entry.Boundary> boundaries = before.getList(EntryKind.TEXT_BOUNDARY);
     LongArrayList members = new LongArrayList();
     finder.changedIndexes.stream()
-        .forEach(
-            index ->
-                members.add(index == 0 ? before.id : finder.boundaries.get(index - 1).member()));
+        .forEach(index -> members.add(index == 0 ? before.id : boundaries.get(index - 1).member()));
     return members;
   }
 
@@ -80,6 +79,6 @@ final class TextMembers {
   }
 
   private int countBoundariesBefore(int[] key) {
-    return KeyRange.countBoundariesBefore(boundaries, EntryKind.TEXT_BOUNDARY, key, sites);
+    return KeyRange.countBoundariesBefore(family, EntryKind.TEXT_BOUNDARY, key, sites);
   }
 }

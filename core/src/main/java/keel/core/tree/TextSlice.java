@@ -46,7 +46,7 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
     }
     List<Entry.Boundary> boundaries = family.getList(EntryKind.TEXT_BOUNDARY);
     return boundaries.get(
-        KeyRange.countBoundariesBefore(boundaries, EntryKind.TEXT_BOUNDARY, upper, sites));
+        KeyRange.countBoundariesBefore(family, EntryKind.TEXT_BOUNDARY, upper, sites));
   }
 
   public int length() {

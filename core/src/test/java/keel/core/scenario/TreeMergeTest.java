@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
+import keel.core.Operation;
+import keel.core.Position;
 import org.junit.jupiter.api.Test;
 
 /** Concurrent changes to the structure, labels and attributes. */
@@ -33,6 +35,20 @@ class TreeMergeTest {
             },
             peer -> peer.moveNode("D", "a", 0))
         .assertConvergesTo("P(C*(a(D)))");
+  }
+
+  /** Each move's search for a cycle passes b, which then remembers its parent. */
+  @Test
+  void parentFollowsASplitAndItsRollback() {
+    Peer peer = Scenario.createPeers("P(C(a b(x)) D(y))", 1).getFirst();
+    Operation split = new Operation.Split(peer.getId("C"), peer.getId("b"), "N");
+    Operation move = new Operation.Move(peer.getId("D"), peer.getId("x"), Position.FIRST);
+    peer.document.prepareEdit("peer", List.of(split, move), 1000).abort();
+    peer.apply(move);
+    assertThat(peer.renderTree()).isEqualTo("P(C(a b(x(D(y)))))");
+    peer.splitNode("C", "b", "N");
+    peer.deleteNode("b");
+    assertThat(peer.renderTree()).isEqualTo("P(C(a) N)");
   }
 
   /** When Z is resolved, X is still live but already under the deleted A. */
