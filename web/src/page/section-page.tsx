@@ -181,6 +181,7 @@ export class SectionPage implements Page {
       event.preventDefault();
       event.stopPropagation(); // ProseMirror would parse the HTML once more.
       editor.flushInput();
+      editor.leaveSelectedStub();
       editor.runCommand((draft) =>
         draft.from.field === "text" && getRole(draft.node) === "listing"
           ? insertText(draft, text)

@@ -1,6 +1,6 @@
 import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import { createManual, createParagraph, createTable, describeExport, expectTexts } from "./support";
-import { placeCaret, pressKey } from "./support";
+import { pasteData, placeCaret, pressKey } from "./support";
 
 const TEXT = "Torque the bolts";
 const MANUAL = createManual(createParagraph("Intro"), createParagraph(TEXT));
@@ -83,6 +83,33 @@ test("marks conflicts, and shows what a retained section is missing", async ({
   );
   await page.locator(".page-missing").first().click();
   await expect(page.locator(".page-warning")).toHaveText("Hot oil");
+});
+
+test("text that is typed or pasted on a selected stub follows the preceding text", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(createManual(createParagraph("Intro")));
+  const section = await first.findNodeId("Pumps");
+  const node = await first.findNodeId("Close the valve.");
+  await second.api.setOnline(false);
+  await first.submitEdit("Ann", { op: "move", node, parent: section, after: null });
+  await second.submitEdit("Bo", { op: "delete", node: section });
+  await second.api.setOnline(true);
+  const page = await openEditor(first, "Ann", section);
+  const stub = page.locator(".page-missing");
+  const selectStub = async () => {
+    await page.keyboard.press("ArrowRight");
+    await expect(stub).toHaveClass(/ProseMirror-selectednode/);
+  };
+  await expect(stub).toBeVisible();
+  await placeCaret(page, node);
+  await selectStub();
+  await page.keyboard.type("AB");
+  await expectTexts(page, ["Close the valve.AB"]);
+  await selectStub();
+  await pasteData(page, "text/plain", "CD");
+  await expectTexts(page, ["Close the valve.ABCD"]);
 });
 
 test("undo and redo revert only one's own changes", async ({ startPeers, openEditor }) => {

@@ -124,6 +124,14 @@ export class Editor {
     this.selection = anchor && { anchor, head: anchor };
   }
 
+  /** A selected stub takes no text, so this sets the caret at the end of the preceding text. */
+  leaveSelectedStub(): void {
+    const { selection } = this.view.state;
+    if (this.selection || !(selection instanceof NodeSelection)) return;
+    const preceding = Selection.findFrom(selection.$from, -1, true);
+    this.setCaret((preceding && this.index.toPosition(preceding.head)) ?? null);
+  }
+
   /** Anchors the selection again to the characters that are around it now. */
   renewSelection(): void {
     const { model } = this.session;
@@ -266,6 +274,7 @@ export class Editor {
   }
 
   typeText(text: string, range?: [Position, Position], base?: Transaction): void {
+    if (text !== "") this.leaveSelectedStub();
     const formats = this.listActiveFormats();
     const draft = this.createDraft(true, range);
     if (!draft) return;
