@@ -96,7 +96,7 @@ The recorder was reading 150 exports at once, at 285 MB a second. Reply times of
 | While exports were read | 60,804 | 63 ms | 786 ms | 54 | 10.2 s |
 | Otherwise | 153,933 | 9 ms | 60 ms | 0 | 1.5 s |
 
-That fits TCP's retransmission backoff on a congested link to the recorder. No retransmission counters or peer logs were kept, so it is an inference.
+That fits TCP's retransmission backoff on a congested link to the recorder. No retransmission counters or peer logs were kept, so an experiment followed.
 
 The recorder then read 8 exports at a time, in slices of 16 MB. An independent review found its rules, hashes and heal clock unchanged, and
 the four planted bugs were caught. But the estimate of 30 MB a second for each download was wrong. With the same seed and faults, reading
@@ -104,3 +104,48 @@ took 116 and 184 s instead of 42, in rounds of 100 s. The first heal took 1.6 s.
 timed it at 18.1 s; the exports that it read were identical. The run was stopped before a verdict.
 
 The limit is now 24, by interpolation. With it, 150 peers passed on one machine, which has no link to congest. It has not run on separate machines.
+
+### Congestion or the product?
+
+`benchmarks/scripts/congestion.sh` puts the peers, a router and the client in three network namespaces. The peers have 400,000 nodes.
+150 sessions save with a timeout of 10 s, as the recorder's do. Each row is one run of 70 s, with BBR, on a shared machine.
+
+First without a limit on the link: three peers together on one core, at 500 saves a second. 60 readers are more than the peers' 48 export
+threads, and 70 s exceed the minute after which a peer closes a stalled export.
+
+| Readers of exports | MB a second | Saves | Median | p99 | Slowest | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | | 33,521 | 5 ms | 166 ms | 0.7 s | 0 |
+| 60 stalled | 0 | 33,276 | 5 ms | 176 ms | 0.9 s | 0 |
+| 60 at 200 KB a second | 10 | 32,089 | 9 ms | 332 ms | 1.6 s | 0 |
+| 3 fast, one for each peer as in the recorder | 27 | 31,788 | 23 ms | 295 ms | 0.5 s | 0 |
+| 60 fast | 55 | 12,959 | 414 ms | 1,557 ms | 2.5 s | 0 |
+
+So a waiting export costs a save little, and a running one costs it a share of the core. A save needs no export thread, and a connection has no idle timeout.
+
+Then ten peers on two cores at 200 saves a second, behind a link of 57 Mbit a second with a queue of 240 packets. That is the failed run's packet
+rate, scaled from its MTU of 60,000 bytes, and about its median delay. A second client saved on the same servers through loopback.
+
+| Saves go to | Downloads | Saves | p99 | Over 2 s | Timeouts | Retransmitted segments | Slowest on loopback |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Keel | 150 from Keel | 9,449 | 4.2 s | 313 | 31 | 116,112 | 4.4 s |
+| Keel | 150 from a Node.js server | 10,001 | 4.6 s | 275 | 36 | 112,758 | 0.16 s |
+| That server, which answers at once | 150 from that server | 10,919 | 2.2 s | 171 | 6 | 98,967 | 0.06 s |
+| Keel | 24 from Keel | 12,138 | 0.6 s | 13 | 0 | 39,737 | 0.5 s |
+
+Timeouts appear only on the congested link, and they appear there without any Keel process involved. That makes congestion a sufficient cause;
+it cannot prove what happened to one reply of an earlier run. The 4.4 s on loopback were not analysed: 150 exports began at once on two cores, on peers
+that had just joined. With 24 downloads the slowest reply still took 8.1 s, so the limit makes a false alarm rarer, and does not exclude it.
+
+A first attempt limited the queue in bytes. It had as many retransmissions and no reply over 10 s, probably because a short reply still fits where a full packet is dropped.
+
+### Is the checker as strict with the limit?
+
+A reader who had not written the change compared the two versions. Timeouts, load, seeds, the heal clock and the hashed bytes are the same. Exports
+now also stall, and stay open for longer under load. But slower reading widened an older excuse, for an export that the next fault cuts off:
+
+| Gap | Now |
+| --- | --- |
+| The excuse used the time at which the result was collected, so a later fault excused an export that had failed by itself. | It uses the time of the failure, and never covers a failure before the headers. |
+| Such exports appeared only on standard error. The run with 8 downloads had eight. | The report counts them. |
+| Errors and timeouts of page reads, repeated edits and the probes of a race were dropped. | They count under P5. Only status 404 for a section that has not arrived is ignored. |
