@@ -198,7 +198,7 @@ paths:
       operationId: listMemoryArea
       summary: The roots of deleted subtrees, the latest deletion first
       parameters:
-        - { name: q, in: query, description: Text that a node of the subtree contains, schema: { type: string } }
+        - { name: q, in: query, description: Words and quoted phrases that one node of the subtree contains, schema: { type: string } }
         - { $ref: "#/components/parameters/Cursor" }
         - { $ref: "#/components/parameters/Limit" }
       responses:

@@ -42,7 +42,8 @@ final class RecoveryCommands {
     @Option(
         names = "--search",
         paramLabel = "TEXT",
-        description = "Only subtrees with TEXT in a label or text, ignoring case.")
+        description =
+            "Only subtrees with all words of TEXT in one node, ignoring case and accents.")
     String query = "";
 
     @Mixin PageOptions page;

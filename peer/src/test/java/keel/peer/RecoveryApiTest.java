@@ -4,7 +4,9 @@ import static keel.peer.PeerFixture.listStrings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryApiTest {
   @TempDir Path directory;
@@ -57,6 +61,36 @@ class RecoveryApiTest {
     assertThat(found.get(0).get("node").asText()).isEqualTo(ids.get(0));
     assertThat(found.get(0).get("match").get("node").asText()).isEqualTo(ids.get(2));
     assertThat(peer.sendGet("/memory?q=manual").getJson().get("items")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "WARTSILA, true",
+    "wa\u0308rtsilä, true",
+    "creme, true",
+    "crème, true",
+    "wartsíla, true",
+    "pump wartsila, true",
+    "\"pump wartsila\", false",
+    "\"wartsila pump\", true",
+    "pump valve, false"
+  })
+  void memoryAreaAndManualMatchTheSameQueries(String query, boolean isMatch) throws Exception {
+    String text = "Wärtsilä\u00a0pump, cre\u0300me";
+    String node = peer.insertNode("root", "{'type':'para','text':'" + text + "'}").getFirst();
+    String parameters = "?q=" + URLEncoder.encode(query, StandardCharsets.UTF_8);
+    int expectedCount = isMatch ? 1 : 0;
+    assertThat(peer.sendGet("/search" + parameters).getJson().get("items")).hasSize(expectedCount);
+    peer.applyEdit("{'op':'delete','node':'%s'}", node);
+    assertThat(peer.sendGet("/memory" + parameters).getJson().get("items")).hasSize(expectedCount);
+
+    // Behind later deletions that do not match, it is found by the scan of the records.
+    for (int count = 0; count < 10; count++) {
+      peer.applyEdit(
+          "{'op':'delete','node':'%s'}", peer.insertNode("root", "{'type':'para'}").getFirst());
+    }
+    assertThat(peer.sendGet("/memory" + parameters + "&limit=1").getJson().get("items"))
+        .hasSize(expectedCount);
   }
 
   @Test

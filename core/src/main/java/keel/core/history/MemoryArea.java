@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -14,6 +13,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.history.DeletedSubtree.SortKey;
+import keel.core.search.SearchText;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -72,12 +72,6 @@ public final class MemoryArea {
     return node.hasKind(EntryKind.DELETE) ? findFirstMarker(node).timestamp() / 1000 : 0;
   }
 
-  /** Returns {@code text} in the form in which a search compares it. */
-  public static String foldCase(String text) {
-    // Lowercasing chooses the form of a sigma by its context, which a query does not have.
-    return text.toLowerCase(Locale.ROOT).replace('ς', 'σ');
-  }
-
   /** Returns the first {@code limit} subtrees that follow {@code cursor}. */
   public List<DeletedSubtree> listSubtrees(@Nullable SortKey cursor, int limit) {
     List<DeletedSubtree> subtrees = new ArrayList<>();
@@ -101,9 +95,15 @@ public final class MemoryArea {
     }
   }
 
-  /** As {@link #listSubtrees}, for those with {@code query} in a label or text, ignoring case. */
+  /**
+   * As {@link #listSubtrees}, for those in which one node has all {@linkplain SearchText#parseTerms
+   * terms} of {@code query}.
+   */
   public List<DeletedSubtree> searchSubtrees(String query, @Nullable SortKey cursor, int limit) {
-    String folded = foldCase(query);
+    List<String> terms = SearchText.parseTerms(query);
+    if (terms.isEmpty()) {
+      return listSubtrees(cursor, limit);
+    }
     // A scan would find the root of every match, which is slow for a text that most nodes have.
     List<DeletedSubtree> found = new ArrayList<>();
     SortKey lastKey = cursor;
@@ -111,7 +111,7 @@ public final class MemoryArea {
       int batchSize = Math.max(Math.min(FIRST_BATCH_SIZE, limit), 2 * walkCount);
       List<DeletedSubtree> batch = listSubtrees(lastKey, batchSize);
       for (DeletedSubtree subtree : batch) {
-        long match = findMatch(subtree.root().id(), folded);
+        long match = findMatch(subtree.root().id(), terms);
         if (match != PackedIds.NONE) {
           found.add(describeSubtree(nodes.getNode(nodes.sites.pack(subtree.root().id())), match));
           if (found.size() == limit) {
@@ -125,17 +125,17 @@ public final class MemoryArea {
       walkCount += batchSize;
       lastKey = batch.getLast().key();
     }
-    return scanSubtrees(folded, cursor, limit);
+    return scanSubtrees(terms, cursor, limit);
   }
 
-  /** Returns the first node of a subtree that contains {@code folded}, or none. */
-  private long findMatch(Id root, String folded) {
+  /** Returns the first node of a subtree that contains {@code terms}, or none. */
+  private long findMatch(Id root, List<String> terms) {
     long[] match = {PackedIds.NONE};
     scanner.walkSubtree(
         root,
         (node, _) -> {
           if (match[0] == PackedIds.NONE
-              && (foldCase(node.text()).contains(folded) || foldCase(node.label()).contains(folded))
+              && SearchText.containsTerms(node.label(), node.text(), terms)
               && !Joins.isJoined(nodes, nodes.getNode(nodes.sites.pack(node.id())))) {
             match[0] = nodes.sites.pack(node.id());
           }
@@ -144,7 +144,8 @@ public final class MemoryArea {
     return match[0];
   }
 
-  private List<DeletedSubtree> scanSubtrees(String folded, @Nullable SortKey cursor, int limit) {
+  private List<DeletedSubtree> scanSubtrees(
+      List<String> terms, @Nullable SortKey cursor, int limit) {
     Selection selection = new Selection(cursor, limit);
     Long2LongOpenHashMap rootsByFamily = new Long2LongOpenHashMap();
     LongConsumer checkFamily =
@@ -154,7 +155,7 @@ public final class MemoryArea {
           for (int index = 0; index < members.size(); index++) {
             Node node = index == 0 ? family : nodes.getNode(members.getLong(index));
             if (node.state == NodeState.DELETED
-                && containsText(node, family, folded)
+                && containsTerms(node, family, terms)
                 && !Joins.isJoined(nodes, node)) {
               selection.add(createKey(findRoot(node, rootsByFamily)), node.id);
             }
@@ -162,7 +163,7 @@ public final class MemoryArea {
         };
     // A record with a join is never archived.
     scanner.forEachRecord(
-        new RecordFilter(folded, true, checkFamily), new RecordFilter(folded, false, checkFamily));
+        new RecordFilter(terms, true, checkFamily), new RecordFilter(terms, false, checkFamily));
     List<DeletedSubtree> subtrees = new ArrayList<>();
     for (Map.Entry<SortKey, Long> entry : selection.entries.entrySet()) {
       Node root = nodes.getNode(nodes.sites.pack(entry.getKey().node()));
@@ -193,10 +194,10 @@ public final class MemoryArea {
     return selection;
   }
 
-  private boolean containsText(Node node, Node loaded, String folded) {
+  private boolean containsTerms(Node node, Node loaded, List<String> terms) {
     Node family = node.textFamily == loaded.id ? loaded : nodes.getTextFamily(node);
-    return foldCase(NodeText.of(nodes, node, family).getCharacters()).contains(folded)
-        || foldCase(NodeViews.getLabel(node)).contains(folded);
+    return SearchText.containsTerms(
+        NodeViews.getLabel(node), NodeText.of(nodes, node, family).getCharacters(), terms);
   }
 
   /** A joined node without children has nothing that its host does not show. */

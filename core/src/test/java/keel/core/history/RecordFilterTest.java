@@ -3,7 +3,9 @@ package keel.core.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.SplittableRandom;
+import keel.core.search.SearchText;
 import org.junit.jupiter.api.Test;
 
 class RecordFilterTest {
@@ -15,10 +17,11 @@ class RecordFilterTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 50_000; round++) {
       String text = createText(random, random.nextInt(30));
-      String query = MemoryArea.foldCase(createText(random, random.nextInt(1, 4)));
+      List<String> terms = SearchText.parseTerms(createText(random, random.nextInt(1, 6)));
       byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-      if (!new RecordFilter(query, false, _ -> {}).mayContainQuery(bytes, 0, bytes.length)) {
-        assertThat(MemoryArea.foldCase(text)).doesNotContain(query);
+      if (!terms.isEmpty()
+          && !new RecordFilter(terms, false, _ -> {}).mayContainQuery(bytes, 0, bytes.length)) {
+        assertThat(SearchText.containsTerms("", text, terms)).as("%s in %s", terms, text).isFalse();
         rejectedCount++;
       }
     }

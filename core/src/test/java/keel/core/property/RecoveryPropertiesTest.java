@@ -49,6 +49,7 @@ class RecoveryPropertiesTest {
           assertThat(readPages(cursor -> other.listSubtrees(cursor, 100))).isEqualTo(listed);
 
           List<Id> expected = new ArrayList<>();
+          List<Id> expectedForWords = new ArrayList<>();
           for (Id root : listed) {
             List<NodeView> nodes = new ArrayList<>();
             document.walkSubtree(root, (node, _) -> nodes.add(node));
@@ -57,9 +58,16 @@ class RecoveryPropertiesTest {
                 .anyMatch(node -> (node.label() + "|" + node.text()).contains("b c"))) {
               expected.add(root);
             }
+            if (nodes.stream()
+                .map(node -> node.label() + node.text())
+                .anyMatch(text -> text.contains("b") && text.contains("c"))) {
+              expectedForWords.add(root);
+            }
           }
-          assertThat(readPages(cursor -> area.searchSubtrees("B C", cursor, 2)))
+          assertThat(readPages(cursor -> area.searchSubtrees("\"B C\"", cursor, 2)))
               .isEqualTo(expected);
+          assertThat(readPages(cursor -> area.searchSubtrees("Ç B", cursor, 2)))
+              .isEqualTo(expectedForWords);
         });
   }
 

@@ -12,9 +12,9 @@ import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.DeletedSubtree;
 import keel.core.history.DeletedSubtree.SortKey;
-import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
+import keel.core.search.SearchText;
 import keel.formats.Json;
 import keel.formats.JsonReader;
 import keel.peer.http.HttpException;
@@ -35,11 +35,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
   public void writeMemoryPage(JsonGenerator json, String query, String cursor, int limit)
       throws IOException {
     SortKey start = cursor.isEmpty() ? null : parseSortKey(cursor);
-    MemoryArea area = snapshot.getMemoryArea();
-    List<DeletedSubtree> found =
-        query.isEmpty()
-            ? area.listSubtrees(start, limit + 1)
-            : area.searchSubtrees(query, start, limit + 1);
+    List<DeletedSubtree> found = snapshot.getMemoryArea().searchSubtrees(query, start, limit + 1);
     List<DeletedSubtree> page = found.subList(0, Math.min(limit, found.size()));
     Map<Id, Edit> deletions = edits.findEdits(page.stream().map(DeletedSubtree::deletion).toList());
     json.writeArrayFieldStart("items");
@@ -119,7 +115,12 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
     }
     NodeView match = subtree.match();
     if (match != null) {
-      int index = MemoryArea.foldCase(match.text()).indexOf(MemoryArea.foldCase(query));
+      int index =
+          SearchText.parseTerms(query).stream()
+              .mapToInt(term -> SearchText.findTerm(match.text(), term, 0))
+              .filter(start -> start >= 0)
+              .min()
+              .orElse(0);
       json.writeObjectFieldStart("match");
       json.writeStringField("node", match.id().toString());
       json.writeStringField("label", match.label());
