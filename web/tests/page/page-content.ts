@@ -51,7 +51,7 @@ function readGrids(html: string | null): string[] {
     copy
       .querySelectorAll(".ProseMirror-widget, .page-missing, .conflict")
       .forEach((part) => part.remove());
-    const text = copy.textContent.replace(/\[deleted\]|\s/g, "");
+    const text = copy.textContent.replace(/\[deleted\]|\[INCOMPLETE:[^\]]*\]|\s/g, "");
     return `${text}[${cell.rowSpan}x${cell.colSpan}]`;
   };
   // The page and the export each have a row of their own for what a retained table is missing.

@@ -1,7 +1,9 @@
 /** Randomized editing. KEEL_SEEDS=FIRST-LAST runs other seeds than the usual two. */
+import { writeFile } from "node:fs/promises";
 import type { Page } from "@playwright/test";
 import type { ApiError } from "../../src/api/client";
 import type { NodeId, Operation } from "../../src/api/types";
+import type { Intent } from "../../src/page/sync/intents";
 import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 import { describePage, expectPageToEqualExport } from "./page-content";
@@ -35,8 +37,8 @@ function observePage(page: Page) {
         }),
       );
     };
-    let before = locateCharacters();
-    const comparePages = () => {
+    type Characters = ReturnType<typeof locateCharacters>;
+    const compareWith = (before: Characters) => {
       const after = locateCharacters();
       for (const [character, node] of after) {
         if (node === undefined && !before.has(character)) observations.inTitles.push(character);
@@ -45,6 +47,18 @@ function observePage(page: Page) {
         if (!after.has(character)) observations.removed.push(character);
       }
     };
+    // Input that waited for an undo runs outside any event. It stores its step, and then renders.
+    const setItem = localStorage.setItem.bind(localStorage);
+    const groups = new Set<string>();
+    Storage.prototype.setItem = (key, value) => {
+      setItem(key, value);
+      if (!key.includes(".page-queue.")) return;
+      const { group } = (JSON.parse(value) as { intents: Intent[] }).intents.at(-1)!;
+      if (!groups.has(group)) void Promise.resolve(locateCharacters()).then(compareWith);
+      groups.add(group);
+    };
+    let before = locateCharacters();
+    const comparePages = () => compareWith(before);
     for (const type of ["keydown", "beforeinput", "paste"]) {
       addEventListener(type, () => (before = locateCharacters()), { capture: true });
     }
@@ -61,6 +75,18 @@ function observePage(page: Page) {
     });
     return observations;
   });
+}
+
+/** Returns a growing list of the edits that `pages` send, for the report of a failure. */
+function recordEdits(pages: Page[]): string[] {
+  const lines: string[] = [];
+  for (const [index, page] of pages.entries()) {
+    page.on("response", (response) => {
+      if (!response.url().endsWith("/edits")) return;
+      lines.push(`page ${index}, status ${response.status()}: ${response.request().postData()}`);
+    });
+  }
+  return lines;
 }
 
 /** Moves, deletes, restores or splits a block of `section`, as a user of the outline does. */
@@ -137,6 +163,7 @@ for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
       peers.map((peer, index) => openEditor(peer, `User ${index}`, section)),
     );
     for (const page of pages) await expect(page.locator(".ProseMirror h1")).toHaveText("Pumps");
+    const edits = recordEdits(pages);
     const handles = await Promise.all(pages.map(observePage));
     const users = pages.map((page, index) => {
       return new RandomUser(page, seed, index, { canUndo: index === 0, canRunTableCommands: true });
@@ -166,6 +193,13 @@ for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
     const observed = await Promise.all(handles.map((handle) => handle.jsonValue()));
     expect(observed.flatMap(({ notices }) => notices).join()).not.toContain("could not be saved");
     const nodes = await peers[0].exportNodes("all");
+    const record = {
+      actions: users.map(({ actions }) => actions.join(" ")),
+      edits,
+      observed,
+      nodes,
+    };
+    await writeFile(test.info().outputPath("record.json"), JSON.stringify(record, null, 1));
     const everything = nodes.map(({ text }) => text).join("");
     const removed = new Set(observed.flatMap(({ removed, inTitles }) => [...removed, ...inTitles]));
     // The first user's undo removes its own text. A title is one value, which others overwrite.
