@@ -125,12 +125,12 @@ export function App({ workspace }: { workspace: Workspace }) {
   return (
     <div class="shell">
       <TopBar workspace={workspace} />
+      <Guide workspace={workspace} />
       <div class="shell-body">
         <Splitter>
           <Outline workspace={workspace} />
         </Splitter>
         <main class="shell-main">
-          <Guide workspace={workspace} />
           <LocationBar workspace={workspace} />
           <div id="page-container" class="page-container" ref={pageContainer} />
           <Notices workspace={workspace} />

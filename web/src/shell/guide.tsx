@@ -13,6 +13,8 @@ interface Step {
 
 /** A section of the sample manual. */
 const TOUR_SECTION = "Fuel injectors";
+/** A step in it, which takes the caret: concurrent typing in a title would be a conflict. */
+const TOUR_TEXT = "Draw the injector";
 
 const STEPS: Step[] = [
   {
@@ -22,11 +24,11 @@ const STEPS: Step[] = [
   },
   {
     title: "Type together",
-    text: `Open “${TOUR_SECTION}” in both windows and type. Each window shows the other's cursor and text at once.`,
+    text: `Open “${TOUR_SECTION}” in both windows and type in its steps. Each window shows the other's cursor and text at once.`,
     action: {
       label: "Open the section",
       async run({ api, navigation }) {
-        const [hit] = (await api.searchManual(`"${TOUR_SECTION}"`, 1)).items;
+        const [hit] = (await api.searchManual(`"${TOUR_TEXT}"`, 1)).items;
         if (hit) navigation.navigateTo(hit.id, true);
       },
     },

@@ -5,8 +5,8 @@ import type { Workspace } from "./workspace";
 /** The areas that F6 visits: a selector of each, and of the element in it that takes focus. */
 const AREAS = [
   [".top-bar", "#search-field"],
-  [".split-pane", "#outline-tree"],
   ["#guide", "#guide button"],
+  [".split-pane", "#outline-tree"],
   ["#page-container", "#page-container"],
   ["#notices", "#notices button"],
   ["#review-panel", "#review-panel"],

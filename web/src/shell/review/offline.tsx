@@ -10,7 +10,7 @@ const MAX_SECTION_COUNT = 200;
 const CHANGE_LABELS: Record<ChangedSection["change"], [label: string, tone: string]> = {
   added: ["new", "success"],
   deleted: ["deleted", "danger"],
-  section: ["renamed or moved", "accent"],
+  section: ["renamed, moved or restored", "accent"],
   content: ["edited", ""],
 };
 
