@@ -316,3 +316,35 @@ Each peer's times until its log, which is written once a second, reported no bac
 - The second slowest laptop reported at 10.1 s and the third at 9.9 s.
 
 The promise of 10 s is therefore broken for a heavy shift on machines as slow as the slowest of these.
+
+## What a laptop did twice
+
+Those samples also show that a laptop received 85 to 104 MB in the first 12 s, of which about 55 were the checkpoint, and a connected peer
+about 26. Profiles and message counts of replays with six peers, with the edits of 45 laptops, found three more kinds of needless work.
+
+| cause | change | gain by itself |
+| --- | --- | --- |
+| After an installation every neighbour reads the backlog from its own log, in its own order, so their batches overlap | Fetch from [one neighbour while it is ahead of the merge](replication-dissemination.md#when-the-merge-is-slower-than-the-links) | Simulated: a laptop receives 1.17 times the edits' bytes instead of 1.58 |
+| Each merged batch caused a write to every link | Write every 10 ms while a merge goes on | Simulated: 15 to 20% fewer packets |
+| The commit of an installation merged tables like any checkpoint. Depending on the source's table sizes, that rewrote the whole manual and recompressed the memory area | It adds one table | In the profile of one such laptop, about 0.6 s of the commit's 0.9 s were that merge |
+| A neighbour with a history gap advised a checkpoint all through the merge. At its end the peer followed the last advice, which was out of date | Only an advice after the backlog counts | No second download of 34 MB, which most peers made in the replays. The run on 150 machines shows none. |
+
+Creating a Zstandard context for each column of a block was 80 of the 208 ms of that recompression; contexts are now reused.
+
+**Together they did not shorten the heal measurably.** Commits `ef51581` and `8cba5ef`, alternately on an otherwise idle 32-core machine, with one
+core for each peer and proxy partitions. The host took CPU time from the first pair of runs. All checks passed.
+
+    bin/keel-bench run heavy-shift --peers 28 --cores-per-peer 1 --offline-peers 14 --bulk-rate 20000 \
+      --heals 1 --hold-seconds 8 --warmup-seconds 2 --export-count 1
+
+| | before | after |
+| --- | --- | --- |
+| slowest laptop, s | 7.65, 5.54, 5.37 | 5.72, 4.92, 5.63 |
+| slowest other peer, s | 5.82, 4.31, 3.58 | 5.06, 4.38, 3.44 |
+| traffic during the heal, MB | 961, 896, 877 | 806, 786, 817 |
+| save p99 during the heal, ms | 117, 90, 91 | 93, 76, 72 |
+
+On loopback, bytes and packets cost little. Of the event loop's samples in a replay, 57% are in `Document.integrate` and 9% in the log, and no other part has 7%.
+
+Not built: leaving the old part of the memory area out of the download. Peers archive and merge their segments at different times, and a node that one
+has always seen as deleted may have been visible on another, so a laptop's segments cannot stand in for the source's without comparing all records.

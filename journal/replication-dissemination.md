@@ -172,6 +172,24 @@ links carried most of them. Now a link has at most two runs of 192 KB outstandin
 
 The 3 s target for poor Wi-Fi thus needs more links or smaller edits.
 
+## When the merge is slower than the links
+
+A laptop that starts merging late finds the whole backlog on every link. Each neighbour has merged the
+other laptops' edits in another order, so a batch from one link holds parts of several from the next.
+Fetching from all of them then buys nothing. Now, while one link has delivered more than a run that is not
+yet merged, the others fetch nothing. `OverlayBenchmark heavy-shift` has 20 laptops among 50 peers, with merge times
+that differ threefold. Five seeds; bytes are relative to the laptops' edits, and include the live load:
+
+| | slowest peer, ms | received by a laptop | by another peer | packets, thousands |
+| --- | --- | --- | --- | --- |
+| all links | 5290-7190 | 1.56-1.62 | 1.12-1.18 | 256-285 |
+| the link that is ahead | 5285-7160 | 1.16-1.18 | 1.09-1.15 | 209-243 |
+| the same, and a neighbour's own edits at once | 5280-7160 | 1.18-1.23 | 1.07-1.15 | 207-251 |
+| **the link that is ahead, with writes every 10 ms** | 5080-6895 | 1.12-1.20 | 1.08-1.16 | 168-204 |
+
+The guess was that a laptop's upload would wait too long behind a relay's other work. The median peer's time moved by at most 20 ms
+without the exception for it, so that was dropped. `slow-links` is unchanged, at 4240 to 4425 ms.
+
 ## Considered, not built
 
 - Relaying a batch before merging it saves a merge a hop, but spreads an invalid edit to every peer.
