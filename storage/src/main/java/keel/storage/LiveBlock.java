@@ -2,6 +2,7 @@ package keel.storage;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.LittleEndian;
@@ -74,6 +75,13 @@ final class LiveBlock {
       keys[index] = getKey(block, index);
     }
     return keys;
+  }
+
+  /** Reports the keys of the block that begins at {@code start} of {@code bytes}. */
+  static void forEachKey(byte[] bytes, int start, LongConsumer consumer) {
+    for (int index = 0, count = LittleEndian.getInt(bytes, start); index < count; index++) {
+      consumer.accept(LittleEndian.getLong(bytes, start + Integer.BYTES + index * SLOT_BYTES));
+    }
   }
 
   /** Returns a reader of the bytes of the record at {@code index}. */

@@ -27,6 +27,7 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   final long[] firstKeys;
   final long[] lastKeys;
   private final TableIndex recordIndex;
+  private final KeyFilter keyFilter;
 
   RecordTable(Disk disk, String name, FileFormat format) throws IOException {
     file = BlockFile.open(disk, name, format);
@@ -41,6 +42,7 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
       lastKeys[index] = key;
     }
     recordIndex = new TableIndex(metadata, file.getBlockCount() - firstKeys.length);
+    keyFilter = new KeyFilter(metadata);
   }
 
   static RecordTable open(Disk disk, String name) throws IOException {
@@ -80,8 +82,11 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
     return blockIndex < 0 ? null : searchBlock(blockIndex, key);
   }
 
-  /** Returns the block whose key range includes {@code key}, or -1. */
+  /** Returns the block that may have {@code key}, or -1. */
   final int findBlock(long key) {
+    if (!keyFilter.mayContain(key)) {
+      return -1;
+    }
     int found = Arrays.binarySearch(firstKeys, key);
     int blockIndex = found >= 0 ? found : -found - 2;
     return blockIndex < 0 || key > lastKeys[blockIndex] ? -1 : blockIndex;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Writes a {@link RecordTable}. Used by one thread at a time. No file is created for zero records.
  *
  * <p>Layout: a {@link BlockFileWriter} file of record blocks, then {@link TableIndexWriter} blocks.
- * The metadata holds the number of record blocks, the first and last key of each as deltas, and the
- * metadata of the index.
+ * The metadata holds the number of record blocks, the first and last key of each as deltas, the
+ * metadata of the index and, in a live table, the {@link KeyFilter}.
  */
 final class TableWriter implements AutoCloseable {
   private final Disk disk;
@@ -23,6 +23,7 @@ final class TableWriter implements AutoCloseable {
   private final TableBlock.Builder builder;
   private final ByteWriter keyRanges = new ByteWriter(256);
   private final TableIndexWriter index = new TableIndexWriter();
+  private final KeyFilter.@Nullable Builder keyFilter;
   private @Nullable BlockFileWriter file;
   private long lastKey;
   private int blockCount;
@@ -36,6 +37,7 @@ final class TableWriter implements AutoCloseable {
     this.disk = disk;
     this.name = FileNames.format(kind, number);
     this.isCompressed = kind == FileNames.Kind.MEMORY;
+    this.keyFilter = kind == FileNames.Kind.LIVE ? new KeyFilter.Builder() : null;
     this.builder = new TableBlock.Builder(kind);
   }
 
@@ -61,6 +63,9 @@ final class TableWriter implements AutoCloseable {
     }
     file.addBlock(block.bytes(), block.offset(), block.length());
     block.indexedRecords().forEach(index::addRecord);
+    if (keyFilter != null) {
+      LiveBlock.forEachKey(block.bytes(), block.offset(), keyFilter::addKey);
+    }
     keyRanges.writeVarint(block.firstKey() - lastKey);
     keyRanges.writeVarint(block.lastKey() - block.firstKey());
     lastKey = block.lastKey();
@@ -79,6 +84,9 @@ final class TableWriter implements AutoCloseable {
     metadata.writeVarint(blockCount);
     metadata.writeBytes(keyRanges.toByteArray());
     metadata.writeBytes(index.finish(file));
+    if (keyFilter != null) {
+      keyFilter.finish(metadata);
+    }
     file.finish(metadata.toByteArray());
     close();
     return List.of(RecordTable.open(disk, name));

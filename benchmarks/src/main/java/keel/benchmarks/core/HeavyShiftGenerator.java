@@ -34,6 +34,9 @@ final class HeavyShiftGenerator {
   private static final int OFFLINE_EDIT_COUNT = 300_000;
   private static final int EDIT_COUNT = 1_300_000;
 
+  /** About as under live load, so that the checkpoint has several tables. */
+  private static final int EDITS_PER_CHECKPOINT = 20_000;
+
   /** The connected peers share their {@code document} and their {@code edits}. */
   private record Author(Document document, LocalSite site, List<Edit> edits) {}
 
@@ -60,7 +63,7 @@ final class HeavyShiftGenerator {
       addEdit(generator, authors, random.nextInt(PEER_COUNT), millis++);
       generator.setReplicatedInsertCount(generator.getInsertCount());
     }
-    fixture.saveEdits("base", connectedEdits);
+    fixture.saveEdits("base", connectedEdits, EDITS_PER_CHECKPOINT);
     connectedEdits.clear();
     for (int peer = 0; peer < LAPTOP_COUNT; peer++) {
       Document laptop = fixture.openDocument();
@@ -74,7 +77,8 @@ final class HeavyShiftGenerator {
           isOffline ? random.nextInt(LAPTOP_COUNT) : random.nextInt(LAPTOP_COUNT, PEER_COUNT);
       addEdit(generator, authors, peer, millis++);
     }
-    fixture.saveBranches(connectedEdits, interleaveBatches(authors.subList(0, LAPTOP_COUNT)));
+    fixture.saveEdits("local", connectedEdits, EDITS_PER_CHECKPOINT);
+    fixture.writeEdits("remote", interleaveBatches(authors.subList(0, LAPTOP_COUNT)));
   }
 
   private static List<ExportedNode> listNodes(Document document) {

@@ -39,27 +39,20 @@ import keel.storage.StorageEnvironment;
  * own.
  */
 record MergeFixture(Path directory) {
-  private static final int EDITS_PER_CHECKPOINT = 200_000;
-
   /** Reads {@code manual.jsonl}, {@code local.jsonl} and {@code remote.jsonl} of {@code trace}. */
   void create(Path trace) throws IOException {
     importManual(trace.resolve("manual.jsonl"));
-    saveBranches(
-        replayBranch(trace.resolve("local.jsonl")), replayBranch(trace.resolve("remote.jsonl")));
+    List<Edit> local = replayBranch(trace.resolve("local.jsonl"));
+    writeEdits("remote", replayBranch(trace.resolve("remote.jsonl")));
+    saveEdits("local", local, local.size());
   }
 
   void importManual(Path file) throws IOException {
     getOfflinePeer().create(Formats.importFile(file).root());
   }
 
-  /** Writes the edits of both branches, and adds {@code local} to the data directory. */
-  void saveBranches(List<Edit> local, List<Edit> remote) throws IOException {
-    writeEdits("remote", remote);
-    saveEdits("local", local);
-  }
-
   /** Appends {@code edits} to {@code branch} and to the data directory. */
-  void saveEdits(String branch, List<Edit> edits) throws IOException {
+  void saveEdits(String branch, List<Edit> edits, int editsPerCheckpoint) throws IOException {
     DataDirectory data = getOfflinePeer();
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Replica replica =
@@ -71,7 +64,7 @@ record MergeFixture(Path directory) {
       }
       writeEdits(branch, edits);
       for (List<Edit> batch :
-          edits.stream().gather(Gatherers.windowFixed(EDITS_PER_CHECKPOINT)).toList()) {
+          edits.stream().gather(Gatherers.windowFixed(editsPerCheckpoint)).toList()) {
         CompletableFuture.runAsync(() -> replica.appendRemoteEdits(batch), thread)
             .thenComposeAsync(_ -> replica.writeCheckpoint(), thread)
             .join();
@@ -116,7 +109,8 @@ record MergeFixture(Path directory) {
     return edits;
   }
 
-  private void writeEdits(String branch, List<Edit> edits) throws IOException {
+  /** Appends {@code edits} to {@code branch} only. */
+  void writeEdits(String branch, List<Edit> edits) throws IOException {
     ByteWriter output = new ByteWriter(1 << 20);
     for (Edit edit : edits) {
       output.writeVarint(edit.bytes().length);
