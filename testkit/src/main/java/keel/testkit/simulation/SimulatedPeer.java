@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import keel.core.DocumentView;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.document.Document;
 import keel.peer.sync.Synchronizer;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, ReplicationListener {
   /** Simulated batches are small, and would otherwise seldom defer an edit. */
   private static final int MIN_DEFERRED_BATCH_SIZE = 1;
+
+  /** Exceeds a slice of the merger, so that other tasks run between the batches of a catch-up. */
+  private static final int SLOW_MERGE_MICROS = 3000;
 
   private static final int MAINTENANCE_INTERVAL_MILLIS = 1000;
   private static final int FRAGMENT_BYTES = 256 << 10;
@@ -263,6 +267,13 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       machine.crashAndRestart(simulation.random.nextBoolean());
     } else {
       checkState();
+    }
+  }
+
+  @Override
+  public void onEditsSendable(List<Edit> edits, boolean isLocal) {
+    if (!isLocal && machine.index % 3 == 1) {
+      consumeCpuTime(SLOW_MERGE_MICROS);
     }
   }
 
