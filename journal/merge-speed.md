@@ -198,3 +198,117 @@ replaces a target and up to three origins. The optimizing compiler saves a sixth
 Two designs would execute fewer instructions on the merging thread, and neither was built. Changing records in place needs a second implementation of every
 step beside the one that the proofs are compared with. Validating content edits on a worker would move 11% of the typing merge to the second
 core, which a laptop in a heavy shift already saturates.
+
+## The heavy shift
+
+A heavy shift broke the promise of 10 s, so the aim was to halve its merge by removing work. **That failed.** Its CPU time fell
+by 11% on an aged manual and by 6% on a new one, and that of the two merges of 60,000 edits by at most 4%.
+
+    benchmarks/scripts/merge.sh heavy 1700000 FIXTURE
+
+The fixture merges 300,000 edits of 45 laptops into a checkpoint with 1,000,000 concurrent ones. It is *aged* by
+1,700,000 earlier edits, about as the manual was in the heal that took 11.1 s. The counts are from before the changes.
+
+### Counts
+
+| until the edits are visible | heavy, aged | typing | moves |
+| --- | --- | --- | --- |
+| content edits that are only validated and chained | 227,459 | 43,059 | 0 |
+| other content edits | 10,956 | 1,876 | 0 |
+| structural edits | 61,585 | 15,065 | 60,000 |
+| nodes created | 37,521 | 7,212 | 0 |
+| targets and origins inserted | 25,046 | 5,761 | 200,655 |
+| delete markers inserted | 23,712 | 2,964 | 0 |
+| entries removed by structural edits | 10,894 | 949 | 180,986 |
+| nodes decoded (distinct) | 63,251 (61,376) | 16,808 (16,222) | 10,604 (10,216) |
+| nodes encoded (distinct) | 68,267 (66,848) | 12,687 (11,524) | at most 300 |
+| mean bytes of a decoded record | 117 | 64 | 79 |
+| mean length of a decoded child list | 8.0 | 8.5 | 9.4 |
+| keys of siblings read | 36,288 | 855 | at most 300 |
+| outlines read | 40,898 | 11,823 | at most 300 |
+| chains applied | 7,662 | 1,109 | 0 |
+| steps to a parent | 272,990 | 54,439 | 233,539 |
+| blocks of the memory area decompressed (distinct) | 5,349 (2,855) | at most 300 | at most 300 |
+| MB allocated | 354 | 41 | 60 |
+| MB promoted | 81 | 7 | 11 |
+
+The guess was that much of the work is repeated or spent on long records. It is not: nearly every node is decoded once and encoded
+once, and records and child lists are short. Only three things were done more often than needed. Most blocks were decompressed twice.
+Each step to a parent searched the boundaries of its split family. And each lookup searched a block of every live table.
+
+### Changes
+
+All versions share each of four cores at the same time. A cell is the process's warm CPU time until the edits are visible, divided by
+that without the change: the median of the four cores, or their range. Single cores differ from the median by up to 10%, so a gain of 1%
+is not established.
+
+| change, by itself | heavy, aged | typing | moves | kept |
+| --- | --- | --- | --- | --- |
+| A decoded block takes over the arrays of the evicted one; 88 MB less allocation | 0.95 to 1.00 | | | yes |
+| The same, with up to 4,096 blocks instead of 1,024, cached at their first decoding | 0.92 | | | yes |
+| A node remembers its parent, not its family; the search of boundaries allocates nothing | 0.96 | 1.00 | 0.99 | yes |
+| The rollback copy gets the new child arrays; 3 MB less is promoted | 0.99 | 0.98 | 0.98 | yes |
+| Varints of up to three bytes without a loop, and a site id in one load | 0.99 | 1.02 | 0.97 | yes |
+| Fewer copies and interface calls in `Deletions` | 0.99 | 0.98 | 1.01 | yes |
+| A Bloom filter for each newer live table | 0.97; not aged 0.95 | | | yes |
+| **All of these** | **0.89; not aged 0.94** | **0.96** | **1.00** | |
+| A node counts its entries by kind, so that a list is found without reading entries | 1.00 | 0.99 | 0.98 | no |
+| A block index of two levels | 1.00 | 0.99 | 1.01 | no |
+| Bit filters before the three hash tables of nodes, records and chains | 0.99 | 0.98 | | no |
+| Word changes decoded on demand, and copied as bytes if unchanged | 0.99 | | | no |
+| Prefetch of each batch's nodes, in loops whose misses overlap | 0.99 to 1.10 | 1.02 to 1.07 | 1.01 to 1.16 | no |
+| The same, also for parents and siblings | 1.04 to 1.11 | 0.99 to 1.08 | 0.95 to 1.25 | no |
+| Only parents with a label are protected in a bulk merge | 1.00 | | | no |
+| The memory area's pages are released after 2,048 reads instead of 128 | 0.99 | | | no: resident memory |
+| Eight small changes to decoding, searching, text and the version's digest | 0.98 | 1.01 | 0.96 | no: two were only controls, and the two cheapest gave 0.98 to 1.00 |
+| A node's entry array is changed in place within a transaction | 1.00 | 1.00 | 0.98 | no |
+| Transparent huge pages | 0.99; cold 1.09 | | | no |
+
+The filter's row and the total have a checkpoint of two live tables; the rows above them have one. A laptop had four after installing a
+checkpoint, so it should gain more from the filter, but that was not measured. On the two tables, allocation fell from 344 to 259 MB,
+and the time until all records are rewritten by 10%. The promoted bytes stayed at 73 to 75 MB.
+
+A block takes about 10 KB, so the cache can now hold 40 MB of a segment. The merge promotes no more than before, since the
+smaller cache left its evicted blocks in the old generation. The first version let any repeated decoding grow the cache. It now grows
+only after 1,000 lookups in a second, so that live load does not fill it.
+
+### Upper bounds of the larger designs
+
+Each design was first measured by a control that omits its work entirely, and so gives a wrong tree.
+
+| control | heavy, aged | typing | moves |
+| --- | --- | --- | --- |
+| No chain is applied when a node is loaded | 0.94 | 0.92 | |
+| Also, no text, run or word change is decoded or encoded again | 0.86 | 0.89 | |
+| A child is appended to a short list without reading its siblings | 0.94 | 0.98 | |
+| Content edits are not validated | 0.94 | 0.89 | |
+| Positions and texts are not hashed | 1.00 | 1.00 | |
+| **All of these** | **0.69** | **0.71** | **0.97** |
+| The tree is resolved after 3,000 edits instead of 300 (a right tree) | 1.04 | 1.08 | 1.03 |
+| Each batch is sorted into structural and content edits, for the instruction cache | 0.97 | | |
+
+So all of them together, at no cost, would not halve any merge. None was built. Chains and the order of children would only be
+postponed, at a second load of the node. Validation is needed, and the lazy decoding that was tried gained 1%, since the
+nodes with many word changes are probably those that have a chain.
+
+### What is left
+
+| share of the heavy merge's CPU time | work |
+| --- | --- |
+| 14% | young collections; a fifth of that is page faults |
+| 14% | resolving the tree, without its reads |
+| 11% | finding records in the live tables |
+| 10% | reading the memory area |
+| 10% | encoding and saving evicted nodes |
+| 9% | validating and chaining content edits |
+| 8% | other lookups in hash tables |
+| 7% | headers of edits, the version, hashes and the rest |
+| 7% | decoding records |
+| 6% | decoding and applying the other edits |
+| 4% | applying chains |
+
+Callgrind counted 17,000 instructions an edit in compiled code and Zstandard, and 21 reads that miss a simulated cache of 1 MB. On
+the loaded machine a dependent load took 16 ns within 1 MB and 165 ns within 4 MB, so the third cache level gives nothing. In
+a sample of instruction addresses, 43% of the time in compiled code fell on fewer than 3% of the sampled addresses, the busiest of them
+in the methods that first read a table slot or an object. Cache misses thus matter more here than in the typing merge. But they form
+chains (slot, node, array, entry, key), and no address has 4%. The prefetching loops took 12% of the merge, which is what they saved.

@@ -234,3 +234,9 @@ so its cause is unknown.
 In profiles of `long_table`, `deep_nesting`, `one_paragraph` and 4,000,000 nodes, building the local edits took at most 18% of the
 event loop; most of the rest was HTTP and the log. The worst saves of 90 to 160 ms in and just after those heals are
 as long as the full collections in the same runs' logs, which took 25 to 215 ms. One run at a load average of 110 had 286 ms.
+
+## Split families
+
+The busiest sections of an aged manual have been split many times, and each step to a parent searched the family's boundaries. A cached node
+now remembers the member that is its parent, until that member is split, evicted or rolled back. That saved 4% of a
+[heavy merge](merge-speed.md#the-heavy-shift). Resolving once for 3,000 edits instead of 300 saved nothing.
