@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecodedBlockCache {
   private static final int MIN_CAPACITY = 32;
-  private static final int MAX_CAPACITY = 4096;
+
+  // The segments of a store divide this capacity, within the two bounds below.
+  private static final int SHARED_CAPACITY = 8192;
+  private static final int MIN_CAPACITY_LIMIT = 1024;
+  private static final int MAX_CAPACITY_LIMIT = 4096;
+
   private static final int CAPACITY_INCREMENT = 8;
 
   /** An interval with fewer lookups is not part of a merge. */
@@ -25,6 +30,13 @@ final class DecodedBlockCache {
   private final BitSet decodedIndexes = new BitSet();
   private int capacity = MIN_CAPACITY;
   private int lookupCount;
+  private volatile int capacityLimit = MAX_CAPACITY_LIMIT;
+
+  /** Limits further growth to the share of one of {@code segmentCount} segments. Thread-safe. */
+  void shareCapacity(int segmentCount) {
+    capacityLimit =
+        Math.clamp(SHARED_CAPACITY / segmentCount, MIN_CAPACITY_LIMIT, MAX_CAPACITY_LIMIT);
+  }
 
   /** The result is valid until the next {@link #addBlock}. */
   @Nullable CompressedRecords findBlock(int blockIndex) {
@@ -36,7 +48,7 @@ final class DecodedBlockCache {
   CompressedRecords addBlock(int blockIndex, ByteReader encoded) {
     boolean isBusy = capacity > MIN_CAPACITY || lookupCount >= MIN_BUSY_LOOKUP_COUNT;
     if (isBusy && decodedIndexes.get(blockIndex)) {
-      capacity = Math.min(MAX_CAPACITY, capacity + CAPACITY_INCREMENT);
+      capacity = Math.min(capacityLimit, capacity + CAPACITY_INCREMENT);
     }
     decodedIndexes.set(blockIndex);
     CompressedRecords block =

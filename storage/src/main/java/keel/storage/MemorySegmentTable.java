@@ -29,6 +29,11 @@ final class MemorySegmentTable extends RecordTable {
   }
 
   @Override
+  void shareCacheCapacity(int segmentCount) {
+    cache.shareCapacity(segmentCount);
+  }
+
+  @Override
   void limitResidentPages() {
     if (cacheLock.tryLock()) {
       try {

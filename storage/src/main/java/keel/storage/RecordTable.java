@@ -69,6 +69,9 @@ abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
 
   void closeDescriptor() {}
 
+  /** Tells a memory-area segment that its store has {@code segmentCount} of them. */
+  void shareCacheCapacity(int segmentCount) {}
+
   final String getName() {
     return file.getName();
   }

@@ -25,6 +25,12 @@ record TableStore(
     implements NodeStore {
   static final TableStore EMPTY = new TableStore(new byte[0], List.of(), List.of(), true);
 
+  TableStore {
+    for (RecordTable segment : memorySegments) {
+      segment.shareCacheCapacity(memorySegments.size());
+    }
+  }
+
   static byte @Nullable [] findRecord(List<RecordTable> tables, long key) {
     for (int index = 0; index < tables.size(); index++) {
       byte[] record = tables.get(index).findRecord(key);

@@ -55,6 +55,15 @@ class DecodedBlockCacheTest {
   }
 
   @Test
+  void segmentsShareTheCapacity() {
+    cache.shareCapacity(4);
+    for (int pass = 0; pass < 3; pass++) {
+      readBlocks(BLOCK_COUNT);
+    }
+    assertThat(countCachedBlocks()).isEqualTo(2048);
+  }
+
+  @Test
   void truncatedBlockIsNotCachedAndDamagesNoOtherBlock() {
     readBlocks(32);
     byte[] encoded = BLOCKS.get(32);

@@ -135,7 +135,10 @@ public final class Node {
     assignFrom(source);
   }
 
-  /** Returns a copy of the stored fields that the open transaction does not change. */
+  /**
+   * Returns a copy of the stored fields. It shares the child arrays, so unless it becomes {@link
+   * #before}, its children are valid only until those of this node change.
+   */
   public Node copy() {
     return new Node(this);
   }
