@@ -36,8 +36,19 @@ One run each, at the same time:
 | `keel init --import` | 6.1, 5.8 | 6.0, 8.5 |
 | `keel export` | 1.2, 1.3 | 0.9, 1.6 |
 
-A merge of a million edits and the JDK's TLS provider (see `links-tls-provider.md`) are the cases
-most likely to gain from C2. To turn it on:
+The heavy shift seemed most likely to gain from C2, since a connected peer has merged a million edits before it.
+It does not. Commit `3cae467`, alternately on an otherwise idle machine, with 6 laptops among 14 two-core peers that had run for two minutes:
+
+| | C1 only | both compilers |
+| --- | --- | --- |
+| slowest laptop, s | 5.21, 3.40, 4.36 | 3.85, 5.55, 3.34 |
+| slowest other peer, s | 4.40, 2.48, 3.26 | 3.10, 4.23, 2.48 |
+| CPU during the heal, % of a core a peer | 98, 90, 88 | 132, 125, 128 |
+| resident afterwards, median MB | 136, 128, 123 | 154, 154, 161 |
+
+The times of 3.40 and 3.34 s are from the two runs in which the host took almost no CPU time.
+
+The JDK's TLS provider (see `links-tls-provider.md`) may gain from C2. To turn it on:
 
     KEEL_JAVA_OPTS='-XX:TieredStopAtLevel=4 -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining'
 
