@@ -50,6 +50,7 @@ final class LiveStateBenchmark {
 
   private final Map<EntryKind, IntSummaryStatistics> segmentCounts = new TreeMap<>();
   private long recordBytes;
+  private long splitOffCount;
 
   private LiveStateBenchmark(LiveRecords records) {
     this.records = records;
@@ -69,6 +70,7 @@ final class LiveStateBenchmark {
       nodes.add(records.decoder.decode(record.key(), record.bytes()));
     }
     nodes.forEach(this::countSegments);
+    splitOffCount += nodes.stream().filter(node -> node.childFamily != node.id).count();
     sentBytes[0] += measureTransfer(nodes);
     for (int index = 0; index < FIELDS.size(); index++) {
       nodes = nodes.stream().map(FIELDS.get(index).removal()).filter(Objects::nonNull).toList();
@@ -112,6 +114,7 @@ final class LiveStateBenchmark {
           "  %s: %,d%n", FIELDS.get(index).name(), sentBytes[index] - sentBytes[index + 1]);
     }
     System.out.printf("  ids, parents, labels and text: %,d%n", sentBytes[FIELDS.size()]);
+    System.out.printf("split-off nodes: %,d%n", splitOffCount);
     segmentCounts.forEach(
         (kind, counts) ->
             System.out.printf(

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.Operation;
 import keel.peer.api.EditRequest;
 import keel.storage.DataDirectory;
 import keel.storage.Replica;
@@ -74,12 +75,9 @@ public final class HistoryGenerator {
     long checkpointCount = 0;
     while (sentCount - rejectedCount.get() < editCount) {
       int batchSize = (int) Math.min(BATCH_SIZE, editCount - sentCount + rejectedCount.get());
-      submitBatch(batchSize);
-      sentCount += batchSize;
+      sentCount += submitBatch(batchSize);
       if (sentCount - rejectedCount.get() >= editCount - IN_FLIGHT_LIMIT) {
-        // The loop's condition needs the final number of rejections.
-        permits.acquire(IN_FLIGHT_LIMIT);
-        permits.release(IN_FLIGHT_LIMIT);
+        awaitReplies(); // The loop's condition needs the final number of rejections.
       }
       failure.getNow(null);
       if (sentCount / EDITS_PER_CHECKPOINT > checkpointCount) {
@@ -97,16 +95,31 @@ public final class HistoryGenerator {
         sentCount - rejectedCount.get(), rejectedCount.get(), createdCount.get());
   }
 
-  private void submitBatch(int batchSize) throws IOException, InterruptedException {
-    permits.acquire(batchSize);
+  /**
+   * Submits up to {@code batchSize} edits and returns their number. It waits for the reply to a
+   * split, without which the generator would split again instead of merging, and grow the manual.
+   */
+  private int submitBatch(int batchSize) throws IOException, InterruptedException {
+    boolean isSplit = false;
     List<Runnable> submissions = new ArrayList<>();
-    while (submissions.size() < batchSize) {
+    while (submissions.size() < batchSize && !isSplit) {
       PlannedEdit edit = generator.generateEdits(Mix.USUAL, List.of(0)).getFirst();
       EditRequest request =
           EditRequest.parse(new ByteArrayInputStream(edit.formatRequest().getBytes(UTF_8)), rootId);
       submissions.add(() -> submitEdit(edit, request));
+      isSplit = request.operations().getFirst() instanceof Operation.Split;
     }
+    permits.acquire(submissions.size());
     owner.execute(() -> submissions.forEach(Runnable::run));
+    if (isSplit) {
+      awaitReplies();
+    }
+    return submissions.size();
+  }
+
+  private void awaitReplies() throws InterruptedException {
+    permits.acquire(IN_FLIGHT_LIMIT);
+    permits.release(IN_FLIGHT_LIMIT);
   }
 
   private void submitEdit(PlannedEdit edit, EditRequest request) {
