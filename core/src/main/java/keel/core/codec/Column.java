@@ -41,6 +41,11 @@ final class Column {
     if (position == bytes.length) {
       growArray(1);
     }
+    writeReservedByte(value);
+  }
+
+  /** A separate method, so that {@link #writeByte} is small enough to inline. */
+  private void writeReservedByte(int value) {
     bytes[position++] = (byte) value;
   }
 
