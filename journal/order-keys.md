@@ -52,6 +52,44 @@ than its neighbour was wrong: a lone author then never takes a shorter key, and 
 With the 8 newest keys, allowances of 1 and 8 segments also had no failures, and gave 1.9 and 4.7
 segments in the list of 10. The chosen values leave slack for longer runs.
 
+## The key of a split-off node
+
+Concurrent splits of one node must sort as their boundaries do. So the key of the new sibling is the node's
+key, a separator, and the whole boundary, which is a key of another list.
+
+**A wrong order.** If that key did not fit before the next sibling, the split took the shortest key, and two such
+keys sort by device. That happened after any insert between the halves of an earlier split, or by the same device
+behind them: `bcd` merged to `b`, `d`, `c`, without a conflict. No test had split a node again after such an insert.
+`SplitKeyPropertiesTest`, written for the next change, found it at its 29th seed. These splits now share a prefix
+directly before the next sibling, and 5,000 seeds pass. Two authors who see different next siblings can still
+get different prefixes.
+
+**Lengths that add up.** A boundary extends the key on its left. If that is a split-off node's key, the next
+sibling key contains it, so lengths pass from list to list. The sibling key of a child split now ends with an odd
+offset, which no key extends on its right. The boundary after it then needs only the part that tells it from its
+right neighbour. Text splits keep their extensions, so that a paragraph and those added behind it stay one run.
+
+One writer made 2,500,000 edits of a 10,000-node manual, in which about 7,000 split-off sections stayed
+(`HistoryGenerator` at `0378aac`, then `LiveStateBenchmark`). One run each; repeats at 1,000,000 edits differed by 1% in size.
+
+| rule | segments of a move's key, mean / maximum | live part of a join |
+| --- | --- | --- |
+| before | 18.2 / 178 | 1,096 KB |
+| with the shared prefix | 18.9 / 315 | 1,118 KB |
+| **and no extension of a sibling key (chosen)** | 15.5 / 98 | 1,031 KB |
+| chosen, and a move from another parent pays for staying only beside the newest own key | 12.9 / 69 | 972 KB |
+| chosen, and a key stops being recent after 1,600 of its site's ids | 12.1 / 90 | 950 KB |
+
+The last two would let more runs interleave, for 6 to 8% of a lone writer's bytes, and were dropped. Where
+each split is merged back, the chosen rule changes the size by under 2%.
+
+Three guesses were wrong, each tried at 1,000,000 edits, where the mean was 10.3:
+
+- That the free extension of an own key uses up the digits. Without it the mean was 11.8.
+- That the step of 32 is too small. With 1,024 as well it was 12.3.
+- That the closing segment can have the digit 0. It then sorts after the boundaries that extend its own, and the
+  property test failed.
+
 ## What remains
 
 - Keys in a paragraph grow by about half a segment each time it is rewritten in full (100,000 bursts
