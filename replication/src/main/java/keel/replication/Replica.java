@@ -100,7 +100,8 @@ public interface Replica {
   CompletableFuture<Void> appendHistory(List<Edit> edits);
 
   /**
-   * Opens a checkpoint with every sendable edit for another peer.
+   * Opens a checkpoint with every sendable edit for another peer. If that would take long, it opens
+   * an earlier one, after which the stream has the rest.
    *
    * @param resumedId 0, or the id of an earlier source, which is returned instead if it is still
    *     held

@@ -40,17 +40,7 @@ final class CheckpointServer {
 
   /** Implements {@link Replica#openCheckpointSource}. */
   CompletableFuture<CheckpointSource> openJoinSource(long resumedId) {
-    return findImage(resumedId)
-        .orElseGet(
-            () ->
-                enqueueImageJob(
-                    () -> {
-                      var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
-                      return checkpointer
-                          .checkpointIfChanged()
-                          .thenCompose(_ -> getDictionary())
-                          .thenApply(this::createImage);
-                    }));
+    return findImage(resumedId).orElseGet(this::openTranscodedImage);
   }
 
   /** Implements {@link Replica#openCatchUpSource}. */
@@ -58,14 +48,36 @@ final class CheckpointServer {
     return findImage(resumedId).orElseGet(() -> openCopiedImage(mayOmitEdits));
   }
 
-  private CompletableFuture<CheckpointSource> openCopiedImage(boolean mayOmitEdits) {
-    if (mayOmitEdits
-        && checkpointer.getCheckpoint().store().hasMemoryArea()
-        && checkpointer.getLogBytes() <= MAX_OMITTED_BYTES) {
-      return CompletableFuture.completedFuture(createImage(null));
+  private CompletableFuture<CheckpointSource> openTranscodedImage() {
+    if (checkpointer.isLongMergeRunning() && canOmitLog()) {
+      TableStore store = getStore(); // The merge may end before the sampling does.
+      return getDictionary().thenApply(dictionary -> createImage(store, dictionary));
     }
     return enqueueImageJob(
-        () -> checkpointer.checkpointIfChanged().thenApply(_ -> createImage(null)));
+        () -> {
+          var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
+          return writeCheckpoint()
+              .thenCompose(_ -> getDictionary())
+              .thenApply(dictionary -> createImage(getStore(), dictionary));
+        });
+  }
+
+  private CompletableFuture<CheckpointSource> openCopiedImage(boolean mayOmitEdits) {
+    return mayOmitEdits && canOmitLog()
+        ? CompletableFuture.completedFuture(createImage(getStore(), null))
+        : enqueueImageJob(() -> writeCheckpoint().thenApply(_ -> createImage(getStore(), null)));
+  }
+
+  private boolean canOmitLog() {
+    return getStore().hasMemoryArea() && checkpointer.getLogBytes() <= MAX_OMITTED_BYTES;
+  }
+
+  private CompletableFuture<Void> writeCheckpoint() {
+    return checkpointer.checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES);
+  }
+
+  private TableStore getStore() {
+    return checkpointer.getCheckpoint().store();
   }
 
   private Optional<CompletableFuture<CheckpointSource>> findImage(long id) {
@@ -80,7 +92,7 @@ final class CheckpointServer {
       Supplier<CompletableFuture<CheckpointSource>> job) {
     return checkpointer.enqueueJob(
         () -> {
-          if (!checkpointer.getCheckpoint().store().hasMemoryArea()) {
+          if (!getStore().hasMemoryArea()) {
             throw new StorageException(
                 StorageException.Code.HISTORY_UNAVAILABLE,
                 "this peer is still fetching the memory area");
@@ -98,7 +110,7 @@ final class CheckpointServer {
   }
 
   private CompletableFuture<TokenDictionary> getDictionary() {
-    List<RecordTable> tables = checkpointer.getCheckpoint().store().liveTables();
+    List<RecordTable> tables = getStore().liveTables();
     if (tables.isEmpty()) {
       return CompletableFuture.completedFuture(TokenDictionary.fromSample(new byte[0], 1));
     }
@@ -113,9 +125,8 @@ final class CheckpointServer {
     return sampledTable.dictionary();
   }
 
-  private CheckpointSource createImage(@Nullable TokenDictionary dictionary) {
-    return keepImage(
-        new TransferImage(environment, manifest, checkpointer.getCheckpoint().store(), dictionary));
+  private CheckpointSource createImage(TableStore store, @Nullable TokenDictionary dictionary) {
+    return keepImage(new TransferImage(environment, manifest, store, dictionary));
   }
 
   private CheckpointSource keepImage(TransferImage image) {

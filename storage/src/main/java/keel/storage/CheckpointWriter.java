@@ -18,6 +18,9 @@ import keel.storage.disk.Disk;
  * worker. Closing it deletes the new tables that no committed checkpoint references.
  */
 final class CheckpointWriter implements AutoCloseable {
+  /** Another peer waits for no larger merge. One of the memory area takes seconds. */
+  static final long MAX_SHORT_MERGE_BYTES = 4 << 20;
+
   /** A table is merged with the newer ones unless it is this many times as large as they are. */
   private static final int TIER_RATIO = 4;
 
@@ -39,18 +42,24 @@ final class CheckpointWriter implements AutoCloseable {
 
   private final Disk disk;
   private final AtomicLong fileNumbers;
-  private final boolean mergesTables;
+  private final long maxMergeBytes;
   private final List<RecordTable> unreferencedTables = new ArrayList<>();
+  private volatile boolean hasStartedLongMerge;
 
   CheckpointWriter(Disk disk, AtomicLong fileNumbers) {
-    this(disk, fileNumbers, true);
+    this(disk, fileNumbers, Long.MAX_VALUE);
   }
 
-  /** Without {@code mergesTables}, new records form new tables, which a later checkpoint merges. */
-  CheckpointWriter(Disk disk, AtomicLong fileNumbers, boolean mergesTables) {
+  /** A merge of more than {@code maxMergeBytes} is left to a later checkpoint. */
+  CheckpointWriter(Disk disk, AtomicLong fileNumbers, long maxMergeBytes) {
     this.disk = disk;
     this.fileNumbers = fileNumbers;
-    this.mergesTables = mergesTables;
+    this.maxMergeBytes = maxMergeBytes;
+  }
+
+  /** Returns whether a merge has exceeded {@link #MAX_SHORT_MERGE_BYTES}. Thread-safe. */
+  boolean hasStartedLongMerge() {
+    return hasStartedLongMerge;
   }
 
   /** Deletes each table in {@code tables} that {@code current} does not reference. */
@@ -103,6 +112,7 @@ final class CheckpointWriter implements AutoCloseable {
     // A full table is never merged. It has expired once a reply of the next newer table has.
     int oldest = result.size() - 1;
     if (oldest > 0
+        && result.get(oldest).getSize() <= maxMergeBytes
         && !isFirstKept(result.get(oldest - 1), isKept)
         && !isFirstKept(result.get(oldest), isKept)) {
       List<RecordTable> rest =
@@ -135,17 +145,18 @@ final class CheckpointWriter implements AutoCloseable {
   }
 
   private int countTablesToMerge(List<RecordTable> tables, long newBytes, long maxBytes) {
-    if (!mergesTables) {
-      return 0;
-    }
+    long limit = Math.min(maxBytes, maxMergeBytes);
     int mergeCount = 0;
     long bytes = Math.max(newBytes, MIN_TIER_BYTES);
     for (int index = 0;
-        index < tables.size() && tables.get(index).getSize() <= maxBytes - bytes;
+        index < tables.size() && tables.get(index).getSize() <= limit - bytes;
         index++) {
       long size = tables.get(index).getSize();
       if (size <= bytes * (mergeCount == index ? TIER_RATIO : MIN_TIER_RATIO)) {
         mergeCount = index + 1;
+        if (bytes + size > MAX_SHORT_MERGE_BYTES) {
+          hasStartedLongMerge = true;
+        }
       }
       bytes += size;
     }

@@ -52,6 +52,7 @@ final class Checkpointer {
 
   private boolean mayHaveUnarchivedLogs = true;
   private @Nullable String blockedJoinNote;
+  private volatile @Nullable CheckpointWriter runningWriter;
 
   Checkpointer(
       DurableReplica replica,
@@ -79,6 +80,11 @@ final class Checkpointer {
 
   long getLogBytes() {
     return logBytes;
+  }
+
+  boolean isLongMergeRunning() {
+    CheckpointWriter writer = runningWriter;
+    return writer != null && writer.hasStartedLongMerge();
   }
 
   void addLogBytes(long byteCount) {
@@ -137,12 +143,14 @@ final class Checkpointer {
 
   /** The body of a job. */
   CompletableFuture<Void> checkpointAndArchive() {
-    return checkpointIfChanged().thenCompose(_ -> archiveLogs());
+    return checkpointIfChanged(Long.MAX_VALUE).thenCompose(_ -> archiveLogs());
   }
 
   /** Part of a job. */
-  CompletableFuture<Void> checkpointIfChanged() {
-    return logBytes == 0 ? CompletableFuture.completedFuture(null) : checkpoint(checkpoint.store());
+  CompletableFuture<Void> checkpointIfChanged(long maxMergeBytes) {
+    return logBytes == 0
+        ? CompletableFuture.completedFuture(null)
+        : checkpoint(checkpoint.store(), maxMergeBytes);
   }
 
   private CompletableFuture<Void> archiveLogs() {
@@ -151,11 +159,11 @@ final class Checkpointer {
         .thenRun(() -> mayHaveUnarchivedLogs = false);
   }
 
-  private CompletableFuture<Void> checkpoint(TableStore base) {
+  private CompletableFuture<Void> checkpoint(TableStore base, long maxMergeBytes) {
     Cut cut = cutLog(log.getIndex().hasEdits());
     Document document = replica.getDocument();
     DocumentSnapshot snapshot = document.createSnapshot();
-    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, true))
+    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, maxMergeBytes))
         .thenCompose(
             next ->
                 switchCheckpoint(
@@ -169,7 +177,7 @@ final class Checkpointer {
           if (checkpoint.store().hasMemoryArea()) {
             throw new StorageException(Code.CLOSED, "another checkpoint was installed");
           }
-          return checkpoint(checkpoint.store().withFetchedMemoryArea(segments))
+          return checkpoint(checkpoint.store().withFetchedMemoryArea(segments), Long.MAX_VALUE)
               .thenRun(() -> replica.notifyListeners(ReplicaListener::onRemoteEditsUnblocked));
         });
   }
@@ -278,7 +286,7 @@ final class Checkpointer {
     cut.gaps().add(new Checkpoint.Gap(cut.firstLog() - 1, gained.encode()));
     DocumentSnapshot snapshot = document.createSnapshot();
     // Remote edits wait for this commit, so it does not merge tables.
-    return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot, false));
+    return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot, 0));
   }
 
   private Cut cutLog(boolean isRotationNeeded) {
@@ -300,9 +308,9 @@ final class Checkpointer {
 
   /** Runs on a worker. */
   private Checkpoint commitCheckpoint(
-      Cut cut, TableStore base, DocumentSnapshot snapshot, boolean mergesTables)
-      throws IOException {
-    try (CheckpointWriter writer = new CheckpointWriter(disk, fileNumbers, mergesTables)) {
+      Cut cut, TableStore base, DocumentSnapshot snapshot, long maxMergeBytes) throws IOException {
+    try (CheckpointWriter writer = new CheckpointWriter(disk, fileNumbers, maxMergeBytes)) {
+      runningWriter = writer;
       Checkpoint next =
           new Checkpoint(
               writer.writeNodes(base, snapshot),
@@ -311,6 +319,8 @@ final class Checkpointer {
               cut.gaps());
       writer.commit(next);
       return next;
+    } finally {
+      runningWriter = null;
     }
   }
 

@@ -104,6 +104,7 @@ public interface Replica {
 
   /**
    * Opens a checkpoint with every edit so far for another peer; needs {@link #hasMemoryArea}.
+   * During a long merge of tables it opens the previous checkpoint instead of waiting.
    *
    * @param resumedId 0, or the id of an earlier source, which is returned instead if it is still
    *     held
