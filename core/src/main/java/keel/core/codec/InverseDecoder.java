@@ -25,10 +25,13 @@ public final class InverseDecoder extends EntryDecoder {
   }
 
   public static List<Inverse> decode(byte[] bytes, SiteTable sites) {
-    InverseDecoder decoder = new InverseDecoder(bytes, sites);
+    return new InverseDecoder(bytes, sites).readInverses();
+  }
+
+  private List<Inverse> readInverses() {
     List<Inverse> inverses = new ArrayList<>();
-    for (int count = decoder.input.readCount(); count > 0; count--) {
-      inverses.add(decoder.readInverse());
+    for (int count = input.readCount(); count > 0; count--) {
+      inverses.add(readInverse());
     }
     return inverses;
   }
@@ -42,8 +45,13 @@ public final class InverseDecoder extends EntryDecoder {
       case InverseEncoder.SEPARATE_TEXT -> new Inverse.SeparateText(node);
       case InverseEncoder.REVERT_MOVE ->
           new Inverse.RevertMove(
-              node, readKey(), (Entry.Placement) readEntry(), readDeleteMarkers(), readId());
-      case InverseEncoder.JOIN_CHILDREN -> new Inverse.JoinChildren(node, readId());
+              node,
+              (Entry.Placement) readEntry(),
+              (Entry.Placement) readEntry(),
+              readDeleteMarkers(),
+              readId());
+      case InverseEncoder.JOIN_CHILDREN -> new Inverse.JoinChildren(node);
+      case InverseEncoder.SPLIT_CHILDREN -> new Inverse.SplitChildren(node, readInverses());
       case InverseEncoder.JOIN_TEXT -> new Inverse.JoinText(node, readId());
       case InverseEncoder.REVERT_VALUE ->
           new Inverse.RevertValue(

@@ -25,6 +25,7 @@ public final class InverseEncoder extends EntryEncoder {
   static final int REVERT_SPLICE = 6;
   static final int REVERT_MARK = 7;
   static final int SEPARATE_TEXT = 8;
+  static final int SPLIT_CHILDREN = 9;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -36,9 +37,13 @@ public final class InverseEncoder extends EntryEncoder {
 
   public static byte[] encode(List<Inverse> inverses, SiteTable sites) {
     InverseEncoder encoder = new InverseEncoder(sites);
-    encoder.output.writeVarint(inverses.size());
-    inverses.forEach(encoder::writeInverse);
+    encoder.writeInverses(inverses);
     return encoder.output.toByteArray();
+  }
+
+  private void writeInverses(List<Inverse> inverses) {
+    output.writeVarint(inverses.size());
+    inverses.forEach(this::writeInverse);
   }
 
   private void writeInverse(Inverse inverse) {
@@ -54,15 +59,16 @@ public final class InverseEncoder extends EntryEncoder {
       case Inverse.SeparateText _ -> writeTag(SEPARATE_TEXT, inverse);
       case Inverse.RevertMove move -> {
         writeTag(REVERT_MOVE, inverse);
-        writeKey(move.key());
+        writeEntry(move.target());
         writeEntry(move.previous());
         output.writeVarint(move.deleteMarkers().size());
         move.deleteMarkers().forEach(this::writeEntry);
         writeId(move.joinFamily());
       }
-      case Inverse.JoinChildren join -> {
-        writeTag(JOIN_CHILDREN, inverse);
-        writeId(join.sibling());
+      case Inverse.JoinChildren _ -> writeTag(JOIN_CHILDREN, inverse);
+      case Inverse.SplitChildren split -> {
+        writeTag(SPLIT_CHILDREN, inverse);
+        writeInverses(split.steps());
       }
       case Inverse.JoinText join -> {
         writeTag(JOIN_TEXT, inverse);

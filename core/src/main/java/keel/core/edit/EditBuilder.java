@@ -16,6 +16,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import keel.core.tree.UndoneSplits;
 
 /** Builds one local edit. Each operation is applied at once, so the next one sees its result. */
 public final class EditBuilder {
@@ -46,8 +47,9 @@ public final class EditBuilder {
     this.workspace = workspace;
     moves = new MoveOperations(edit, workspace.tree(), workspace.summary());
     joins = new JoinOperations(edit, moves);
-    inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins);
     values = new ValueOperations(edit);
+    inserts =
+        new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins, values);
     marks = new MarkOperations(edit, workspace.revisions());
     texts = new TextOperations(edit, workspace.revisions(), marks);
   }
@@ -71,7 +73,7 @@ public final class EditBuilder {
       }
       case Operation.Move move ->
           moves.moveNode(edit.getNode(move.node()), edit.getNode(move.parent()), move.position());
-      case Operation.Delete delete -> moves.deleteNode(edit.getNode(delete.node()));
+      case Operation.Delete delete -> deleteNode(edit.getNode(delete.node()));
       case Operation.Restore restore -> moves.restoreNode(edit.getNode(restore.node()));
       case Operation.Relabel relabel ->
           values.setValue(
@@ -103,7 +105,7 @@ public final class EditBuilder {
               remove.type(),
               remove.revision());
       case Operation.Dismiss dismiss -> values.dismissConflict(dismiss.conflict());
-      case Operation.Undo undo -> findInverses(undo.edit()).reversed().forEach(this::applyInverse);
+      case Operation.Undo undo -> applyInverses(findInverses(undo.edit()));
     }
   }
 
@@ -121,6 +123,13 @@ public final class EditBuilder {
     return InverseEncoder.encode(edit.inverses, edit.sites);
   }
 
+  private void deleteNode(Node node) {
+    if (UndoneSplits.hasAttribute(node)) { // It was restored, and is an ordinary section now.
+      values.setValue(node, EntryKind.ATTRIBUTE, UndoneSplits.ATTRIBUTE, null);
+    }
+    moves.deleteNode(node);
+  }
+
   /** A store may outlive an edit that was lost with a damaged log, so the version decides. */
   private List<Inverse> findInverses(Id id) {
     byte[] inverses =
@@ -133,6 +142,10 @@ public final class EditBuilder {
     return InverseDecoder.decode(inverses, edit.sites);
   }
 
+  private void applyInverses(List<Inverse> inverses) {
+    inverses.reversed().forEach(this::applyInverse);
+  }
+
   private void applyInverse(Inverse inverse) {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
@@ -140,8 +153,8 @@ public final class EditBuilder {
       case Inverse.RestoreNode _ -> moves.revertDelete(node);
       case Inverse.SeparateText _ -> joins.separateText(node);
       case Inverse.RevertMove move -> revertMove(node, move);
-      case Inverse.JoinChildren join ->
-          inserts.joinChildren(node, edit.nodes.getNode(join.sibling()));
+      case Inverse.JoinChildren _ -> inserts.joinChildren(node);
+      case Inverse.SplitChildren split -> repeatSplit(split);
       case Inverse.JoinText join -> joins.rejoinText(node, join.family());
       case Inverse.RevertValue value ->
           values.revertValue(node, value.kind(), value.name(), value.value(), value.previous());
@@ -151,8 +164,15 @@ public final class EditBuilder {
     }
   }
 
+  /** Its undo is that of a new split: the children and their keys may have changed by then. */
+  private void repeatSplit(Inverse.SplitChildren split) {
+    if (!edit.captureInverses(() -> applyInverses(split.steps())).isEmpty()) {
+      edit.inverses.add(new Inverse.JoinChildren(split.node()));
+    }
+  }
+
   private void revertMove(Node node, Inverse.RevertMove move) {
-    if (!moves.revertMove(node, move.key(), move.previous())) {
+    if (!moves.revertMove(node, move)) {
       return;
     }
     if (move.joinFamily() != PackedIds.NONE) {

@@ -97,6 +97,16 @@ final class EditContext implements StepSink {
     }
   }
 
+  /** Runs {@code steps}, and returns their inverses instead of adding them to {@link #inverses}. */
+  List<Inverse> captureInverses(Runnable steps) {
+    int start = inverses.size();
+    steps.run();
+    List<Inverse> added = inverses.subList(start, inverses.size());
+    List<Inverse> captured = List.copyOf(added);
+    added.clear();
+    return captured;
+  }
+
   Edit finish(long wallClockMillis, String author) {
     if (nextId == firstId) {
       createId(); // An edit that only removes entries advances the version too.

@@ -23,6 +23,7 @@ import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import keel.core.tree.UndoneSplits;
 import org.jspecify.annotations.Nullable;
 
 /** Insert subtree and the two splits: the operations that create nodes. */
@@ -37,13 +38,16 @@ final class InsertOperations {
   private final TreeSummary summary;
   private final MoveOperations moves;
   private final JoinOperations joins;
+  private final ValueOperations values;
 
   InsertOperations(
       EditContext edit,
       TreeResolver tree,
       TreeSummary summary,
       MoveOperations moves,
-      JoinOperations joins) {
+      JoinOperations joins,
+      ValueOperations values) {
+    this.values = values;
     this.joins = joins;
     this.edit = edit;
     this.tree = tree;
@@ -89,10 +93,10 @@ final class InsertOperations {
             text,
             text.segments().size(),
             EntryKind.CHILD_BOUNDARY,
-            gap.left(),
+            moves.skipJoinedMembers(node, index, PackedIds.NONE, gap),
             gap.right(),
             siblingLabel);
-    edit.inverses.add(new Inverse.JoinChildren(node.id, sibling));
+    edit.inverses.add(new Inverse.JoinChildren(sibling));
   }
 
   /** Splits the node that shows the text at {@code cursor}. */
@@ -243,18 +247,31 @@ final class InsertOperations {
   }
 
   /**
-   * Reverts a split whose halves are still siblings, unless others have written in the second. The
-   * boundary stays; the children move back.
+   * Reverts a split whose halves are still siblings, unless others have written in the second. See
+   * {@link UndoneSplits}.
    */
-  void joinChildren(Node node, Node sibling) {
-    if (node.state == NodeState.LIVE
-        && sibling.state == NodeState.LIVE
-        && !new ForeignContent(edit, List.of()).isInNode(sibling)
-        && edit.nodes.getOwner(node.placement).id == edit.nodes.getOwner(sibling.placement).id) {
-      while (sibling.getChildCount() > 0) {
-        moves.moveNode(edit.nodes.getNode(sibling.getChild(0)), node, Position.LAST);
-      }
-      moves.deleteNode(sibling);
+  void joinChildren(Node sibling) {
+    if (sibling.state != NodeState.LIVE) {
+      return;
     }
+    Node first = UndoneSplits.findFirstHalf(edit.nodes, sibling);
+    if (first.state == NodeState.LIVE
+        && !new ForeignContent(edit, List.of()).isInNode(sibling)
+        && edit.nodes.getOwner(first.placement).id == edit.nodes.getOwner(sibling.placement).id) {
+      List<Inverse> steps = edit.captureInverses(() -> removeSecondHalf(sibling));
+      edit.inverses.add(new Inverse.SplitChildren(sibling.id, steps));
+    }
+  }
+
+  private void removeSecondHalf(Node sibling) {
+    while (sibling.getChildCount() > 0) {
+      Node child = edit.nodes.getNode(sibling.getChild(0));
+      moves.placeNode(
+          child,
+          sibling.childFamily,
+          UndoneSplits.moveBeforeBoundary(edit.nodes, child.placement).key());
+    }
+    values.setValue(sibling, EntryKind.ATTRIBUTE, UndoneSplits.ATTRIBUTE, "true");
+    moves.deleteNode(sibling);
   }
 }

@@ -22,6 +22,7 @@ import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import keel.core.tree.UndoneSplits;
 import org.jspecify.annotations.Nullable;
 
 /** Move, restore and delete. */
@@ -58,7 +59,9 @@ final class MoveOperations {
 
   void restoreNode(Node node) {
     if (node.state != NodeState.LIVE) {
-      returnNode(node, node.placement);
+      Entry.Placement resolved = UndoneSplits.resolvePlacement(nodes, node.placement);
+      returnNode(
+          node, isAncestorOrSelf(node, nodes.getOwner(resolved)) ? node.placement : resolved);
     }
   }
 
@@ -143,7 +146,7 @@ final class MoveOperations {
   }
 
   /** Returns the left key of {@code gap}, which is before the child at {@code index}. */
-  private int @Nullable [] skipJoinedMembers(Node parent, int index, long excluded, ChildGap gap) {
+  int @Nullable [] skipJoinedMembers(Node parent, int index, long excluded, ChildGap gap) {
     int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
     Node left = leftIndex < 0 ? null : nodes.findVisibleNode(parent.getChild(leftIndex));
     if (left == null || !Joins.hasJoinInFamily(nodes, left)) {
@@ -171,8 +174,9 @@ final class MoveOperations {
     edit.removeEntries(node, EntryKind.DELETE);
     edit.removeEntries(node, EntryKind.SKIP);
     edit.removeEntries(node, EntryKind.SPLIT);
-    edit.insertEntry(
-        node.id, Entry.Placement.createTarget(edit.createId(), edit.timestamp, family, key));
+    Entry.Placement target =
+        Entry.Placement.createTarget(edit.createId(), edit.timestamp, family, key);
+    edit.insertEntry(node.id, target);
     for (Entry.Placement origin : origins.reversed()) { // The list shows the latest entry first.
       edit.insertEntry(
           node.id,
@@ -187,7 +191,7 @@ final class MoveOperations {
     }
     tree.resolve();
     long joinFamily = join == null ? PackedIds.NONE : join.family();
-    edit.inverses.add(new Inverse.RevertMove(node.id, key, previous, deleteMarkers, joinFamily));
+    edit.inverses.add(new Inverse.RevertMove(node.id, target, previous, deleteMarkers, joinFamily));
   }
 
   /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
@@ -234,10 +238,14 @@ final class MoveOperations {
   }
 
   /** Returns false if another engineer has moved the node since, or if it would form a cycle. */
-  boolean revertMove(Node node, int[] key, Entry.Placement previous) {
+  boolean revertMove(Node node, Inverse.RevertMove move) {
+    if (node.state != NodeState.LIVE) {
+      return false;
+    }
+    int[] key = UndoneSplits.resolvePlacement(nodes, move.target()).key();
+    Entry.Placement previous = UndoneSplits.resolvePlacement(nodes, move.previous());
     boolean isRevertible =
-        node.state == NodeState.LIVE
-            && Arrays.equals(node.placement.key(), key)
+        Arrays.equals(node.placement.key(), key)
             && !isAncestorOrSelf(node, nodes.getOwner(previous));
     if (isRevertible && !Arrays.equals(key, previous.key())) {
       returnNode(node, previous);

@@ -34,6 +34,7 @@ import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import keel.core.tree.UndoneSplits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +140,8 @@ public final class NodeHistory {
   public @Nullable Id findParent(NodeVersion earlier) {
     return current.getParent(currentNode) == null
         ? null
-        : sites.unpack(current.getOwner(earlier.placement()).id);
+        : sites.unpack(
+            current.getOwner(UndoneSplits.resolvePlacement(current, earlier.placement())).id);
   }
 
   /** Returns the operations that give the node the selected values of an earlier version. */

@@ -18,6 +18,7 @@ import keel.core.state.OrderKeys;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
+import keel.core.tree.UndoneSplits;
 import keel.core.tree.Words;
 
 /** Plans the ordinary operations that return a node to an earlier version. Used by one thread. */
@@ -132,9 +133,10 @@ public final class Reversion {
 
   /** Places the node after the last present sibling that preceded its earlier position. */
   private void planLocation() {
-    Node parent = nodes.getOwner(earlier.placement());
+    Entry.Placement placement = UndoneSplits.resolvePlacement(nodes, earlier.placement());
+    Node parent = nodes.getOwner(placement);
     Id parentId = nodes.sites.unpack(parent.id);
-    Position position = findPosition(parent, earlier.placement().key());
+    Position position = findPosition(parent, placement.key());
     if (!parentId.equals(view.parent())
         || !position.equals(findPosition(parent, node.placement.key()))
         || (node.hasKind(EntryKind.DELETE) && !earlier.isDeleted())) {

@@ -21,22 +21,24 @@ public sealed interface Inverse {
   record SeparateText(long node) implements Inverse {}
 
   /**
-   * Reverts a move to {@code key}, or a restore.
+   * Reverts a move to {@code target}, or a restore.
    *
    * @param deleteMarkers the markers under which the node was deleted, if it was
    * @param joinFamily the text family that the node was joined to, or none
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record RevertMove(
       long node,
-      int[] key,
+      Entry.Placement target,
       Entry.Placement previous,
       List<Entry.DeleteMarker> deleteMarkers,
       long joinFamily)
       implements Inverse {}
 
-  /** Reverts the split that gave children of the node to {@code sibling}. */
-  record JoinChildren(long node, long sibling) implements Inverse {}
+  /** Reverts the split of a child list that created the node. */
+  record JoinChildren(long node) implements Inverse {}
+
+  /** Reverts a {@link JoinChildren}, whose {@code steps} have these inverses. */
+  record SplitChildren(long node, List<Inverse> steps) implements Inverse {}
 
   /** Reverts the split of a text of {@code family} that created the node. */
   record JoinText(long node, long family) implements Inverse {}

@@ -26,6 +26,9 @@ public final class OrderKeys {
   /** The common prefix of longer keys is found with vector instructions. */
   private static final int MAX_SCANNED_LENGTH = 8 * SEGMENT_LENGTH;
 
+  /** Above the digits that new keys start from. */
+  private static final int MAPPED_DIGIT = 1 << 21;
+
   private static final int[][] INITIAL_KEYS = new int[256][];
 
   static {
@@ -106,6 +109,25 @@ public final class OrderKeys {
   public static int[] getBoundBefore(int[] key) {
     return appendSegment(
         addOffset(key, -1), key.length, Integer.MAX_VALUE, SiteTable.INITIAL_SITE, 1);
+  }
+
+  /**
+   * Maps a {@code key} that follows {@code boundary} to one directly before it, and preserves the
+   * order of such keys. One segment replaces their common prefix, so repeated mapping does not
+   * double a key's length.
+   */
+  public static int[] mapBefore(int[] key, int[] boundary) {
+    int common = getCommonLength(key, boundary);
+    int[] prefix =
+        appendSegment(
+            addOffset(boundary, -1),
+            boundary.length,
+            MAPPED_DIGIT - common,
+            SiteTable.INITIAL_SITE,
+            1);
+    int[] mapped = Arrays.copyOf(prefix, prefix.length + key.length - common);
+    System.arraycopy(key, common, mapped, prefix.length, key.length - common);
+    return mapped;
   }
 
   /** Returns whether {@code other} starts with all ints of {@code key} before its last offset. */

@@ -123,7 +123,7 @@ final class JoinConflicts {
     if (marker.placementId() != first.id()) {
       addJoinSide(marker.id(), member);
       addSide(Conflict.Action.MOVE, first.id(), nodes.getOwner(host.placement).id);
-    } else if (member.placement.family() == host.placement.family()) {
+    } else if (wasSibling(member)) {
       Node parent = nodes.getOwner(host.placement);
       for (int index = parent.findChild(host.id) + 1; index < parent.getChildCount(); index++) {
         Node sibling = nodes.getNode(parent.getChild(index));
@@ -136,6 +136,14 @@ final class JoinConflicts {
         }
       }
     }
+  }
+
+  /** A host in the other half of its own split is in one family with its children. */
+  private boolean wasSibling(Node member) {
+    long family = member.placement.family();
+    return family == host.placement.family()
+        && (family != host.childFamily
+            || nodes.getOwner(member.placement).id == nodes.getOwner(host.placement).id);
   }
 
   private void addJoinSide(long entryId, Node member) {

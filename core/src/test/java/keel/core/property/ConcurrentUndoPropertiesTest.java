@@ -71,6 +71,9 @@ class ConcurrentUndoPropertiesTest {
       originalOperations.put(message.edit().getId(), original);
       newPaths.entrySet().removeAll(oldPaths.entrySet());
       getCharacters(replica).addAll(newPaths.keySet());
+      Set<Character> written = new HashSet<>(ParagraphOperations.listCharacters(after));
+      written.removeAll(ParagraphOperations.listCharacters(before));
+      getCharacters(replica).addAll(written); // Also those in a deleted node.
     }
 
     private Set<Character> getCharacters(Replica replica) {

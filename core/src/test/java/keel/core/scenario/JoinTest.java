@@ -325,6 +325,15 @@ class JoinTest {
   }
 
   @Test
+  void joinToAParentInTheOtherHalfOfItsSplitRaisesNoConflict() {
+    Peer peer = Scenario.createPeers("P(C(a p'Open it.'))", 1).getFirst();
+    peer.splitNode("C", "p", "N");
+    peer.moveNode("N", "C", 0);
+    peer.joinText("p", "N");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
   void editsAgainstRevisionsFromBeforeAJoinApplyToTheJoinedText() {
     Peer peer = createPeer();
     String first = peer.getRevision("p");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,6 +16,7 @@ import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.property.Dumps;
 import org.junit.jupiter.api.Test;
 
 /** One author's undo and redo return exactly to the earlier texts, also across splits. */
@@ -30,14 +32,26 @@ class UndoPropertiesTest {
   @Test
   void undoAndRedoRestoreTextsAndObjects() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      runHistory(seed, 3 + seed % 25, UndoPropertiesTest::createOperations);
+      runHistory(createPeer(), seed, 3 + seed % 25, UndoPropertiesTest::createOperations);
     }
   }
 
   @Test
   void undoAndRedoRestoreRangesAndOverlappingMarks() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      runHistory(seed, 3 + seed % 50, UndoPropertiesTest::createRangeOperations);
+      runHistory(createPeer(), seed, 3 + seed % 50, UndoPropertiesTest::createRangeOperations);
+    }
+  }
+
+  /** In half of the histories, another device has created the tree. */
+  @Test
+  void undoAndRedoRestoreTheStructure() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      List<Peer> peers = List.of(new Peer(new HashMap<>(), 0), new Peer(new HashMap<>(), 1));
+      peers.get(seed / 2 % 2).insertNode(null, 0, "P(C(p'ab' q'cd') D(r'ef'))");
+      Peer.synchronize(peers);
+      runHistory(
+          peers.getFirst(), seed, 3 + seed % 50, UndoPropertiesTest::createStructureOperations);
     }
   }
 
@@ -126,9 +140,8 @@ class UndoPropertiesTest {
     return peer.document.getChildren(peer.document.getRootId()).get(index);
   }
 
-  private static void runHistory(int seed, int stepCount, EditGenerator generator) {
+  private static void runHistory(Peer peer, int seed, int stepCount, EditGenerator generator) {
     Random random = new Random(seed);
-    Peer peer = createPeer();
     boolean hasRestarts = seed % 2 == 1;
     Deque<Step> undoStack = new ArrayDeque<>();
     Deque<Step> redoStack = new ArrayDeque<>();
@@ -148,8 +161,9 @@ class UndoPropertiesTest {
             .as("seed %d: %s", seed, log)
             .isEqualTo(step.previousState());
       } else {
-        undoStack.push(
-            new Step(peer.apply(generator.createOperations(peer, random, index)), state));
+        Operation[] operations = generator.createOperations(peer, random, index);
+        undoStack.push(new Step(peer.apply(operations), state));
+        log.add(List.of(operations));
         redoStack.clear();
         log.add(describeParagraphs(peer));
       }
@@ -211,6 +225,33 @@ class UndoPropertiesTest {
     };
   }
 
+  private static Operation[] createStructureOperations(Peer peer, Random random, int stepIndex) {
+    List<NodeView> nodes = Dumps.exportSubtree(peer.document, peer.document.getRootId());
+    NodeView node = nodes.get(random.nextInt(nodes.size()));
+    List<Id> children = peer.document.getChildren(node.id());
+    List<Id> siblings =
+        node.parent() == null ? List.of() : peer.document.getChildren(node.parent());
+    int index = siblings.indexOf(node.id());
+    nodes.removeAll(Dumps.exportSubtree(peer.document, node.id()));
+    Position position = random.nextBoolean() ? Position.FIRST : Position.LAST;
+    Operation insert =
+        new Operation.Insert(node.id(), position, NodeContent.of("para", "", "x" + stepIndex));
+    return new Operation[] {
+      switch (node.parent() == null ? -1 : random.nextInt(6)) {
+        case 0 -> new Operation.Delete(node.id());
+        case 1 ->
+            new Operation.Move(node.id(), nodes.get(random.nextInt(nodes.size())).id(), position);
+        case 2 ->
+            new Operation.JoinText(node.id(), index > 0 ? siblings.get(index - 1) : node.parent());
+        case 3 ->
+            new Operation.SplitText(node.id(), random.nextInt(node.text().length() + 1), null);
+        case 4 ->
+            children.isEmpty() ? insert : new Operation.Split(node.id(), children.getLast(), "new");
+        default -> insert;
+      }
+    };
+  }
+
   private static List<String> describeParagraphs(Peer peer) {
     return describeParagraphs(peer, false);
   }
@@ -219,10 +260,17 @@ class UndoPropertiesTest {
   private static List<String> describeParagraphs(Peer peer, boolean mergesEqualMarks) {
     List<String> descriptions = new ArrayList<>();
     for (Id id : peer.document.getChildren(peer.document.getRootId())) {
-      NodeView node = peer.document.getNode(id);
-      List<String> marks =
-          node.marks().stream().map(mark -> mark.from() + "-" + mark.to()).toList();
-      descriptions.add(node.text() + (mergesEqualMarks ? new TreeSet<>(marks) : marks));
+      peer.document.walkSubtree(
+          id,
+          (node, depth) -> {
+            List<String> marks =
+                node.marks().stream().map(mark -> mark.from() + "-" + mark.to()).toList();
+            descriptions.add(
+                "/".repeat(depth)
+                    + node.text()
+                    + (mergesEqualMarks ? new TreeSet<>(marks) : marks));
+            return true;
+          });
     }
     return descriptions;
   }

@@ -107,6 +107,40 @@ class UndoTest {
   }
 
   @Test
+  void undoAndRestoreFindEarlierPositionsAfterAnUndoneSectionSplit() {
+    first.insertNode("C", 2, "c");
+    first.insertNode("C", 3, "d");
+    Id move = first.moveNode("D", "C", 4);
+    first.deleteNode("c");
+    first.undoEdit(first.splitNode("C", "b", "N"));
+    first.undoEdit(move);
+    Peer.synchronize(peers);
+    second.restoreNode("c");
+    assertThat(second.renderTree()).isEqualTo("P(C(a b c d) D p'check the seal')");
+  }
+
+  @Test
+  void nodeIsRestoredInASplitOffSectionThatSomeoneHasDeleted() {
+    first.undoEdit(first.splitNode("C", "b", "N"));
+    first.restoreNode("N");
+    first.insertNode("N", 0, "c");
+    first.deleteNode("N");
+    first.restoreNode("c");
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) N*(c) D p'check the seal')");
+  }
+
+  @Test
+  void undoneSectionSplitKeepsTheOrderIfAnotherPeerHasSplitItsFirstHalf() {
+    first.insertNode("C", 2, "c");
+    Id split = first.splitNode("C", "c", "N");
+    Peer.synchronize(peers);
+    second.splitNode("C", "b", "M");
+    Peer.synchronize(peers);
+    first.undoEdit(split);
+    assertThat(first.renderTree()).isEqualTo("P(C(a) M(b c) D p'check the seal')");
+  }
+
+  @Test
   void undoKeepsLaterLabelAndMove() {
     Id relabel = first.relabelNode("a", "x");
     Id move = first.moveNode("a", "D", 0);
@@ -235,7 +269,7 @@ class UndoTest {
     second.insertNode("N", 1, "x");
     Peer.synchronize(peers);
     first.undoEdit(redo);
-    assertThat(first.renderTree()).isEqualTo("P(C(a b) N(x) D p'check the seal')");
+    assertThat(first.renderTree()).isEqualTo("P(C(a b x) D p'check the seal')");
   }
 
   @Test
