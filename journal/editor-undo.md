@@ -91,6 +91,44 @@ Longer reach made two more wrong reversions likely. Undoing an insert deleted wh
 undoing a delete restored a node that someone else had restored and deleted again. Both now leave the node alone. Deleting
 only the author's part of a subtree was rejected, because it would shift the cells of a table.
 
+## Undo that deletes
+
+The undo of a restore deleted the node again, whatever it held by then. Every redo of an insert or a section's split is a restore, so
+Ctrl+Z, Ctrl+Y, Ctrl+Z bypassed the rule above and deleted a colleague's text. The undo of a join restored text that a colleague had deleted.
+
+| Option | Verdict |
+| --- | --- |
+| Delete again with the old context, so that later edits are conflicts | Not built. The context must cover the author's own restore, and so all their moves; it would be no state that anyone had seen. |
+| Hash the subtree at the restore | Not built. Every restore of a chapter would decode all its nodes. |
+| **Keep the removed delete markers in the inverse** | Chosen. The node stays if it has an id of another device that they do not cover. |
+
+`ConcurrentUndoPropertiesTest` requires that an undo hides only what its device has positioned, and that of a join, split or move nothing.
+
+| Seed | Finding | Result |
+| --- | --- | --- |
+| 213 | The undo of a join also reverted its author's later deletion | Separate inverses |
+| 42,592 | Characters that an undo restores keep their old ids, so no deletion counted them as unseen | Contexts and late edits include the ids of the copies |
+| 56,595 | The device had itself moved an older node into the subtree | The undo of an insert keeps such a subtree. That of a restore does not, and the test allows it. |
+
+The last rule was first applied to restores too. That broke one author's redo of a move and a deletion: the redone move has an id
+that the old marker has not seen.
+
+## Undoing a section's split
+
+No generator had mixed structural edits with undo and redo. One that does, for a single author, failed in a quarter of its histories.
+The undo of a split appended the children under new keys. The undo of an earlier move then took the node for moved by someone else,
+and that of an earlier deletion restored it under the deleted second half, which reappeared as retained.
+
+| Change, each on top of the last | Wrong trees | Needless conflicts | Histories |
+| --- | --- | --- | --- |
+| None | 5,039 | 166 | 20,000 |
+| Map each key, old ones too, to one before the boundary (`UndoneSplits`) | 12 | 172 | 20,000 |
+| Undo a redone split as a new one; put the boundary behind joined nodes | 0 | 22 | 40,000 |
+| A child that is joined to its parent is no sibling | 0 | 0 | 100,000 |
+
+Two options were rejected on paper. Removing the boundary contradicts the proofs. Storing a node's left sibling in the inverse
+gives it a new key, whose order among the keys of nodes that are still deleted is arbitrary.
+
 ## Keys before the result
 
 The page cannot predict an undo, so a key that followed Ctrl+Z at once acted on the old text: typing did not replace the

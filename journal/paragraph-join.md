@@ -68,15 +68,16 @@ scenario tests, and the third is a property.
 | The tail of a split survived without a conflict if the deleter had split or joined that text, because the split marker was on another node | A deletion's context covers the boundaries that end its ranges, and an uncovered one is a conflict |
 | One conflict was listed twice | A collision is listed once, also if the parts of its word are not adjacent |
 
-One of 150,000 histories with joins, deletes and undo still hides text without a conflict. Minimized:
+One of 150,000 histories with joins, deletes and undo still hid text without a conflict. Minimized:
 
 1. A adds text to Q, by typing or by joining R to it, and joins Q to P. B concurrently deletes Q.
 2. They synchronize. Q is deleted, with `edited_while_deleted`.
 3. A undoes the join. That restores Q with all its text and closes the conflict.
 4. A redoes it. Q is deleted as in step 2, but the conflict does not reopen.
 
-The peers converge, the memory area lists the text, and another undo restores it. It is not fixed, and is listed
-under the [limits](../docs/merge-rules.md#limits).
+The fault was step 3: the undo of a join was that of a deletion, so it also removed B's marker. It now has an inverse of its own,
+which does nothing unless the join is in effect. The same 150,000 histories then passed. [Undo](editor-undo.md#undo-that-deletes)
+has the related faults.
 
 Two people who join P and Q in opposite orders lose both from the manual until one restores either. That is a listed conflict.
 Keeping one visible would make a join decide liveness, which the proofs would have to follow.

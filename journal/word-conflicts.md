@@ -53,6 +53,13 @@ The pieces' conflicts are shown and dismissed as one. The three properties now a
 word that was erased and retyped at the edge of a range: it landed in the other range, and a side read `set73` for `set7`. Typing
 now returns to the range with the erased word. A splice in plain text took 25 to 40 µs before and 32 to 35 µs after (three runs each).
 
+The pieces were first taken from the text before the edit only. Extending `50` to `50 000` then merged silently with a change to `60`.
+They are now taken from both texts.
+
+In 1 of 25,000 sequential histories, a redo made two splices around later typing, and their entries conflicted with each other. The
+second splice judged the first one's entries against the old text. A collision within one edit no longer counts as a dispute;
+100,000 histories then passed, with and without joins.
+
 ## Left as it is
 
 Typing a new word in front of an undisputed one leaves an entry on both, so a concurrent change of
