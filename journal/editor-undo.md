@@ -124,7 +124,11 @@ and that of an earlier deletion restored it under the deleted second half, which
 | None | 5,039 | 166 | 20,000 |
 | Map each key, old ones too, to one before the boundary (`UndoneSplits`) | 12 | 172 | 20,000 |
 | Undo a redone split as a new one; put the boundary behind joined nodes | 0 | 22 | 40,000 |
-| A child that is joined to its parent is no sibling | 0 | 0 | 100,000 |
+| A child that is joined to its parent is no sibling | 1 | 5 | 60,000 |
+| Recognize a move by its key's id; remove the join markers that a returning child passes | 0 | 0 | 100,000 |
+
+Keys grow linearly with the undone splits of one section. With 20 children and always the same split, the first undo is an edit
+of 212 bytes, the 10th of 4.8 KB and the 200th of 100 KB. Random and cycling positions gave 10 to 62 KB for the 200th.
 
 Two options were rejected on paper. Removing the boundary contradicts the proofs. Storing a node's left sibling in the inverse
 gives it a new key, whose order among the keys of nodes that are still deleted is arbitrary.

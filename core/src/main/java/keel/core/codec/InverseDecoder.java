@@ -45,11 +45,7 @@ public final class InverseDecoder extends EntryDecoder {
       case InverseEncoder.SEPARATE_TEXT -> new Inverse.SeparateText(node);
       case InverseEncoder.REVERT_MOVE ->
           new Inverse.RevertMove(
-              node,
-              (Entry.Placement) readEntry(),
-              (Entry.Placement) readEntry(),
-              readDeleteMarkers(),
-              readId());
+              node, readKey(), (Entry.Placement) readEntry(), readDeleteMarkers(), readId());
       case InverseEncoder.JOIN_CHILDREN -> new Inverse.JoinChildren(node);
       case InverseEncoder.SPLIT_CHILDREN -> new Inverse.SplitChildren(node, readInverses());
       case InverseEncoder.JOIN_TEXT -> new Inverse.JoinText(node, readId());

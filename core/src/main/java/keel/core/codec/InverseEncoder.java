@@ -59,7 +59,7 @@ public final class InverseEncoder extends EntryEncoder {
       case Inverse.SeparateText _ -> writeTag(SEPARATE_TEXT, inverse);
       case Inverse.RevertMove move -> {
         writeTag(REVERT_MOVE, inverse);
-        writeEntry(move.target());
+        writeKey(move.key());
         writeEntry(move.previous());
         output.writeVarint(move.deleteMarkers().size());
         move.deleteMarkers().forEach(this::writeEntry);

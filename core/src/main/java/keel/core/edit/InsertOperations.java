@@ -266,10 +266,7 @@ final class InsertOperations {
   private void removeSecondHalf(Node sibling) {
     while (sibling.getChildCount() > 0) {
       Node child = edit.nodes.getNode(sibling.getChild(0));
-      moves.placeNode(
-          child,
-          sibling.childFamily,
-          UndoneSplits.moveBeforeBoundary(edit.nodes, child.placement).key());
+      moves.returnNode(child, UndoneSplits.moveBeforeBoundary(edit.nodes, child.placement));
     }
     values.setValue(sibling, EntryKind.ATTRIBUTE, UndoneSplits.ATTRIBUTE, "true");
     moves.deleteNode(sibling);

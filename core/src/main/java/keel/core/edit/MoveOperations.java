@@ -174,9 +174,8 @@ final class MoveOperations {
     edit.removeEntries(node, EntryKind.DELETE);
     edit.removeEntries(node, EntryKind.SKIP);
     edit.removeEntries(node, EntryKind.SPLIT);
-    Entry.Placement target =
-        Entry.Placement.createTarget(edit.createId(), edit.timestamp, family, key);
-    edit.insertEntry(node.id, target);
+    edit.insertEntry(
+        node.id, Entry.Placement.createTarget(edit.createId(), edit.timestamp, family, key));
     for (Entry.Placement origin : origins.reversed()) { // The list shows the latest entry first.
       edit.insertEntry(
           node.id,
@@ -191,7 +190,7 @@ final class MoveOperations {
     }
     tree.resolve();
     long joinFamily = join == null ? PackedIds.NONE : join.family();
-    edit.inverses.add(new Inverse.RevertMove(node.id, target, previous, deleteMarkers, joinFamily));
+    edit.inverses.add(new Inverse.RevertMove(node.id, key, previous, deleteMarkers, joinFamily));
   }
 
   /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
@@ -211,7 +210,7 @@ final class MoveOperations {
    * Gives {@code node} an earlier position again. If that lies between two nodes that have been
    * joined since, the author has seen the join, so the markers that would report a conflict go.
    */
-  private void returnNode(Node node, Entry.Placement earlier) {
+  void returnNode(Node node, Entry.Placement earlier) {
     placeNode(node, earlier.family(), earlier.key());
     Node previous = findPreviousSibling(node);
     if (previous == null) {
@@ -242,10 +241,11 @@ final class MoveOperations {
     if (node.state != NodeState.LIVE) {
       return false;
     }
-    int[] key = UndoneSplits.resolvePlacement(nodes, move.target()).key();
+    int[] key = node.placement.key();
     Entry.Placement previous = UndoneSplits.resolvePlacement(nodes, move.previous());
+    // The undo of a split changes a key, but not the id that it has spent.
     boolean isRevertible =
-        Arrays.equals(node.placement.key(), key)
+        KeyFactory.getId(key) == KeyFactory.getId(move.key())
             && !isAncestorOrSelf(node, nodes.getOwner(previous));
     if (isRevertible && !Arrays.equals(key, previous.key())) {
       returnNode(node, previous);

@@ -21,14 +21,15 @@ public sealed interface Inverse {
   record SeparateText(long node) implements Inverse {}
 
   /**
-   * Reverts a move to {@code target}, or a restore.
+   * Reverts a move to {@code key}, or a restore.
    *
    * @param deleteMarkers the markers under which the node was deleted, if it was
    * @param joinFamily the text family that the node was joined to, or none
    */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record RevertMove(
       long node,
-      Entry.Placement target,
+      int[] key,
       Entry.Placement previous,
       List<Entry.DeleteMarker> deleteMarkers,
       long joinFamily)
