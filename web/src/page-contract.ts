@@ -75,7 +75,8 @@ export interface PageHost {
 export interface Page {
   /**
    * Shows `section`, which may be the root or a deleted node, and resolves once it is rendered.
-   * Keyboard focus stays where it is. A later call supersedes an unfinished one.
+   * Keyboard focus stays where it is. A later call supersedes an unfinished one. A call for the
+   * section that is already shown changes nothing.
    */
   openSection(section: NodeId): Promise<void>;
   /** Scrolls to `node` in the open section; with `takeFocus`, puts the caret there. */

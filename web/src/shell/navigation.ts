@@ -97,12 +97,11 @@ export class Navigation {
     if (!target) return false;
     if (requestNumber !== this.requestCount) return true;
     const section = findSection(target);
-    const isOpen = section.id === this.sectionId.value;
     this.section.value = section;
     this.target.value = target;
     this.loop.requestRefresh(); // An event that overtook the reply refreshed the previous section.
     preferences.lastSection.value = section.id;
-    if (!isOpen) await this.page!.openSection(section.id);
+    await this.page!.openSection(section.id);
     if (requestNumber === this.requestCount) {
       this.page!.setSectionNumber(section.number);
       // If the user has moved on meanwhile, keys meant for another field must not enter the text.

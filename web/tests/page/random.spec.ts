@@ -3,91 +3,15 @@ import { writeFile } from "node:fs/promises";
 import type { Page } from "@playwright/test";
 import type { ApiError } from "../../src/api/client";
 import type { NodeId, Operation } from "../../src/api/types";
-import type { Intent } from "../../src/page/sync/intents";
 import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 import { describePage, expectPageToEqualExport } from "./page-content";
+import { observePage, recordEdits } from "./page-observer";
 import { MIXED_MANUAL, RandomUser } from "./random-user";
 
 const [FIRST_SEED = 1, LAST_SEED = FIRST_SEED] = (process.env.KEEL_SEEDS ?? "1-2")
   .split("-")
   .map(Number);
-
-interface Observations {
-  /** Characters that a key or paste took off the page. */
-  removed: string[];
-  inTitles: string[];
-  notices: string[];
-}
-
-/** Compares the page before each input event and directly after it, before any reply arrives. */
-function observePage(page: Page) {
-  return page.evaluateHandle(() => {
-    const observations: Observations = { removed: [], inTitles: [], notices: [] };
-    const locateCharacters = () => {
-      const fields = document.querySelectorAll<HTMLElement>("[data-text], [data-label]");
-      return new Map(
-        [...fields].flatMap((field) => {
-          const copy = field.cloneNode(true) as Element;
-          copy.querySelectorAll(".ProseMirror-widget").forEach((widget) => widget.remove());
-          return Array.from(
-            copy.textContent,
-            (character) => [character, field.dataset.text] as const,
-          );
-        }),
-      );
-    };
-    type Characters = ReturnType<typeof locateCharacters>;
-    const compareWith = (before: Characters) => {
-      const after = locateCharacters();
-      for (const [character, node] of after) {
-        if (node === undefined && !before.has(character)) observations.inTitles.push(character);
-      }
-      for (const character of before.keys()) {
-        if (!after.has(character)) observations.removed.push(character);
-      }
-    };
-    // Input that waited for an undo runs outside any event. It stores its step, and then renders.
-    const setItem = localStorage.setItem.bind(localStorage);
-    const groups = new Set<string>();
-    Storage.prototype.setItem = (key, value) => {
-      setItem(key, value);
-      if (!key.includes(".page-queue.")) return;
-      const { group } = (JSON.parse(value) as { intents: Intent[] }).intents.at(-1)!;
-      if (!groups.has(group)) void Promise.resolve(locateCharacters()).then(compareWith);
-      groups.add(group);
-    };
-    let before = locateCharacters();
-    const comparePages = () => compareWith(before);
-    for (const type of ["keydown", "beforeinput", "paste"]) {
-      addEventListener(type, () => (before = locateCharacters()), { capture: true });
-    }
-    for (const type of ["keydown", "keypress", "beforeinput", "input"])
-      addEventListener(type, comparePages);
-    document
-      .querySelector(".page-sheet")!
-      .addEventListener("paste", comparePages, { capture: true });
-    const notices = document.querySelector("[data-testid=notices]")!;
-    new MutationObserver(() => observations.notices.push(notices.textContent)).observe(notices, {
-      childList: true,
-      subtree: true,
-      characterData: true,
-    });
-    return observations;
-  });
-}
-
-/** Returns a growing list of the edits that `pages` send, for the report of a failure. */
-function recordEdits(pages: Page[]): string[] {
-  const lines: string[] = [];
-  for (const [index, page] of pages.entries()) {
-    page.on("response", (response) => {
-      if (!response.url().endsWith("/edits")) return;
-      lines.push(`page ${index}, status ${response.status()}: ${response.request().postData()}`);
-    });
-  }
-  return lines;
-}
 
 /** Moves, deletes, restores or splits a block of `section`, as a user of the outline does. */
 async function restructureSection(peer: TestPeer, section: NodeId, user: RandomUser) {
@@ -109,6 +33,21 @@ async function restructureSection(peer: TestPeer, section: NodeId, user: RandomU
   await peer.submitEdit("Dee", operation).catch((error: unknown) => {
     expect([400, 409]).toContain((error as ApiError).status);
   });
+}
+
+/** Checks and selects in one task, because until then the page may follow the caret elsewhere. */
+async function selectTitle(page: Page, section: NodeId): Promise<void> {
+  await page.waitForFunction((node) => {
+    const title = document.querySelector(`h1[data-label="${node}"]`);
+    if (!title || location.hash !== `#node=${node}`) {
+      location.hash = `#node=${node}`;
+      return false;
+    }
+    title.closest<HTMLElement>(".ProseMirror")!.focus();
+    getSelection()!.selectAllChildren(title);
+    document.dispatchEvent(new Event("selectionchange"));
+    return title.contains(getSelection()!.focusNode);
+  }, section);
 }
 
 for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
@@ -184,9 +123,8 @@ for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
     );
     await waitForConvergence(...peers);
     for (const [index, page] of pages.entries()) {
-      await page.evaluate((node) => (location.hash = `#node=${node}`), section);
       // A deleted paragraph stays on the page only while it holds the caret.
-      await page.locator(`h1[data-label="${section}"]`).click();
+      await selectTitle(page, section);
       await expectPageToEqualExport(page, peers[index]!, section);
     }
 

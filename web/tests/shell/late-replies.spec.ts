@@ -1,4 +1,4 @@
-/** Replies and events use separate connections, so an edit's event can overtake an older reply. */
+/** Replies that are overtaken by an edit's event, or by the user's next action. */
 import type { Page } from "@playwright/test";
 import type { NodeId } from "../../src/api/types";
 import { holdReplies } from "../support/delays";
@@ -22,6 +22,13 @@ test("the outline shows a title that changed while its row was loading", async (
   const [peer] = await startPeers(SMALL_MANUAL, 1);
   const page = await openEditor(peer, "Ada");
   await expect(getRow(page, "1 Hull")).toBeVisible();
+  // Once this edit is shown, no refresh from the start is left that could repair the row.
+  await peer.submitEdit("Ben", {
+    op: "relabel",
+    node: await peer.findNodeId("Hull"),
+    label: "Bow",
+  });
+  await expect(getRow(page, "1 Bow")).toBeVisible();
   const { held, release } = await holdReplies(page, "**/outline", "Mast");
   const node = { type: "section", label: "Mast" };
   const { created } = await peer.submitEdit("Ben", { op: "insert", parent: "root", node });
@@ -63,4 +70,21 @@ test("the breadcrumb shows a title that changed while its section was opening", 
   await renameNode(page, peer, getId("Deck"));
   release();
   await expectOpenSection(page, "3 Renamed");
+});
+
+test("a second link into a section that is still loading opens it", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const getId = await indexNodes(peer);
+  const page = await openEditor(peer, "Ada", getId("Anodes"));
+  await expect(page.locator(".ProseMirror h1")).toHaveText("Anodes");
+  const { held, release } = await holdReplies(page, "**/pages/*", "Deck");
+  await getRow(page, "3 Deck").click();
+  await held;
+  await page.evaluate((node) => (location.hash = `#node=${node}`), getId("Grease the wires."));
+  await expect(getRow(page, "Grease the wires.")).toBeVisible();
+  release();
+  await expect(page.locator(".ProseMirror h1")).toHaveText("Deck");
 });
