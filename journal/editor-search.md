@@ -101,6 +101,42 @@ We matched the slow searches of one run with the peer's collector log:
 The other 480 were within 100 ms. So the tail no longer depends on the query. It is the pause that keeps the heap small
 ([JVM memory](jvm-memory.md)), and rarer collections would cost resident memory, which is at its budget.
 
-During a catch-up of 60,000 edits, three successive searches took 259 to 278 ms, with 35 to 58 ms of young collections each and no
-full one. The likely cause is that each snapshot first writes all deferred edits into its own copy of the records; no profile
-confirms that yet. Sharing that work between snapshots was not tried.
+## During a catch-up
+
+Timers in the request handler split six successive searches during a merge of 60,000 edits; two runs on 7 cores of a busy
+machine, in ms. The first and last rows are the control: the same scan with no deferred edits.
+
+| Nodes with deferred edits | Snapshot | Applying them | Scan | Collections within these | In the peer, seen by the browser |
+| --- | --- | --- | --- | --- | --- |
+| 0; 0 | 5; 2 | 0; 0 | 27; 43 | 0; 0 | 44; 68 |
+| 2,454; 2,454 | 2; 4 | 36; 33 | 69; 59 | 16; 5 | 116; 116 |
+| 14,870; 10,103 | 5; 3 | 134; 101 | 57; 59 | 43; 30 | 204; 185 |
+| 29,197; 21,423 | 5; 4 | 194; 196 | 46; 55 | 43; 41 | 258; 262 |
+| 30,567; 32,009 | 3; 21 | 177; 262 | 61; 57 | 43; 57 | 246; 344 |
+| 0; 0 | 0; 0 | 0; 0 | 46; 84 | 0; 21 | 49; 89 |
+
+So the excess is the work that the merge put off, 6 to 9 µs a node at the peak. The 40 ms that the scan and the browser leave
+would cover about 5,000 nodes. These options were considered and not built:
+
+| Option | Why not |
+| --- | --- |
+| Share the applied records between snapshots | A lone search still pays for all. Back to back, each would pay for up to 14,000 new nodes, which also misses. |
+| Skip nodes whose record and edits lack the term | A deletion or several insertions can form a term that none of them contains. Only a test of single characters is sound, and most paragraphs pass it. |
+| Search the records without the deferred edits | Fast, but it would miss text that the page already shows. |
+
+## The memory area uses the same matching
+
+The memory area's search ignored only case and took its query as one phrase, so text that the manual's search had found could not
+be found again once deleted. Both now use `SearchText` and the same byte filters. The Horspool filter had to go: it skips bytes, and
+any of them may start an accented letter.
+
+That costs time for ASCII queries. Median and worst of nine requests in ms, on an 18 MB memory area after 2,000,000 edits; the
+builds alternated three times:
+
+| Query without a result | Horspool, case only | Shared filters | Also skipping lead bytes that cannot fold to ASCII |
+| --- | --- | --- | --- |
+| 14 ASCII letters | 193, 347 | 340, 595 | 323, 426 |
+| 3 ASCII letters | 259, 313 | 341, 387 | 307, 343 |
+| A Cyrillic word | 560, 604 | 325, 375 | 339, 372 |
+
+The last column's gain was too small for its special case, and it was dropped.

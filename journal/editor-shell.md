@@ -25,6 +25,10 @@ changes and every 25 s, and its cursor only while another editor shows the same,
 child section. The browser polls for presence instead of holding a second stream, because it allows
 six connections to one host over all tabs. These rates are calculated, not measured.
 
+An announcement is lost if a peer has no link at that moment, so a returning laptop saw most colleagues only after up to 25 s.
+A peer that has been without links now broadcasts a query once an editor reads its list. Every peer then repeats its own entries,
+at most once in 3 s, so that laptops which return together share one answer.
+
 ## The offline summary comes from the log
 
 The peer copies its version when it starts or loses its last link, and again when it has caught up.
