@@ -56,7 +56,10 @@ final class ChildProcesses implements AutoCloseable {
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }
-      process.destroyForcibly().onExit().join();
+      // After the exit, onExit would wait for any later process that has the same id.
+      if (process.isAlive()) {
+        process.destroyForcibly().onExit().join();
+      }
     }
   }
 }

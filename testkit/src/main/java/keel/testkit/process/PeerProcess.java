@@ -81,7 +81,10 @@ public final class PeerProcess implements AutoCloseable {
 
   /** Sends SIGKILL and waits for the process to exit. */
   public void kill() {
-    process.destroyForcibly().onExit().join();
+    // After the exit, onExit would wait for any later process that has the same id.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   /** Sends SIGSTOP. */

@@ -44,7 +44,9 @@ record ClusterProcess(Process supervisor, List<ProcessHandle> peers, String outp
   @Override
   public void close() {
     peers.forEach(ProcessHandle::destroyForcibly);
-    supervisor.destroy();
-    supervisor.onExit().join();
+    if (supervisor.isAlive()) {
+      supervisor.destroy();
+      supervisor.onExit().join();
+    }
   }
 }
