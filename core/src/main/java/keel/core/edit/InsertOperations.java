@@ -254,13 +254,31 @@ final class InsertOperations {
     if (sibling.state != NodeState.LIVE) {
       return;
     }
-    Node first = UndoneSplits.findFirstHalf(edit.nodes, sibling);
-    if (first.state == NodeState.LIVE
-        && !new ForeignContent(edit, List.of()).isInNode(sibling)
-        && edit.nodes.getOwner(first.placement).id == edit.nodes.getOwner(sibling.placement).id) {
+    if (canReturnChildren(sibling) && !new ForeignContent(edit, List.of()).isInNode(sibling)) {
       List<Inverse> steps = edit.captureInverses(() -> removeSecondHalf(sibling));
       edit.inverses.add(new Inverse.SplitChildren(sibling.id, steps));
     }
+  }
+
+  /**
+   * Later splits can divide the first half among several nodes. One of them may have been moved
+   * below a child of {@code half}, whose return would form a cycle.
+   */
+  private boolean canReturnChildren(Node half) {
+    for (int index = 0; index < half.getChildCount(); index++) {
+      Node child = edit.nodes.getNode(half.getChild(index));
+      Node owner =
+          edit.nodes.getOwner(UndoneSplits.moveBeforeBoundary(edit.nodes, child.placement));
+      if (!isLiveSibling(owner, half)) {
+        return false;
+      }
+    }
+    return isLiveSibling(UndoneSplits.findFirstHalf(edit.nodes, half), half);
+  }
+
+  private boolean isLiveSibling(Node node, Node other) {
+    return node.state == NodeState.LIVE
+        && edit.nodes.getOwner(node.placement).id == edit.nodes.getOwner(other.placement).id;
   }
 
   private void removeSecondHalf(Node sibling) {

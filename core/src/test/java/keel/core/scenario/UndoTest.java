@@ -141,6 +141,18 @@ class UndoTest {
   }
 
   @Test
+  void sectionSplitStaysIfItsUndoWouldMoveAChildBelowItself() {
+    first.insertNode("C", 2, "c");
+    Id undo = first.undoEdit(first.splitNode("C", "b", "N"));
+    first.splitNode("C", "c", "M");
+    Id redo = first.undoEdit(undo);
+    first.moveNode("M", "c", 0);
+    assertThat(first.renderTree()).isEqualTo("P(C(a) N(b c(M)) D p'check the seal')");
+    first.undoEdit(redo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a) N(b c(M)) D p'check the seal')");
+  }
+
+  @Test
   void undoKeepsLaterLabelAndMove() {
     Id relabel = first.relabelNode("a", "x");
     Id move = first.moveNode("a", "D", 0);
