@@ -166,7 +166,9 @@ public final class EditBuilder {
 
   /** Its undo is that of a new split: the children and their keys may have changed by then. */
   private void repeatSplit(Inverse.SplitChildren split) {
-    if (!edit.captureInverses(() -> applyInverses(split.steps())).isEmpty()) {
+    Node half = edit.nodes.getNode(split.node());
+    Runnable redo = () -> inserts.repeatSplit(half, () -> applyInverses(split.steps()));
+    if (!edit.captureInverses(redo).isEmpty()) {
       edit.inverses.add(new Inverse.JoinChildren(split.node()));
     }
   }

@@ -261,6 +261,31 @@ final class InsertOperations {
   }
 
   /**
+   * Runs {@code revertJoin}, which returns its former children to {@code half}. A child that has
+   * been put after one of them since follows it, so that the order stays the same.
+   */
+  void repeatSplit(Node half, Runnable revertJoin) {
+    Node first = UndoneSplits.findFirstHalf(edit.nodes, half);
+    long[] children = ChildLists.getVisibleChildren(edit.nodes, first).toLongArray();
+    revertJoin.run();
+    if (!isLiveSibling(first, half) || half.state != NodeState.LIVE) {
+      return;
+    }
+    Position position = null;
+    for (long id : children) {
+      Node child = edit.nodes.getNode(id);
+      if (position != null
+          && child.state == NodeState.LIVE
+          && edit.nodes.getOwner(child.placement).id == first.id) {
+        moves.moveNode(child, half, position);
+      }
+      if (edit.nodes.getOwner(child.placement).id == half.id) {
+        position = new Position.After(edit.sites.unpack(id));
+      }
+    }
+  }
+
+  /**
    * Later splits can divide the first half among several nodes. One of them may have been moved
    * below a child of {@code half}, whose return would form a cycle.
    */

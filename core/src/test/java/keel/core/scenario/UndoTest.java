@@ -153,6 +153,21 @@ class UndoTest {
   }
 
   @Test
+  void redoneSectionSplitKeepsTheOrderOfChildrenInsertedSinceTheUndo() {
+    first.insertNode("C", 2, "c");
+    Id undo = first.undoEdit(first.splitNode("C", "b", "N"));
+    Peer.synchronize(peers);
+    second.insertNode("C", 3, "z");
+    second.insertNode("C", 2, "y");
+    second.insertNode("C", 1, "x");
+    Peer.synchronize(peers);
+    Id redo = first.undoEdit(undo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a x) N(b y c z) D p'check the seal')");
+    first.undoEdit(redo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a x b y c z) D p'check the seal')");
+  }
+
+  @Test
   void undoKeepsLaterLabelAndMove() {
     Id relabel = first.relabelNode("a", "x");
     Id move = first.moveNode("a", "D", 0);
