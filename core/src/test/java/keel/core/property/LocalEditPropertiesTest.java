@@ -13,6 +13,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.core.tree.UndoneSplits;
 import org.junit.jupiter.api.Test;
 
 class LocalEditPropertiesTest {
@@ -111,6 +112,11 @@ class LocalEditPropertiesTest {
       if (operation instanceof Operation.Split split
           && created.getFirst().equals(current.parent())) {
         assertThat(old.parent()).isEqualTo(split.node());
+      } else if (operation instanceof Operation.Restore
+          && old.id().equals(named)
+          && isInUndoneSplit(before, old)) {
+        assertThat(document.getNode(current.parent()).type())
+            .isEqualTo(document.getNode(old.parent()).type());
       } else if (!(operation instanceof Operation.Move && old.id().equals(named))) {
         assertThat(current.parent()).as("parent of %s", old.id()).isEqualTo(old.parent());
       }
@@ -174,6 +180,16 @@ class LocalEditPropertiesTest {
   private static boolean isReorderedBySplit(Operation operation, Document document, Id id) {
     return operation instanceof Operation.Split
         && document.getNode(id).state() == NodeState.DELETED;
+  }
+
+  /** Such a node is restored in the first half; {@code UndoTest} checks its exact position. */
+  private static boolean isInUndoneSplit(List<NodeView> nodes, NodeView child) {
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                node.id().equals(child.parent())
+                    && node.state() == NodeState.DELETED
+                    && node.attributes().containsKey(UndoneSplits.ATTRIBUTE));
   }
 
   private static String findText(List<NodeView> nodes, Id id) {
