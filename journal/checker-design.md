@@ -80,6 +80,8 @@ case that its load lacks.
 | A search did not ignore Vietnamese and polytonic Greek accents. | A naive search with its own folding. The earlier comparison shared the product's. |
 | A delete that raced with two joins hid a paragraph without a conflict: the joiner's marker counted as a deleter who had seen it. | Random histories that require a conflict for each hidden character that nobody deleted: 156 of 40,000 failed. |
 | The fix of that one made a conflict below the joined node depend on the order of delivery: the flag that selects such nodes still counted the joiner's marker. | The simulator, in 1 of 100,000 seeds; another 20,000 had passed. |
+| The undo of a section's split repeated a rejected move forever, if a later split-off node had been moved below one of the children. | Reading, then seed 475 of histories of mostly splits, moves and undos in any order. The property tests had passed with three times their seeds. |
+| The redo of a section's split left behind the children that had been added since, which changed their order. | Histories of only splits and undos, which must keep the order of the paragraphs: 131 of 3,000 failed. 74 still do; the shortest redoes a split after a newer one. |
 
 Two rare cases remained, and were [fixed later](paragraph-join.md#what-the-random-tests-found). In 4 of 150,000 such histories, text still went to the memory area without a
 conflict; in the three that were read, two engineers had deleted the same paragraph. In 4 of 40,000
