@@ -271,7 +271,7 @@ and the time until all records are rewritten by 10%. The promoted bytes stayed a
 A block takes about 10 KB, so the cache can now hold 40 MB of a segment. The merge promotes no more than before, since the
 smaller cache left its evicted blocks in the old generation. The first version let any repeated decoding grow the cache. It now grows
 only after 1,000 lookups in a second, so that live load does not fill it. Three or more segments divide 8,192 blocks, down to the former
-1,024 each, so that reading all of a long history takes no more heap than before.
+1,024 each, which bounds the heap of a long history.
 
 ### Upper bounds of the larger designs
 
