@@ -36,6 +36,15 @@ The extraction also fixed a fault. zstd-jni otherwise copies its library to the 
 when that directory could not be written, as on a full disk. The archive's smoke test now runs without one. The Windows launcher
 still relies on the copy.
 
+## What still differs
+
+One series of five gave a factor of 1.27 for the restart straight after 50,000 edits. A later one of nine gave 1.01, with no
+change aimed at it; in both manuals the worst run took 1.37 times the median.
+
+One step does grow: opening the tables, whose footers have an entry for each block. It took 17 to 29 ms for a new import and 41 to 66 ms
+after 10,000,000 edits (timers in `Recovery.read`, 16 starts). Two thirds of those blocks hold the replies of the last two days, which
+in this benchmark are those of all 5,000,000 local saves. Fixed-width footers could save at most those 35 ms of 630, and were not built.
+
 ## Past sites
 
 Each process start that edits adds a site. With 500,000 of them, 45% of a start went into filling a hash trie of objects.

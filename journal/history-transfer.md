@@ -97,8 +97,51 @@ also run in parallel, which was not measured.
 | Chunks of 256 KB, to fit the L2 cache | 8% slower, and 0.3 MB more |
 | The optimizing compiler, warm | 702 to 511 ms, and 496 to 343 ms. A joiner is never warm. |
 | Loading the codec while the links start | 1,243 to 1,129 ms for the import, and 1,537 to 1,637 ms for the aged manual: noise |
+| `Column.writeByte` small enough to inline (kept) | An aged manual: 700 to 645 ms, and 488 to 477 ms. The minima differ by only 1%. |
+| Inlining the bit stream and the id model too, by JVM options | No faster than with `Column` alone; with all of `FieldCopier`, 11% slower than that |
+| Early returns for small numbers and near ids | 645 to 647 ms, and 477 to 478 ms |
+| Prediction tables of a quarter to an eighth of the size | 2 to 3% faster, and 0.14 MB more |
 
 The codec's times are medians on one thread. Two versions of the code alternate every 4 MB in one JVM.
+
+### On six cores
+
+The guess was that the pipeline leaves cores idle. Variants alternated in one run, with five to seven joins each. Cells are
+the time from the source's offer until the joiner's table is durable, as a difference of medians.
+
+| Variant | New import, two series | 10,000,000 edits |
+| --- | --- | --- |
+| **4 chunks encoded and 5 decoded at once, a window of 16** | 338, 355 ms | 629, 644 ms |
+| 8, 8 and 32 | 384, 348 ms | 569, 590 ms |
+| The same with 6 workers instead of 4 | 361 ms | 635 ms |
+| The same with 4 workers and one `fsync` | 365 ms | 618 ms |
+| The first with one `fsync` | 370 ms | 564 ms |
+
+Deeper queues may save 55 ms of that phase, but the whole join was 128 ms faster in one series and 28 ms slower in the other, and the
+gain did not repeat with one `fsync`. They also hold more memory on both sides, and were dropped. The threads' scheduler statistics for the same phase, as means of five joins:
+
+| CPU time | New import | 10,000,000 edits |
+| --- | --- | --- |
+| The source's workers | 302 ms | 722 ms |
+| The joiner's workers | 307 ms | 726 ms |
+| Compilers | 154 ms | 246 ms |
+| Event loops | 93 ms | 186 ms |
+| Collectors, which stop the other threads | 39 ms | 78 ms |
+| Idle | 364 ms | 604 ms |
+| Everything else | 73 ms | 120 ms |
+| Six times the wall time | 1,332 ms | 2,682 ms |
+
+Four series of 9 to 24 joins gave factors of 1.17 to 1.27 for the whole join.
+
+## A join that waited for compaction
+
+In the two series of variants, 2 of the 45 joins after 10,000,000 edits took 7.0 and 7.7 s. In the one that was traced, the source took 6.3 s to write the joiner's checkpoint,
+which had merged all live tables. Such a checkpoint also merges segments of the memory area, so its time grows with the history.
+Series of five had never met it.
+
+That checkpoint now merges at most 4 MB. A joiner that arrives during a larger merge gets the previous checkpoint, and the log
+as a catch-up. The same sequence of 24 joins then had a median of 1.06 s and a maximum of 1.45 s. A join can still
+wait for the archiving of a log, or for the installation of another peer's checkpoint.
 
 ## Killing real processes
 

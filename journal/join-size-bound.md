@@ -66,7 +66,9 @@ That state has no bound in the length of the history, as was believed. Between t
 | Segments in the key of a move, mean (maximum) | 2.9 (40) | 14.0 (450) |
 | Runs of text | 891,000 | 1,050,000 |
 
-A lone writer is the worst case for [keys](order-keys.md), so the second column overstates a yard with many.
+A lone writer is the worst case for [keys](order-keys.md), so the second column overstates a yard with many. Its generator
+also [left most split-off sections in the manual](history-growth.md#a-fault-in-the-generator), which caused most of the length of the keys. Their
+ids count in the bounds above too, so the narrow counterexample holds for that history, and was not repeated without them.
 
 ## Editing before the merge state arrives
 
