@@ -33,7 +33,7 @@ That is why the visible manual had grown to 554,000 nodes. The generator now wai
 | **Sum** | 14.26 | 23.62 | 12.06 | 16.08 | 19.44 |
 | Segments in a target's key, mean / maximum | 5.9 / 429 | 10.2 / 641 | 2.7 / 33 | 3.4 / 41 | 4.1 / 41 |
 
-The right columns also have the new rule for sibling keys, but that changes under 2% on this workload. So **the
+The right columns also have the new rule for sibling keys, whose first version changed under 2% on this workload. So **the
 difference is a corrected measurement, and no gain of the product**. The driver of `long-history` has the same fault
 in a weaker form: a third of its 32,000 split-off sections are in the live records. It was left as it is, so that its runs stay comparable.
 

@@ -69,7 +69,7 @@ sibling key contains it, so lengths pass from list to list. The sibling key of a
 offset, which no key extends on its right. The boundary after it then needs only the part that tells it from its
 right neighbour. Text splits keep their extensions, so that a paragraph and those added behind it stay one run.
 
-One writer made 2,500,000 edits of a 10,000-node manual, in which about 7,000 split-off sections stayed
+One writer made 2,500,000 edits of a 10,000-node manual, which split-off sections grew to 17,000
 (`HistoryGenerator` at `0378aac`, then `LiveStateBenchmark`). One run each; repeats at 1,000,000 edits differed by 1% in size.
 
 | rule | segments of a move's key, mean / maximum | live part of a join |
@@ -81,14 +81,12 @@ One writer made 2,500,000 edits of a 10,000-node manual, in which about 7,000 sp
 | chosen, and a key stops being recent after 1,600 of its site's ids | 12.1 / 90 | 950 KB |
 
 The last two would let more runs interleave, for 6 to 8% of a lone writer's bytes, and were dropped. Where
-each split is merged back, the chosen rule changes the size by under 2%.
+each split is merged back, a first version of the chosen rule changed the size by under 2%.
 
-Three guesses were wrong, each tried at 1,000,000 edits, where the mean was 10.3:
+Two guesses were wrong, each tried at 1,000,000 edits, where the mean was 10.3:
 
 - That the free extension of an own key uses up the digits. Without it the mean was 11.8.
 - That the step of 32 is too small. With 1,024 as well it was 12.3.
-- That the closing segment can have the digit 0. It then sorts after the boundaries that extend its own, and the
-  property test failed.
 
 ## What remains
 

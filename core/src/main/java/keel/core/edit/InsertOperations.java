@@ -205,6 +205,7 @@ final class InsertOperations {
     boolean isMember = (dividesChildren ? previous.childFamily : previous.textFamily) == family.id;
     int[] previousBoundary = isMember ? KeyRange.ofMember(family, kind, previous.id).lower() : null;
 
+    SplitKeyFactory keys = new SplitKeyFactory(edit.keys);
     // The initial placement is beside the node's own, and so in a family older than both.
     long sibling = edit.createId();
     Entry.Placement initial = node.getInitialPlacement();
@@ -214,18 +215,18 @@ final class InsertOperations {
         Entry.Placement.createInitial(
             sibling,
             initial.family(),
-            edit.keys.createNestedKey(initial.key(), prefixLength, PackedIds.getCounter(sibling))),
+            keys.createNestedKey(initial.key(), prefixLength, PackedIds.getCounter(sibling))),
         node.type,
         dividesChildren ? family.id : sibling,
         dividesChildren ? sibling : family.id,
         "");
 
     long boundaryId = edit.createId();
-    int[] boundary = edit.keys.createBoundaryKey(left, right, PackedIds.getCounter(boundaryId));
+    int[] boundary = keys.createBoundaryKey(left, right, PackedIds.getCounter(boundaryId));
     edit.insertEntry(family.id, new Entry.Boundary(boundaryId, kind, boundary, sibling));
     long targetId = edit.createId();
     int[] key =
-        edit.keys.createSiblingKey(
+        keys.createSiblingKey(
             kind,
             previous.placement.key(),
             previousBoundary,

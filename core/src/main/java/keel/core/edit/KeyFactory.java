@@ -1,8 +1,6 @@
 package keel.core.edit;
 
-import java.util.Arrays;
 import java.util.function.LongPredicate;
-import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
@@ -25,14 +23,6 @@ public final class KeyFactory {
   /** Leaves room for five bisections, and keeps most digits in one byte. */
   private static final int DIGIT_GAP = 32;
 
-  /** Digits that put a key directly after its prefix: a split-off sibling, then a boundary. */
-  private static final int SIBLING_DIGIT = -(1 << 20);
-
-  private static final int BOUNDARY_DIGIT = -(1 << 13);
-
-  /** Puts a split-off sibling after the other keys with its prefix. */
-  private static final int LAST_SIBLING_DIGIT = 1 << 20;
-
   /** Beside this many of a device's newest keys, a key may be {@link #MAX_EXTRA_LENGTH} longer. */
   static final int RECENT_KEY_COUNT = 16;
 
@@ -40,7 +30,7 @@ public final class KeyFactory {
   private static final int[] NO_KEY = {};
 
   private final SiteTable sites;
-  private final int siteIndex;
+  final int siteIndex;
 
   public KeyFactory(SiteTable sites, int siteIndex) {
     this.sites = sites;
@@ -82,129 +72,18 @@ public final class KeyFactory {
     return shortest;
   }
 
-  /**
-   * Returns a key after {@code left} and before every result of {@link #createKey} for these
-   * neighbours, so that what others insert before {@code right} follows it into the new member.
-   */
-  int[] createBoundaryKey(int @Nullable [] left, int @Nullable [] right, int counter) {
-    int[] prefix = left == null ? NO_KEY : left;
-    int length = prefix.length;
-    if (left != null && right != null && isClosed(left)) {
-      // No device extends left, so a new key has no more of it than the shortest key has.
-      length = Math.min(length, OrderKeys.getCommonLength(left, right) + OrderKeys.SEGMENT_LENGTH);
-    }
-    int digit = length < prefix.length ? Math.incrementExact(prefix[length]) : BOUNDARY_DIGIT;
-    int[] key =
-        OrderKeys.appendSegment(
-            prefix,
-            length,
-            Math.max(BOUNDARY_DIGIT, digit),
-            siteIndex,
-            OrderKeys.OFFSET_STEP * counter);
-    return isOrdered(key, right)
-        ? key
-        : createShortestKey(left, right, OrderKeys.OFFSET_STEP * counter);
-  }
-
-  /**
-   * Returns the key of a split-off sibling, such that concurrent splits of one node sort as their
-   * boundaries do.
-   *
-   * @param kind that of {@code boundary}
-   * @param nodeKey the key of the node that is split
-   * @param nodeBoundary the boundary that this node was itself split off at, if any
-   * @param right the key of the next sibling
-   */
-  int[] createSiblingKey(
-      EntryKind kind,
-      int[] nodeKey,
-      int @Nullable [] nodeBoundary,
-      int[] boundary,
-      int @Nullable [] right,
-      int counter) {
-    int offset = OrderKeys.OFFSET_STEP * counter;
-    // The split of a parent copies the key of a child, and so would copy all keys that extend this
-    // one into a further list. An odd offset closes the key to extension.
-    int[] suffix =
-        kind == EntryKind.CHILD_BOUNDARY
-            ? OrderKeys.appendSegment(
-                boundary, boundary.length, SIBLING_DIGIT, siteIndex, offset + 1)
-            : boundary;
-    int boundaryEnd = nodeKey.length - (suffix.length - boundary.length);
-    // The prefixes ascend and name no site, so a later boundary gives a later key on every peer.
-    int[] key = concatenate(findPrefixAfter(nodeKey, nodeBoundary, boundaryEnd), suffix);
-    if (right != null && !isOrdered(key, right)) {
-      key = concatenate(findSharedPrefix(nodeKey, right), suffix);
-      key = isOrdered(key, right) ? key : concatenate(createPrefixBefore(right), suffix);
-    }
-    return isOrdered(nodeKey, key) ? key : createShortestKey(nodeKey, right, offset);
-  }
-
-  /** Returns a new key that extends the first {@code length} ints of {@code key}. */
-  int[] createNestedKey(int[] key, int length, int counter) {
-    return OrderKeys.appendSegment(key, length, 0, siteIndex, OrderKeys.OFFSET_STEP * counter);
-  }
-
   /** Returns the id that the last segment of {@code key} spent. */
   static long getId(int[] key) {
     return PackedIds.pack(
         OrderKeys.getSiteIndex(key), Math.abs(OrderKeys.getOffset(key)) / OrderKeys.OFFSET_STEP);
   }
 
-  /**
-   * Returns the prefix for siblings directly after {@code nodeKey}. A node that still stands where
-   * its split put it has its boundary before {@code boundaryEnd}, and shares its own prefix, so
-   * chains stay flat.
-   */
-  private static int[] findPrefixAfter(
-      int[] nodeKey, int @Nullable [] nodeBoundary, int boundaryEnd) {
-    int length = nodeBoundary == null ? 0 : boundaryEnd - nodeBoundary.length;
-    boolean isUnmoved =
-        length > OrderKeys.SEGMENT_LENGTH
-            && (endsPrefix(nodeKey, length, SIBLING_DIGIT)
-                || endsPrefix(nodeKey, length, LAST_SIBLING_DIGIT))
-            && Arrays.equals(Arrays.copyOfRange(nodeKey, length, boundaryEnd), nodeBoundary);
-    return isUnmoved ? Arrays.copyOf(nodeKey, length) : createPrefix(nodeKey, SIBLING_DIGIT);
-  }
-
-  /**
-   * Returns the result of {@link #createPrefixBefore} that {@code right} has, or else a new one.
-   */
-  private static int[] findSharedPrefix(int[] nodeKey, int[] right) {
-    int length = OrderKeys.getCommonLength(nodeKey, right);
-    do {
-      length += OrderKeys.SEGMENT_LENGTH;
-    } while (length < right.length && !endsPrefix(right, length, LAST_SIBLING_DIGIT));
-    return length < right.length ? Arrays.copyOf(right, length) : createPrefixBefore(right);
-  }
-
-  /** Returns the prefix for siblings directly before {@code right}. */
-  private static int[] createPrefixBefore(int[] right) {
-    return createPrefix(OrderKeys.addOffset(right, -1), LAST_SIBLING_DIGIT);
-  }
-
-  private static int[] createPrefix(int[] base, int digit) {
-    return OrderKeys.appendSegment(base, base.length, digit, SiteTable.INITIAL_SITE, 1);
-  }
-
-  /** Returns whether the first {@code length} ints are a prefix that ends with {@code digit}. */
-  private static boolean endsPrefix(int[] key, int length, int digit) {
-    int at = length - OrderKeys.SEGMENT_LENGTH;
-    return key[at] == digit && key[at + 1] == SiteTable.INITIAL_SITE;
-  }
-
-  private static int[] concatenate(int[] prefix, int[] suffix) {
-    int[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
-    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
-    return key;
-  }
-
   /** Returns whether {@link #createKey} never stays in the block of {@code left}. */
-  private static boolean isClosed(int[] left) {
+  static boolean isClosed(int[] left) {
     return OrderKeys.getOffset(left) % OrderKeys.OFFSET_STEP != 0;
   }
 
-  private int[] createShortestKey(int @Nullable [] left, int @Nullable [] right, int offset) {
+  int[] createShortestKey(int @Nullable [] left, int @Nullable [] right, int offset) {
     if (right == null) {
       return OrderKeys.appendSegment(
           NO_KEY, 0, left == null ? 0 : stepDigit(left[0], 1), siteIndex, offset);
@@ -236,7 +115,7 @@ public final class KeyFactory {
     return OrderKeys.appendSegment(key, length, key[length], siteIndex, offset);
   }
 
-  private boolean isOrdered(int @Nullable [] first, int @Nullable [] second) {
+  boolean isOrdered(int @Nullable [] first, int @Nullable [] second) {
     return first == null || second == null || OrderKeys.compare(first, second, sites) < 0;
   }
 

@@ -13,7 +13,7 @@ import java.util.Arrays;
  *
  * <p>The last offset of a key is twice the counter that its site spent on it, or the negation of
  * that, so no key is used twice. An odd offset names the position directly before the next even
- * one.
+ * one. The key of a node that was split off at a child has the odd offset after its counter's.
  */
 public final class OrderKeys {
   public static final int SEGMENT_LENGTH = 3;
