@@ -133,6 +133,10 @@ of 212 bytes, the 10th of 4.8 KB and the 200th of 100 KB. Random and cycling pos
 Two options were rejected on paper. Removing the boundary contradicts the proofs. Storing a node's left sibling in the inverse
 gives it a new key, whose order among the keys of nodes that are still deleted is arbitrary.
 
+A redo returns the half to its old position, so after a newer split the children could pass that split's node. Of 3,000 histories of
+splits and undos in any order, 74 changed the order of the paragraphs. Such a redo now does nothing. Testing that by the order of the
+boundaries left 15, because an undo moves children across boundaries. Testing it by the order of the siblings left none of 10,000.
+
 ## Keys before the result
 
 The page cannot predict an undo, so a key that followed Ctrl+Z at once acted on the old text: typing did not replace the

@@ -168,7 +168,7 @@ public final class EditBuilder {
   private void repeatSplit(Inverse.SplitChildren split) {
     Node half = edit.nodes.getNode(split.node());
     Runnable redo = () -> inserts.repeatSplit(half, () -> applyInverses(split.steps()));
-    if (!edit.captureInverses(redo).isEmpty()) {
+    if (inserts.canRepeatSplit(half, split.steps()) && !edit.captureInverses(redo).isEmpty()) {
       edit.inverses.add(new Inverse.JoinChildren(split.node()));
     }
   }

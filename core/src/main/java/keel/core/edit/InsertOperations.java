@@ -262,6 +262,36 @@ final class InsertOperations {
   }
 
   /**
+   * Returns false if a newer split lies between {@code half} and a child that {@code steps} would
+   * return to it. The child would pass that split's node, and so change the order.
+   */
+  boolean canRepeatSplit(Node half, List<Inverse> steps) {
+    long previousMember = findPreviousMember(half);
+    for (Inverse step : steps) {
+      if (step instanceof Inverse.RevertMove move) {
+        Node child = edit.nodes.getNode(move.node());
+        if (MoveOperations.isUnmovedSince(child, move)
+            && edit.nodes.getOwner(child.placement).id != previousMember) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the last visible sibling before {@code half} in its split family, or none. */
+  private long findPreviousMember(Node half) {
+    Node parent = edit.nodes.getOwner(half.placement);
+    int index = ChildLists.getRank(edit.nodes, parent, half.placement.key(), PackedIds.NONE);
+    while (--index >= 0) {
+      if (edit.nodes.getNode(parent.getChild(index)).childFamily == half.childFamily) {
+        return parent.getChild(index);
+      }
+    }
+    return PackedIds.NONE;
+  }
+
+  /**
    * Runs {@code revertJoin}, which returns its former children to {@code half}. A child that has
    * been put after one of them since follows it, so that the order stays the same.
    */

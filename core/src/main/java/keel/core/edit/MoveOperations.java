@@ -236,18 +236,20 @@ final class MoveOperations {
     return sibling;
   }
 
+  static boolean isUnmovedSince(Node node, Inverse.RevertMove move) {
+    // The undo of a split changes a key, but not the id that it has spent.
+    return node.state == NodeState.LIVE
+        && KeyFactory.getId(node.placement.key()) == KeyFactory.getId(move.key());
+  }
+
   /** Returns false if another engineer has moved the node since, or if it would form a cycle. */
   boolean revertMove(Node node, Inverse.RevertMove move) {
-    if (node.state != NodeState.LIVE) {
+    if (!isUnmovedSince(node, move)) {
       return false;
     }
-    int[] key = node.placement.key();
     Entry.Placement previous = UndoneSplits.resolvePlacement(nodes, move.previous());
-    // The undo of a split changes a key, but not the id that it has spent.
-    boolean isRevertible =
-        KeyFactory.getId(key) == KeyFactory.getId(move.key())
-            && !isAncestorOrSelf(node, nodes.getOwner(previous));
-    if (isRevertible && !Arrays.equals(key, previous.key())) {
+    boolean isRevertible = !isAncestorOrSelf(node, nodes.getOwner(previous));
+    if (isRevertible && !Arrays.equals(node.placement.key(), previous.key())) {
       returnNode(node, previous);
     }
     return isRevertible;

@@ -159,7 +159,7 @@ public final class ChildLists {
   }
 
   /** Only a malformed edit repeats a key. The id then decides, so that peers still agree. */
-  private static int getRank(NodeSource nodes, Node parent, int[] key, long id) {
+  public static int getRank(NodeSource nodes, Node parent, int[] key, long id) {
     int low = 0;
     int high = parent.getChildCount();
     // A new parent is filled in order, so its last child is probed first.

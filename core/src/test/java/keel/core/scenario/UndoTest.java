@@ -144,8 +144,10 @@ class UndoTest {
   void sectionSplitStaysIfItsUndoWouldMoveAChildBelowItself() {
     first.insertNode("C", 2, "c");
     Id undo = first.undoEdit(first.splitNode("C", "b", "N"));
-    first.splitNode("C", "c", "M");
+    Peer.synchronize(peers);
+    second.splitNode("C", "c", "M");
     Id redo = first.undoEdit(undo);
+    Peer.synchronize(peers);
     first.moveNode("M", "c", 0);
     assertThat(first.renderTree()).isEqualTo("P(C(a) N(b c(M)) D p'check the seal')");
     first.undoEdit(redo);
@@ -165,6 +167,38 @@ class UndoTest {
     assertThat(first.renderTree()).isEqualTo("P(C(a x) N(b y c z) D p'check the seal')");
     first.undoEdit(redo);
     assertThat(first.renderTree()).isEqualTo("P(C(a x b y c z) D p'check the seal')");
+  }
+
+  @Test
+  void redoneSectionSplitDoesNotPassANewerSplit() {
+    first.insertNode("C", 2, "c");
+    Id undo = first.undoEdit(first.splitNode("C", "b", "N"));
+    Peer.synchronize(peers);
+    second.insertNode("C", 3, "d");
+    second.splitNode("C", "c", "M");
+    Peer.synchronize(peers);
+    first.undoEdit(undo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) M(c d) D p'check the seal')");
+  }
+
+  @Test
+  void redoneSectionSplitDoesNotPassANewerSplitAmongReturnedChildren() {
+    first.insertNode("C", 2, "c");
+    Id outer = first.splitNode("C", "b", "O");
+    Id undo = first.undoEdit(first.splitNode("C", "a", "N"));
+    first.undoEdit(outer);
+    first.splitNode("C", "c", "M");
+    first.undoEdit(undo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a b) M(c) D p'check the seal')");
+  }
+
+  @Test
+  void redoneSectionSplitFollowsANewerSplitBeforeIt() {
+    first.insertNode("C", 2, "c");
+    Id undo = first.undoEdit(first.splitNode("C", "c", "N"));
+    first.splitNode("C", "b", "M");
+    first.undoEdit(undo);
+    assertThat(first.renderTree()).isEqualTo("P(C(a) M(b) N(c) D p'check the seal')");
   }
 
   @Test
