@@ -70,6 +70,14 @@ It needs `-XX:SweeperThreshold=90`. With the default heap, no such collection wa
 The 1.5 s after a heal are worse than the heal: their p99 was 106 and 111 ms, and 6.7 ms with the large young generation.
 That is the postponed full collection, which keeps the resident memory small (`jvm-memory.md`).
 
+A full collection could also fall into the heal. It waited only if 3 MB had been promoted since the last poll, and a peer reported a
+catch-up only once a second. Now the first batch of a backlog postpones it. Three alternating runs of three heals, with 16 peers on an idle machine:
+
+| | Slowest save, ms | Save p99, ms | Median of the nine heals, ms |
+| --- | --- | --- | --- |
+| Before | 92, 72, 24 | 17, 18, 15 | 600 |
+| After | 48, 21, 31 | 20, 15, 15 | 538 |
+
 ## At higher rates
 
 `benchmarks/scripts/steady.sh DIRECTORY 4`, twice. Two peers edit, and all four share four cores with the driver.

@@ -70,7 +70,7 @@ final class CollectionSchedule {
       return false;
     }
     // A pause during bulk work would add to its time, and find much of its data still live.
-    return remainingBulkPollCount == 0
+    return (remainingBulkPollCount == 0 && !isCatchingUp)
         || isBulkSustained
         || ++postponementCount
             > (isCatchingUp ? MAX_CATCH_UP_POSTPONEMENT_COUNT : MAX_POSTPONEMENT_COUNT);

@@ -366,6 +366,7 @@ public final class Peer implements AutoCloseable {
 
     @Override
     public void onBulkMerge() {
+      isCatchingUp = true; // A short catch-up can end before the next maintenance.
       EventStream stream = events;
       if (stream != null) {
         stream.suspendEvents();

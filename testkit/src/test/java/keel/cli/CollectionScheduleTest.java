@@ -56,7 +56,17 @@ class CollectionScheduleTest {
       usedBytes += HEADROOM_BYTES;
       assertThat(schedule.pollDue(usedBytes, isCatchingUp)).isFalse();
     }
+    isCatchingUp = false;
     assertThat(countPollsUntilDue(0)).isEqualTo(2);
+  }
+
+  @Test
+  void aCatchUpPostponesACollectionAlsoWithoutPromotion() {
+    schedule.pollDue(LIMIT_BYTES, false);
+    usedBytes = LIMIT_BYTES;
+    assertThat(countPollsUntilDue(0)).isEqualTo(NEVER);
+    isCatchingUp = true;
+    assertThat(countPollsUntilDue(1)).isEqualTo(MAX_CATCH_UP_POSTPONEMENT_COUNT + 1);
   }
 
   @Test
