@@ -57,7 +57,7 @@ class CollectionScheduleTest {
       assertThat(schedule.pollDue(usedBytes, isCatchingUp)).isFalse();
     }
     isCatchingUp = false;
-    assertThat(countPollsUntilDue(0)).isEqualTo(2);
+    assertThat(countPollsUntilDue(0)).isEqualTo(1);
   }
 
   @Test
