@@ -33,6 +33,7 @@ public final class EditBuilder {
   private final MoveOperations moves;
   private final JoinOperations joins;
   private final InsertOperations inserts;
+  private final SplitReverter splits;
   private final ValueOperations values;
   private final MarkOperations marks;
   private final TextOperations texts;
@@ -48,8 +49,8 @@ public final class EditBuilder {
     moves = new MoveOperations(edit, workspace.tree(), workspace.summary());
     joins = new JoinOperations(edit, moves);
     values = new ValueOperations(edit);
-    inserts =
-        new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins, values);
+    inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins);
+    splits = new SplitReverter(edit, moves, values);
     marks = new MarkOperations(edit, workspace.revisions());
     texts = new TextOperations(edit, workspace.revisions(), marks);
   }
@@ -153,7 +154,7 @@ public final class EditBuilder {
       case Inverse.RestoreNode _ -> moves.revertDelete(node);
       case Inverse.SeparateText _ -> joins.separateText(node);
       case Inverse.RevertMove move -> revertMove(node, move);
-      case Inverse.JoinChildren _ -> inserts.joinChildren(node);
+      case Inverse.JoinChildren _ -> splits.joinChildren(node);
       case Inverse.SplitChildren split -> repeatSplit(split);
       case Inverse.JoinText join -> joins.rejoinText(node, join.family());
       case Inverse.RevertValue value ->
@@ -167,8 +168,8 @@ public final class EditBuilder {
   /** Its undo is that of a new split: the children and their keys may have changed by then. */
   private void repeatSplit(Inverse.SplitChildren split) {
     Node half = edit.nodes.getNode(split.node());
-    Runnable redo = () -> inserts.repeatSplit(half, () -> applyInverses(split.steps()));
-    if (inserts.canRepeatSplit(half, split.steps()) && !edit.captureInverses(redo).isEmpty()) {
+    Runnable redo = () -> splits.repeatSplit(half, () -> applyInverses(split.steps()));
+    if (splits.canRepeatSplit(half, split.steps()) && !edit.captureInverses(redo).isEmpty()) {
       edit.inverses.add(new Inverse.JoinChildren(split.node()));
     }
   }
