@@ -1,5 +1,8 @@
 package keel.core.edit;
 
+import static keel.core.state.OrderKeys.concatenate;
+import static keel.core.state.OrderKeys.createPrefix;
+
 import java.util.Arrays;
 import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
@@ -120,19 +123,9 @@ final class SplitKeyFactory {
     return createPrefix(OrderKeys.addOffset(right, -1), LAST_SIBLING_DIGIT);
   }
 
-  private static int[] createPrefix(int[] base, int digit) {
-    return OrderKeys.appendSegment(base, base.length, digit, SiteTable.INITIAL_SITE, 1);
-  }
-
   /** Returns whether the first {@code length} ints are a prefix that ends with {@code digit}. */
   private static boolean endsPrefix(int[] key, int length, int digit) {
     int at = length - OrderKeys.SEGMENT_LENGTH;
     return key[at] == digit && key[at + 1] == SiteTable.INITIAL_SITE;
-  }
-
-  private static int[] concatenate(int[] prefix, int[] suffix) {
-    int[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
-    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
-    return key;
   }
 }

@@ -118,16 +118,19 @@ public final class OrderKeys {
    */
   public static int[] mapBefore(int[] key, int[] boundary) {
     int common = getCommonLength(key, boundary);
-    int[] prefix =
-        appendSegment(
-            addOffset(boundary, -1),
-            boundary.length,
-            MAPPED_DIGIT - common,
-            SiteTable.INITIAL_SITE,
-            1);
-    int[] mapped = Arrays.copyOf(prefix, prefix.length + key.length - common);
-    System.arraycopy(key, common, mapped, prefix.length, key.length - common);
-    return mapped;
+    int[] prefix = createPrefix(addOffset(boundary, -1), MAPPED_DIGIT - common);
+    return concatenate(prefix, Arrays.copyOfRange(key, common, key.length));
+  }
+
+  /** Extends {@code base} by a segment that names no site, and so is equal on every peer. */
+  public static int[] createPrefix(int[] base, int digit) {
+    return appendSegment(base, base.length, digit, SiteTable.INITIAL_SITE, 1);
+  }
+
+  public static int[] concatenate(int[] prefix, int[] suffix) {
+    int[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
+    return key;
   }
 
   /** Returns whether {@code other} starts with all ints of {@code key} before its last offset. */

@@ -158,7 +158,10 @@ public final class ChildLists {
     target.setChildren(ids, keys);
   }
 
-  /** Only a malformed edit repeats a key. The id then decides, so that peers still agree. */
+  /**
+   * Returns the number of children before {@code key}. Only a malformed edit repeats a key; {@code
+   * id} then decides, so that peers still agree.
+   */
   public static int getRank(NodeSource nodes, Node parent, int[] key, long id) {
     int low = 0;
     int high = parent.getChildCount();
