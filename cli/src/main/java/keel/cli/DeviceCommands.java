@@ -20,7 +20,7 @@ import java.util.concurrent.Callable;
 import keel.formats.JsonReader;
 import keel.peer.Manuals;
 import keel.peer.access.AdminKey;
-import keel.peer.api.DeviceResource;
+import keel.peer.api.admin.DeviceResource;
 import keel.peer.http.JsonFields;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

@@ -9,7 +9,7 @@ import keel.formats.ExportRequest;
 import keel.formats.ExportScope;
 import keel.formats.Formats;
 import keel.formats.Json;
-import keel.peer.api.RequestIds;
+import keel.peer.api.context.RequestIds;
 import keel.storage.DataDirectory;
 import keel.storage.StoredManual;
 import picocli.CommandLine.Command;

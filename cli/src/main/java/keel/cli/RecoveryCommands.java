@@ -13,7 +13,7 @@ import java.util.concurrent.Callable;
 import keel.core.ArchiveUnavailableException;
 import keel.core.InvalidOperationException;
 import keel.formats.Json;
-import keel.peer.api.RecoveryPages;
+import keel.peer.api.recovery.RecoveryPages;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
 import keel.storage.DataDirectory;

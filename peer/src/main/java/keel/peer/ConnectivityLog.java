@@ -3,7 +3,7 @@ package keel.peer;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import keel.peer.api.NetworkControl;
+import keel.peer.api.context.NetworkControl;
 import keel.replication.ReplicationStatus;
 
 /**

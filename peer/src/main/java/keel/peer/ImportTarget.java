@@ -9,7 +9,7 @@ import keel.core.NodeContent;
 import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.peer.api.RequestIds;
+import keel.peer.api.context.RequestIds;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,7 +20,7 @@ import keel.formats.Json;
 import keel.peer.access.AdminKey;
 import keel.peer.access.Device;
 import keel.peer.access.StoredAccess;
-import keel.peer.api.StatusJson;
+import keel.peer.api.admin.StatusJson;
 import keel.peer.link.Addresses;
 import keel.peer.link.Invitation;
 import keel.peer.sync.Synchronizer;

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import keel.peer.access.AccessControl;
 import keel.peer.access.AccessException;
 import keel.peer.access.DeviceNames;
-import keel.peer.api.NetworkControl;
+import keel.peer.api.context.NetworkControl;
 import keel.peer.discovery.MulticastDiscovery;
 import keel.peer.link.Addresses;
 import keel.peer.link.NettyTransport;

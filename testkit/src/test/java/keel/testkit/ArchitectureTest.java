@@ -3,6 +3,7 @@ package keel.testkit;
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
@@ -11,6 +12,7 @@ import com.tngtech.archunit.core.domain.AccessTarget;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +77,12 @@ class ArchitectureTest {
   }
 
   @Test
+  void apiPackagesDependInOneDirection() {
+    assertPackageOrder(
+        "keel.peer.api", "metrics", "events", "context", "admin", "read", "edit", "recovery", "");
+  }
+
+  @Test
   void coreAndReplicationUseNoFileOrSocket() {
     noClasses()
         .that()
@@ -118,6 +126,32 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(resideInAnyPackage("java.util.concurrent..").or(type(Thread.class)))
         .check(PRODUCT);
+  }
+
+  /**
+   * Asserts that every class under {@code root} is in one of {@code subpackages}, and that no
+   * subpackage depends on a later one. The empty name stands for {@code root} itself.
+   */
+  private static void assertPackageOrder(String root, String... subpackages) {
+    String[] packages =
+        Arrays.stream(subpackages)
+            .map(name -> name.isEmpty() ? root : root + "." + name)
+            .toArray(String[]::new);
+    classes()
+        .that()
+        .resideInAPackage(root + "..")
+        .should()
+        .resideInAnyPackage(packages)
+        .check(PRODUCT);
+    for (int index = 0; index < packages.length - 1; index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages[index])
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage(Arrays.copyOfRange(packages, index + 1, packages.length)))
+          .check(PRODUCT);
+    }
   }
 
   /** Matches a field or method whose full name, with parameter types, matches any pattern. */

@@ -16,7 +16,7 @@ import keel.core.InvalidOperationException;
 import keel.core.document.Document;
 import keel.core.document.LocalSite;
 import keel.core.document.PendingEdit;
-import keel.peer.api.EditRequest;
+import keel.peer.api.edit.EditRequest;
 import keel.testkit.workload.EditGenerator;
 import keel.testkit.workload.ExportedNode;
 import keel.testkit.workload.ManualGenerator;

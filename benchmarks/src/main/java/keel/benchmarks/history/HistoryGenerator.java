@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
-import keel.peer.api.EditRequest;
+import keel.peer.api.edit.EditRequest;
 import keel.storage.DataDirectory;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;

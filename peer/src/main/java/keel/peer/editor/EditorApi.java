@@ -4,7 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
-import keel.peer.api.ApiContext;
+import keel.peer.api.context.ApiContext;
 import keel.peer.http.Router;
 
 /** The routes of the browser editor. */

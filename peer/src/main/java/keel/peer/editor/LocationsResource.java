@@ -5,7 +5,7 @@ import java.util.List;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.JsonReader;
-import keel.peer.api.ApiContext;
+import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import org.jspecify.annotations.Nullable;

@@ -14,7 +14,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.CachingView;
 import keel.formats.NodeJson;
-import keel.peer.api.ApiContext;
+import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.JsonFields;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.Document;
-import keel.peer.api.ApiContext;
+import keel.peer.api.context.ApiContext;
 import keel.peer.editor.OfflinePeriods.Period;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.formats.JsonReader;
-import keel.peer.api.ApiContext;
-import keel.peer.api.NetworkControl;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.NetworkControl;
 import keel.peer.http.Exchange;
 
 /**

@@ -6,9 +6,9 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.JsonReader;
-import keel.peer.api.ApiContext;
-import keel.peer.api.ConflictJson;
-import keel.peer.api.RequestIds;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.RequestIds;
+import keel.peer.api.read.ConflictJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 

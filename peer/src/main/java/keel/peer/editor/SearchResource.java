@@ -10,7 +10,7 @@ import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.search.SearchText;
-import keel.peer.api.ApiContext;
+import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;

@@ -15,6 +15,7 @@ import keel.core.InvalidOperationException;
 import keel.core.MemoryNodeStore;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
+import keel.peer.api.edit.EditRequest;
 import keel.peer.http.HttpException;
 import keel.testkit.fuzz.Fuzzer;
 import keel.testkit.fuzz.SampleHistory;

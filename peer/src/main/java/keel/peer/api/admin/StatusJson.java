@@ -1,0 +1,101 @@
+package keel.peer.api.admin;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import keel.core.DocumentView;
+import keel.formats.Json;
+import keel.replication.ReplicationStatus;
+import keel.storage.Manifest;
+import keel.storage.RepairStatus;
+import keel.storage.StorageSizes;
+
+/** The fields of a status, which a running and a stopped peer share. */
+public final class StatusJson {
+  private StatusJson() {}
+
+  /** Writes the fields that describe the manual; {@code treeHash} is null unless included. */
+  public static void writeManual(
+      JsonGenerator json,
+      Manifest manifest,
+      DocumentView document,
+      boolean hasMemoryArea,
+      boolean hasHistory,
+      boolean includesTreeHash)
+      throws IOException {
+    json.writeStringField("version", formatVersion(document));
+    Json.writeNullableField(
+        json,
+        "treeHash",
+        includesTreeHash ? HexFormat.of().toHexDigits(document.getTreeHash()) : null);
+    json.writeNumberField("nodeCount", document.getNodeCount());
+    json.writeStringField("manualId", manifest.manualId().toString());
+    json.writeNumberField("deviceId", manifest.deviceId());
+    json.writeBooleanField("hasMemoryArea", hasMemoryArea);
+    json.writeBooleanField("hasHistory", hasHistory);
+  }
+
+  /** Writes the field {@code sizes}. */
+  public static void writeSizes(JsonGenerator json, StorageSizes sizes) throws IOException {
+    json.writeObjectFieldStart("sizes");
+    json.writeNumberField("liveBytes", sizes.liveBytes());
+    json.writeNumberField("memoryAreaBytes", sizes.memoryAreaBytes());
+    json.writeNumberField("logBytes", sizes.logBytes());
+    json.writeNumberField("editArchiveBytes", sizes.editArchiveBytes());
+    json.writeNumberField("replyBytes", sizes.replyBytes());
+    json.writeEndObject();
+  }
+
+  static void writeRepair(JsonGenerator json, RepairStatus status) throws IOException {
+    json.writeArrayFieldStart("repairs");
+    for (String note : status.notes()) {
+      json.writeString(note);
+    }
+    json.writeEndArray();
+    json.writeNumberField("waitingSalvagedEditCount", status.waitingEditCount());
+  }
+
+  static void writeReplication(JsonGenerator json, ReplicationStatus status) throws IOException {
+    json.writeNumberField("connectedPeerCount", status.connectedPeerCount());
+    json.writeBooleanField("online", status.isOnline());
+    json.writeBooleanField("catchingUp", status.isCatchingUp());
+    json.writeNumberField("pendingEditCount", status.pendingEditCount());
+    json.writeNumberField("unsentEditCount", status.unsentEditCount());
+    json.writeNumberField("sentBytes", status.sentByteCount());
+    json.writeNumberField("receivedBytes", status.receivedByteCount());
+    Json.writeNullableField(json, "divergence", status.divergence());
+    ReplicationStatus.Transfer transfer = status.transfer();
+    if (transfer == null) {
+      json.writeNullField("transfer");
+      return;
+    }
+    json.writeObjectFieldStart("transfer");
+    json.writeStringField("source", transfer.source().toString());
+    json.writeStringField("part", transfer.isMemoryArea() ? "memoryArea" : "live");
+    json.writeNumberField("receivedBytes", transfer.receivedByteCount());
+    json.writeNumberField("totalBytes", transfer.totalByteCount());
+    json.writeEndObject();
+  }
+
+  /** Writes the field {@code members}. */
+  public static void writeMembers(JsonGenerator json, List<ReplicationStatus.Member> members)
+      throws IOException {
+    json.writeArrayFieldStart("members");
+    for (ReplicationStatus.Member member : members) {
+      json.writeStartObject();
+      json.writeNumberField("deviceId", member.deviceId());
+      json.writeStringField("address", member.address().toString());
+      json.writeBooleanField("connected", member.isConnected());
+      json.writeNumberField("lastSeenMillis", member.lastSeenMillis());
+      json.writeNumberField("missingIdCount", member.missingIdCount());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** Returns the digest of the set of edits that {@code document} holds. */
+  public static String formatVersion(DocumentView document) {
+    return HexFormat.of().toHexDigits(document.getVersion().getDigest());
+  }
+}

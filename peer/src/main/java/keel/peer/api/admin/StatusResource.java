@@ -1,0 +1,87 @@
+package keel.peer.api.admin;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import keel.core.document.Document;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.metrics.ProcessUsage;
+import keel.peer.http.Exchange;
+import keel.peer.http.Handler;
+import keel.replication.ReplicationStatus;
+import keel.storage.Replica;
+import keel.storage.StorageSizes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code GET /status}. Clients poll it, so it never waits for the disk: the sizes of the tiers are
+ * those of the latest measurement, and a request starts the next one. {@code ?detail=true} adds the
+ * members and waits for current sizes. Owned by the event loop.
+ */
+public final class StatusResource implements Handler {
+  private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int SLICE_NODE_COUNT = 80;
+
+  private final ApiContext context;
+  private @Nullable StorageSizes sizes;
+  private CompletableFuture<Void> measurement;
+  private long measurementNanos;
+
+  public StatusResource(ApiContext context) {
+    this.context = context;
+    measurement = measureSizes();
+  }
+
+  @Override
+  public void handleRequest(Exchange exchange) {
+    Document document = context.replica().getDocument();
+    if (document.getDeferredNodeCount() > 0
+        && context.network().getStatus().pendingEditCount() == 0) {
+      // The tree hash needs the deferred edits. Other requests are served between the slices.
+      document.applyDeferredEdits(SLICE_NODE_COUNT);
+      var _ =
+          exchange.getEventLoop().schedule(() -> exchange.runStep(this), 0, TimeUnit.MILLISECONDS);
+      return;
+    }
+    boolean hasDetail = "true".equals(exchange.getQueryParameter("detail"));
+    boolean hasProcess = "true".equals(exchange.getQueryParameter("process"));
+    if (hasDetail) {
+      exchange.sendJsonWhenDone(measureSizes(), _ -> json -> writeStatus(json, true, hasProcess));
+      return;
+    }
+    if (measurement.isDone() && System.nanoTime() - measurementNanos > MEASUREMENT_INTERVAL_NANOS) {
+      measurement = measureSizes();
+    }
+    exchange.sendJson(json -> writeStatus(json, false, hasProcess));
+  }
+
+  private void writeStatus(JsonGenerator json, boolean hasMembers, boolean hasProcess)
+      throws IOException {
+    Replica replica = context.replica();
+    ReplicationStatus status = context.network().getStatus();
+    StatusJson.writeManual(
+        json,
+        replica.getManifest(),
+        replica.getDocument(),
+        replica.hasMemoryArea(),
+        replica.hasHistory(),
+        status.pendingEditCount() == 0 || replica.getDocument().getDeferredNodeCount() == 0);
+    StatusJson.writeRepair(json, replica.getRepairStatus());
+    StatusJson.writeReplication(json, status);
+    if (sizes != null) {
+      StatusJson.writeSizes(json, sizes);
+    }
+    if (hasProcess) {
+      ProcessUsage.writeUsage(json);
+    }
+    if (hasMembers) {
+      StatusJson.writeMembers(json, context.network().listMembers());
+    }
+  }
+
+  private CompletableFuture<Void> measureSizes() {
+    measurementNanos = System.nanoTime();
+    return context.replica().measureSizes().thenAccept(measured -> sizes = measured);
+  }
+}

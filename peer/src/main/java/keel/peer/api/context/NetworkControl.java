@@ -1,0 +1,39 @@
+package keel.peer.api.context;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keel.peer.access.AccessControl;
+import keel.peer.access.AccessException;
+import keel.replication.ReplicationStatus;
+
+/** What the resources need from the peer's network side. Called on the event loop. */
+public interface NetworkControl {
+  /** Observes the network side, on the event loop. */
+  interface Listener {
+    /** Another peer has called {@link #broadcastEphemeral}. */
+    default void onEphemeral(byte[] payload) {}
+
+    /** The peer was switched to offline. */
+    default void onOffline() {}
+
+    /** Called about once a second. */
+    default void onMaintenance() {}
+  }
+
+  void addListener(Listener listener);
+
+  /** Sends {@code payload} to the reachable peers, without order, storage or retry. */
+  void broadcastEphemeral(byte[] payload);
+
+  ReplicationStatus getStatus();
+
+  List<ReplicationStatus.Member> listMembers();
+
+  /** While offline, the peer closes and refuses links. */
+  void setOnline(boolean isOnline);
+
+  AccessControl getAccessControl();
+
+  /** Yields the encoded invitation, with this peer's addresses first. */
+  CompletableFuture<String> createInvitation() throws AccessException;
+}

@@ -1,0 +1,34 @@
+package keel.peer.api.context;
+
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.formats.JsonReader;
+
+/** Parses the ids of requests. They are opaque to clients, so a malformed one is unknown. */
+public final class RequestIds {
+  private RequestIds() {}
+
+  public static Id parseNodeId(String text, Id rootId) {
+    Id id = text.equals("root") ? rootId : Id.parse(text);
+    if (id == null) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.UNKNOWN_NODE,
+          "no node has the id " + JsonReader.quoteValue(text));
+    }
+    return id;
+  }
+
+  public static Id parseEditId(String text) {
+    Id id = Id.parse(text);
+    if (id == null) {
+      throw createUnknownEdit(text);
+    }
+    return id;
+  }
+
+  public static InvalidOperationException createUnknownEdit(String text) {
+    return new InvalidOperationException(
+        InvalidOperationException.Code.UNKNOWN_EDIT,
+        "this peer does not show the edit " + JsonReader.quoteValue(text));
+  }
+}

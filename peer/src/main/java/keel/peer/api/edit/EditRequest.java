@@ -1,0 +1,64 @@
+package keel.peer.api.edit;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.formats.JsonReader;
+import keel.peer.http.HttpException;
+
+/** The body of {@code POST /edits}. */
+public record EditRequest(String author, List<Operation> operations) {
+  static final int MAX_OPERATION_COUNT = 100_000;
+  static final int MAX_AUTHOR_LENGTH = 200;
+
+  /** Bounds the heap that a parsed request takes, whatever its shape. */
+  static final int MAX_JSON_VALUE_COUNT = 1_000_000;
+
+  /** Parses {@code body} on any thread; {@code rootId} replaces the alias {@code root}. */
+  public static EditRequest parse(InputStream body, Id rootId) throws IOException {
+    try (JsonReader reader = new JsonReader(body, MAX_JSON_VALUE_COUNT)) {
+      reader.nextDocument();
+      reader.expectObject();
+      String author = "";
+      List<Operation> operations = null;
+      for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+        switch (name) {
+          case "author" -> author = readAuthor(reader);
+          case "operations" -> operations = readOperations(reader, rootId);
+          default -> throw reader.createUnknownFieldError("author, operations");
+        }
+      }
+      EditRequest request = new EditRequest(author, reader.requireField("operations", operations));
+      reader.expectEnd();
+      return request;
+    }
+  }
+
+  public static String readAuthor(JsonReader reader) throws IOException {
+    String author = reader.readOptionalString();
+    if (author.length() > MAX_AUTHOR_LENGTH) {
+      throw reader.createError(
+          "has length " + author.length() + ", expected at most " + MAX_AUTHOR_LENGTH);
+    }
+    return author;
+  }
+
+  private static List<Operation> readOperations(JsonReader reader, Id rootId) throws IOException {
+    reader.expectArray();
+    List<Operation> operations = new ArrayList<>();
+    while (reader.nextElement()) {
+      if (operations.size() == MAX_OPERATION_COUNT) {
+        throw HttpException.createTooLarge(
+            "the edit exceeds the limit of " + MAX_OPERATION_COUNT + " operations");
+      }
+      operations.add(OperationParser.parseOperation(reader, rootId));
+    }
+    if (operations.isEmpty()) {
+      throw reader.createError("is empty, expected at least one operation");
+    }
+    return operations;
+  }
+}

@@ -1,0 +1,72 @@
+package keel.peer.api.edit;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import keel.core.Id;
+import keel.formats.NodeJson;
+import keel.peer.api.context.ApiContext;
+import keel.peer.http.Exchange;
+import keel.peer.http.Handler;
+import keel.peer.http.HttpException;
+import keel.storage.EditReceipt;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /edits}: applies an edit, and replies once it is durable. */
+public final class EditSubmissionResource implements Handler {
+  static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
+
+  /** A larger body is parsed on a worker, so that it does not delay other clients' saves. */
+  private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
+
+  private final ApiContext context;
+
+  public EditSubmissionResource(ApiContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void handleRequest(Exchange exchange) throws IOException {
+    String key = getIdempotencyKey(exchange);
+    Id rootId = context.replica().getDocument().getRootId();
+    if (exchange.getBodySize() <= MAX_INLINE_BODY_BYTES) {
+      submitEdit(exchange, EditRequest.parse(exchange.openBody(), rootId), key);
+      return;
+    }
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          EditRequest request = EditRequest.parse(exchange.openBody(), rootId);
+          exchange.runStepOn(exchange.getEventLoop(), _ -> submitEdit(exchange, request, key));
+        });
+  }
+
+  static @Nullable String getIdempotencyKey(Exchange exchange) {
+    String key = exchange.getHeader("idempotency-key");
+    if (key != null && (key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
+      throw HttpException.createBadRequest(
+          "Idempotency-Key has length %d, expected 1 to %d"
+              .formatted(key.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
+    }
+    return key;
+  }
+
+  public void submitEdit(Exchange exchange, EditRequest request, @Nullable String key) {
+    exchange.sendJsonWhenDone(
+        saveEdit(request, key),
+        receipt ->
+            json -> {
+              json.writeStringField("edit", receipt.edit().toString());
+              NodeJson.writeIds(json, "created", receipt.created());
+            });
+  }
+
+  CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String key) {
+    long startNanos = System.nanoTime();
+    return context
+        .replica()
+        .submitEdit(request.author(), request.operations(), key)
+        .whenComplete(
+            (_, error) ->
+                context.editMetrics().recordSave(System.nanoTime() - startNanos, error == null));
+  }
+}

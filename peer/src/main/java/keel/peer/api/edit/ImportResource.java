@@ -1,0 +1,68 @@
+package keel.peer.api.edit;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.formats.ImportException;
+import keel.formats.JsonReader;
+import keel.formats.StagedImport;
+import keel.peer.ImportTarget;
+import keel.peer.api.context.ApiContext;
+import keel.peer.http.Exchange;
+import keel.peer.http.Handler;
+import keel.peer.http.HttpException;
+
+/** {@code POST /import}: inserts the subtrees of a {@link StagedImport} as one edit. */
+public final class ImportResource implements Handler {
+  private final ApiContext context;
+  private final Path dataDirectory;
+
+  public ImportResource(ApiContext context, Path dataDirectory) {
+    this.context = context;
+    this.dataDirectory = dataDirectory;
+  }
+
+  @Override
+  public void handleRequest(Exchange exchange) {
+    String fileName = exchange.getQueryParameter("file");
+    if (fileName == null || !StagedImport.FILE_NAME.matcher(fileName).matches()) {
+      throw HttpException.createBadRequest(
+          "file is "
+              + JsonReader.quoteValue(String.valueOf(fileName))
+              + ", expected import-NUMBER.jsonl");
+    }
+    String parent = exchange.getQueryParameter("parent");
+    ImportTarget target =
+        new ImportTarget(parent == null ? "root" : parent, exchange.getQueryParameter("after"));
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          List<NodeContent> subtrees = readSubtrees(fileName);
+          exchange.runStepOn(exchange.getEventLoop(), _ -> submitEdit(exchange, target, subtrees));
+        });
+  }
+
+  private List<NodeContent> readSubtrees(String fileName) throws IOException {
+    try {
+      return StagedImport.readSubtrees(dataDirectory.resolve(fileName));
+    } catch (NoSuchFileException e) {
+      throw HttpException.createBadRequest("the data directory has no file " + fileName);
+    } catch (ImportException e) {
+      throw HttpException.createBadRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void submitEdit(Exchange exchange, ImportTarget target, List<NodeContent> subtrees) {
+    List<Operation> operations = target.createOperations(context.replica().getDocument(), subtrees);
+    exchange.sendJsonWhenDone(
+        context.replica().submitEdit("", operations, null),
+        receipt ->
+            json -> {
+              json.writeStringField("edit", receipt.edit().toString());
+              json.writeNumberField("createdCount", receipt.created().size());
+            });
+  }
+}

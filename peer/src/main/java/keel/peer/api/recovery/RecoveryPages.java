@@ -1,0 +1,193 @@
+package keel.peer.api.recovery;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.core.document.DocumentSnapshot;
+import keel.core.history.DeletedSubtree;
+import keel.core.history.DeletedSubtree.SortKey;
+import keel.core.history.NodeHistory;
+import keel.core.history.NodeVersion;
+import keel.core.search.SearchText;
+import keel.formats.Json;
+import keel.formats.JsonReader;
+import keel.peer.api.context.PagedResource;
+import keel.peer.api.context.RequestIds;
+import keel.peer.http.HttpException;
+import keel.storage.StoredEdits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of the memory area and of a node's history, which a running and a stopped peer share.
+ * Its methods read the disk, and are used by one worker.
+ *
+ * @param edits holds the stored edits of {@code snapshot}
+ */
+public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
+  public static final int MAX_PAGE_SIZE = PagedResource.MAX_PAGE_SIZE;
+  private static final int EXCERPT_LENGTH = 200;
+
+  /** Writes the fields of a page of deleted subtrees; an empty {@code query} selects all. */
+  public void writeMemoryPage(JsonGenerator json, String query, String cursor, int limit)
+      throws IOException {
+    SortKey start = cursor.isEmpty() ? null : parseSortKey(cursor);
+    List<DeletedSubtree> found = snapshot.getMemoryArea().searchSubtrees(query, start, limit + 1);
+    List<DeletedSubtree> page = found.subList(0, Math.min(limit, found.size()));
+    Map<Id, Edit> deletions = edits.findEdits(page.stream().map(DeletedSubtree::deletion).toList());
+    json.writeArrayFieldStart("items");
+    for (DeletedSubtree subtree : page) {
+      writeSubtree(json, subtree, deletions.get(subtree.deletion()), query);
+    }
+    json.writeEndArray();
+    SortKey last = found.size() > limit ? page.getLast().key() : null;
+    Json.writeNullableField(
+        json, "next", last == null ? null : last.node() + "." + last.timeMillis());
+  }
+
+  /** Writes the fields of a page of versions; a cursor is the edit of the last item sent. */
+  public void writeHistoryPage(JsonGenerator json, String node, String cursor, int limit)
+      throws IOException {
+    NodeHistory history = snapshot.startHistory(RequestIds.parseNodeId(node, snapshot.getRootId()));
+    Id end = Id.parse(cursor);
+    ArrayDeque<NodeVersion> versions = new ArrayDeque<>();
+    boolean[] hasEnded = {false};
+    replayVersions(
+        history,
+        version -> {
+          hasEnded[0] |= version.edit().equals(end);
+          if (!hasEnded[0]) {
+            versions.addFirst(version);
+            if (versions.size() > limit + 1) {
+              versions.removeLast();
+            }
+          }
+        });
+    if (!cursor.isEmpty() && !hasEnded[0]) {
+      throw createBadCursor(cursor);
+    }
+    json.writeBooleanField("complete", hasEnded[0] || !versions.isEmpty());
+    boolean hasMore = versions.size() > limit;
+    if (hasMore) {
+      versions.removeLast();
+    }
+    json.writeArrayFieldStart("items");
+    for (NodeVersion version : versions) {
+      writeVersion(json, version, history.findParent(version));
+    }
+    json.writeEndArray();
+    Json.writeNullableField(json, "next", hasMore ? versions.getLast().edit() : null);
+  }
+
+  /** Reports the versions from the oldest on; none if the node's creation is not stored yet. */
+  void replayVersions(NodeHistory history, Consumer<NodeVersion> consumer) {
+    edits.forEachEditOfNodes(
+        history.listSourceNodes(),
+        edit -> {
+          NodeVersion version = history.applyEdit(edit);
+          if (version != null) {
+            consumer.accept(version);
+          }
+        });
+  }
+
+  private static void writeSubtree(
+      JsonGenerator json, DeletedSubtree subtree, @Nullable Edit deletion, String query)
+      throws IOException {
+    NodeView root = subtree.root();
+    json.writeStartObject();
+    json.writeStringField("node", root.id().toString());
+    Json.writeNullableField(json, "parent", root.parent());
+    json.writeStringField("type", root.type());
+    json.writeStringField("label", root.label());
+    json.writeStringField("text", cutExcerpt(root.text(), 0));
+    json.writeNumberField("nodeCount", subtree.nodeCount());
+    writeStrings(json, "path", subtree.path());
+    if (deletion == null) {
+      json.writeNullField("edit");
+      json.writeNullField("author");
+      json.writeNullField("timeMillis");
+    } else {
+      writeEdit(json, deletion.getId(), deletion.getAuthor(), deletion.wallClockMillis());
+    }
+    NodeView match = subtree.match();
+    if (match != null) {
+      int index =
+          SearchText.parseTerms(query).stream()
+              .mapToInt(term -> SearchText.findTerm(match.text(), term, 0))
+              .filter(start -> start >= 0)
+              .min()
+              .orElse(0);
+      json.writeObjectFieldStart("match");
+      json.writeStringField("node", match.id().toString());
+      json.writeStringField("label", match.label());
+      json.writeStringField("text", cutExcerpt(match.text(), index - EXCERPT_LENGTH / 4));
+      json.writeEndObject();
+    }
+    json.writeEndObject();
+  }
+
+  private void writeVersion(JsonGenerator json, NodeVersion version, @Nullable Id parent)
+      throws IOException {
+    json.writeStartObject();
+    writeEdit(json, version.edit(), version.author(), version.wallClockMillis());
+    writeStrings(json, "changes", version.changes().stream().map(Json::getPublicName).toList());
+    json.writeStringField("label", version.label());
+    json.writeStringField("text", version.text());
+    json.writeObjectFieldStart("attributes");
+    for (Map.Entry<String, String> attribute : version.attributes().entrySet()) {
+      json.writeStringField(attribute.getKey(), attribute.getValue());
+    }
+    json.writeEndObject();
+    Json.writeNullableField(json, "parent", parent);
+    Json.writeNullableField(
+        json, "parentLabel", parent == null ? null : snapshot.getNode(parent).label());
+    json.writeBooleanField("deleted", version.isDeleted());
+    json.writeEndObject();
+  }
+
+  private static void writeEdit(JsonGenerator json, Id edit, String author, long timeMillis)
+      throws IOException {
+    json.writeStringField("edit", edit.toString());
+    json.writeStringField("author", author);
+    json.writeNumberField("timeMillis", timeMillis);
+  }
+
+  private static void writeStrings(JsonGenerator json, String name, List<String> values)
+      throws IOException {
+    json.writeFieldName(name);
+    json.writeArray(values.toArray(String[]::new), 0, values.size());
+  }
+
+  /** Returns whole characters from about {@code offset} on. */
+  private static String cutExcerpt(String text, int offset) {
+    int start = Math.clamp(offset, 0, text.length());
+    int end = Math.min(text.length(), start + EXCERPT_LENGTH);
+    return text.substring(alignOffset(text, start), alignOffset(text, end));
+  }
+
+  private static int alignOffset(String text, int offset) {
+    return offset < text.length() && Character.isLowSurrogate(text.charAt(offset))
+        ? offset - 1
+        : offset;
+  }
+
+  private static SortKey parseSortKey(String cursor) {
+    PagedResource.Cursor parsed = PagedResource.Cursor.parse(cursor);
+    try {
+      return new SortKey(Long.parseLong(parsed.suffix()), parsed.node());
+    } catch (NumberFormatException e) {
+      throw createBadCursor(cursor);
+    }
+  }
+
+  private static HttpException createBadCursor(String cursor) {
+    return HttpException.createBadRequest(
+        "cursor is " + JsonReader.quoteValue(cursor) + ", expected the \"next\" of a reply");
+  }
+}

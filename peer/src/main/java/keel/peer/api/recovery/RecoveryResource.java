@@ -1,0 +1,156 @@
+package keel.peer.api.recovery;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.document.Document;
+import keel.core.history.NodeHistory;
+import keel.core.history.NodeVersion;
+import keel.core.history.Reversion.Field;
+import keel.formats.Json;
+import keel.formats.JsonReader;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.PagedResource;
+import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.EditRequest;
+import keel.peer.api.edit.EditSubmissionResource;
+import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
+
+/**
+ * {@code GET /memory}, {@code GET /nodes/{id}/history} and {@code POST /nodes/{id}/revert}. Each
+ * takes a snapshot on the event loop, and reads the archives on a worker.
+ */
+public final class RecoveryResource {
+  private record RevertRequest(Id edit, String author, Set<Field> fields) {}
+
+  private final ApiContext context;
+
+  public RecoveryResource(ApiContext context) {
+    this.context = context;
+  }
+
+  public void listMemoryArea(Exchange exchange) {
+    String query = getParameter(exchange, "q");
+    String cursor = getParameter(exchange, "cursor");
+    int limit = PagedResource.getPageSize(exchange);
+    RecoveryPages pages = createPages();
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> exchange.sendJson(json -> pages.writeMemoryPage(json, query, cursor, limit)));
+  }
+
+  public void listVersions(Exchange exchange) {
+    String node = exchange.getPathParameter();
+    String cursor = getParameter(exchange, "cursor");
+    int limit = PagedResource.getPageSize(exchange);
+    RecoveryPages pages = createPages();
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> exchange.sendJson(json -> pages.writeHistoryPage(json, node, cursor, limit)));
+  }
+
+  public void revertNode(Exchange exchange) throws IOException {
+    RevertRequest request = parseRequest(exchange);
+    Document document = context.replica().getDocument();
+    Id node = RequestIds.parseNodeId(exchange.getPathParameter(), document.getRootId());
+    String revision = document.getRevision(node);
+    RecoveryPages pages = createPages();
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          EditRequest edit =
+              new EditRequest(request.author(), planOperations(pages, node, revision, request));
+          exchange.runStepOn(
+              exchange.getEventLoop(),
+              _ -> new EditSubmissionResource(context).submitEdit(exchange, edit, null));
+        });
+  }
+
+  private static List<Operation> planOperations(
+      RecoveryPages pages, Id node, String revision, RevertRequest request) {
+    NodeHistory history = pages.snapshot().startHistory(node);
+    List<NodeVersion> matches = new ArrayList<>();
+    boolean[] isComplete = {false};
+    pages.replayVersions(
+        history,
+        version -> {
+          isComplete[0] = true;
+          if (version.edit().equals(request.edit())) {
+            matches.add(version);
+          }
+        });
+    if (!isComplete[0]) {
+      throw new HttpException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "history_unavailable",
+          "this peer has not fetched the old edits of node " + node + "; retry later");
+    }
+    if (matches.isEmpty()) {
+      throw new HttpException(
+          HttpResponseStatus.NOT_FOUND,
+          "unknown_edit",
+          "the history of node " + node + " has no edit " + request.edit());
+    }
+    List<Operation> operations =
+        history.createReversion(matches.getFirst()).planOperations(request.fields(), revision);
+    if (operations.isEmpty()) {
+      throw new HttpException(
+          HttpResponseStatus.CONFLICT,
+          "unchanged",
+          "node " + node + " already has the values that it had after edit " + request.edit());
+    }
+    return operations;
+  }
+
+  private static RevertRequest parseRequest(Exchange exchange) throws IOException {
+    try (JsonReader reader = new JsonReader(exchange.openBody(), 100)) {
+      reader.nextDocument();
+      reader.expectObject();
+      Id edit = null;
+      String author = "";
+      Set<Field> fields = EnumSet.of(Field.LABEL, Field.TEXT, Field.ATTRIBUTES);
+      for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+        switch (name) {
+          case "edit" -> edit = RequestIds.parseEditId(reader.readString());
+          case "author" -> author = EditRequest.readAuthor(reader);
+          case "fields" -> fields = readFields(reader);
+          default -> throw reader.createUnknownFieldError("edit, author, fields");
+        }
+      }
+      RevertRequest request = new RevertRequest(reader.requireField("edit", edit), author, fields);
+      reader.expectEnd();
+      return request;
+    }
+  }
+
+  private static Set<Field> readFields(JsonReader reader) throws IOException {
+    List<String> names = EnumSet.allOf(Field.class).stream().map(Json::getPublicName).toList();
+    Set<Field> fields = EnumSet.noneOf(Field.class);
+    reader.expectArray();
+    while (reader.nextElement()) {
+      String name = reader.readString();
+      if (!names.contains(name)) {
+        throw reader.createError(
+            "is " + JsonReader.quoteValue(name) + ", expected one of " + names);
+      }
+      fields.add(Field.values()[names.indexOf(name)]);
+    }
+    return fields;
+  }
+
+  private RecoveryPages createPages() {
+    return new RecoveryPages(
+        context.replica().getDocument().createSnapshot(), context.replica().getStoredEdits());
+  }
+
+  private static String getParameter(Exchange exchange, String name) {
+    return Objects.requireNonNullElse(exchange.getQueryParameter(name), "");
+  }
+}

@@ -1,0 +1,2 @@
+/** The resources that list the memory area and the history of a node, and revert a node. */
+package keel.peer.api.recovery;
