@@ -45,6 +45,10 @@ abstract class EntryDecoder {
     return input.readString();
   }
 
+  EntryKind readKind() {
+    return EntryKind.fromOrdinal(input.readInt(EntryKind.CHARACTER.ordinal()));
+  }
+
   long readId() {
     long code = input.readVarint();
     if (code == 0) {
@@ -78,15 +82,14 @@ abstract class EntryDecoder {
   }
 
   final Entry readEntry() {
-    EntryKind kind = EntryKind.fromOrdinal(input.readInt(EntryKind.CHARACTER.ordinal()));
+    EntryKind kind = readKind();
     long id = readId();
     return switch (kind) {
       case INITIAL -> Entry.Placement.createInitial(id, readId(), readKey());
       case TARGET -> Entry.Placement.createTarget(id, readTimestamp(id), readId(), readKey());
       case ORIGIN -> readOrigin(id);
       case LABEL -> new Entry.Value(id, kind, readTimestamp(id), "", readContent());
-      case ATTRIBUTE ->
-          new Entry.Value(id, kind, readTimestamp(id), readSymbol(), input.readString());
+      case ATTRIBUTE -> new Entry.Value(id, kind, readTimestamp(id), readSymbol(), readContent());
       case DELETE -> new Entry.DeleteMarker(id, readTimestamp(id), readContext());
       case SKIP -> new Entry.Skip(id, readId());
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
@@ -156,7 +159,7 @@ abstract class EntryDecoder {
     return Collections.unmodifiableMap(attributes);
   }
 
-  private long readTimestamp(long id) {
+  long readTimestamp(long id) {
     long code = input.readVarint();
     return code == 0 ? 0 : getTimeBase(id) + decodeZigzag(code - 1);
   }

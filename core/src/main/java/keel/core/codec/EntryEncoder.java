@@ -32,6 +32,15 @@ abstract class EntryEncoder {
     previousKey = NO_KEY;
   }
 
+  void writeKind(EntryKind kind) {
+    output.writeByte(kind.ordinal());
+  }
+
+  /** Writes a string that a user wrote. */
+  void writeContent(String content) {
+    output.writeString(content);
+  }
+
   /** Writes 0 for none; 1, a site and a counter; or 2 plus the zigzag counter difference. */
   void writeId(long id) {
     if (id == PackedIds.NONE) {
@@ -87,7 +96,7 @@ abstract class EntryEncoder {
   /** Writes the kind, the id and the other components in the order of their declaration. */
   final void writeEntry(Entry entry) {
     EntryKind kind = entry.kind();
-    output.writeByte(kind.ordinal());
+    writeKind(kind);
     writeId(entry.id());
     // A switch on the type would be a chain of method handles in the first compiler tier.
     switch (kind) {
@@ -123,7 +132,7 @@ abstract class EntryEncoder {
         Entry.WordChange change = (Entry.WordChange) entry;
         writeKey(change.first());
         writeKey(change.last());
-        output.writeString(change.word());
+        writeContent(change.word());
       }
       case CHARACTER ->
           throw new IllegalArgumentException("characters are written as runs: " + entry);
@@ -135,7 +144,7 @@ abstract class EntryEncoder {
     if (value.kind() == EntryKind.ATTRIBUTE) {
       writeSymbol(value.name());
     }
-    output.writeString(value.value());
+    writeContent(value.value());
   }
 
   private void writeDeleteMarker(Entry.DeleteMarker marker) {
@@ -170,7 +179,7 @@ abstract class EntryEncoder {
   }
 
   /** Writes 0 for the timestamp 0 of initial content, or 1 plus the zigzag difference. */
-  private void writeTimestamp(long timestamp, long id) {
+  void writeTimestamp(long timestamp, long id) {
     long delta = timestamp - getTimeBase(id);
     output.writeVarint(timestamp == 0 ? 0 : 1 + ((delta << 1) ^ (delta >> 63)));
   }
