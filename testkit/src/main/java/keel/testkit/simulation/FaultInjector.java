@@ -4,9 +4,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import keel.replication.simulation.SimulatedLink;
-import keel.replication.simulation.SimulatedNetwork;
 import keel.storage.disk.MemoryDisk;
+import keel.testkit.network.SimulatedLink;
+import keel.testkit.network.SimulatedNetwork;
 
 /** Injects random faults, and ends them all. It never destroys the last complete directory. */
 final class FaultInjector {

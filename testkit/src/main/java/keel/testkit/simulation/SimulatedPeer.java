@@ -18,7 +18,6 @@ import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.ReplicationListener;
 import keel.replication.Replicator;
-import keel.replication.simulation.SimulatedProcess;
 import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.OpenedManual;
@@ -26,6 +25,7 @@ import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.testkit.network.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,11 +15,11 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeView;
 import keel.core.document.Document;
 import keel.replication.PeerAddress;
-import keel.replication.simulation.SimulatedNetwork;
 import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
+import keel.testkit.network.SimulatedNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**

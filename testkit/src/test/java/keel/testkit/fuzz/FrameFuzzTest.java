@@ -13,13 +13,13 @@ import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationListener;
-import keel.replication.simulation.SimulatedNetwork;
-import keel.replication.simulation.SimulatedProcess;
 import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
 import keel.storage.disk.MemoryDisk;
+import keel.testkit.network.SimulatedNetwork;
+import keel.testkit.network.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

@@ -3,7 +3,7 @@ package keel.replication;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import keel.replication.simulation.SimulatedNetwork;
+import keel.testkit.network.SimulatedNetwork;
 
 /**
  * Measures how long a live edit takes to reach each peer, and the packets that this costs, with the

@@ -1,4 +1,4 @@
-package keel.replication.simulation;
+package keel.testkit.network;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,2 +1,2 @@
 /** A seeded network and processes in virtual time, for replication's tests and the simulator. */
-package keel.replication.simulation;
+package keel.testkit.network;
