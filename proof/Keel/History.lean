@@ -88,6 +88,10 @@ theorem sorted_replayLog (log : List Edit) : Sorted (replayLog log) := Sorted.ni
 theorem replayLog_snoc : replayLog (log ++ [edit]) = applyChanges (replayLog log) edit.changes := by
   simp [replayLog, applyChanges_append]
 
+theorem replayLog_append {more : List Edit} :
+    replayLog (log ++ more) = applyChanges (replayLog log) (listChanges more) := by
+  simp [replayLog, listChanges, applyChanges_append]
+
 theorem inserted_of_mem_replayLog (h : x ∈ replayLog log) :
     x ∈ listInsertions (listChanges log) := by
   simpa using mem_of_mem_applyChanges Sorted.nil h
@@ -104,10 +108,14 @@ theorem IsLog.seen_subset (h : IsLog history log) (mem : edit ∈ log) :
     ∀ id ∈ edit.seen, id ∈ getVersion log := by
   induction h <;> grind [getVersion]
 
+theorem IsLog.nodup (h : IsLog history log) : log.Nodup := by
+  induction h <;> grind [getVersion, List.nodup_append]
+
 /-- What the later proofs need to know about a history. -/
 structure WellFormed (history : List Edit) : Prop where
   id_inj : ∀ a ∈ history, ∀ b ∈ history, a.id = b.id → a = b
   tagged : ∀ a ∈ history, ∀ c ∈ a.changes, c.edit = a.id
+  unseen : ∀ a ∈ history, a.id ∉ a.seen
   authored : ∀ a ∈ history, ∃ view, IsLog history view ∧ a = createEdit view a.id a.changes ∧
     RemovesSeen (replayLog view) a.changes
   distinct : ∀ a ∈ history,
@@ -128,6 +136,10 @@ theorem IsHistory.wellFormed (h : IsHistory history) : WellFormed history := by
     constructor
     · have := ih.id_inj; grind
     · have := ih.tagged; grind
+    · have := ih.unseen
+      have := hview.subset
+      have := @mem_getVersion view id
+      grind
     · intro a ha
       rcases List.mem_append.1 ha with ha | ha
       · obtain ⟨v, hv, rest⟩ := ih.authored a ha

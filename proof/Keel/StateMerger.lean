@@ -36,6 +36,30 @@ theorem mem_applyChanges_createChanges (hs : Sorted s) :
     mem_applyChanges_map hs]
   grind
 
+/-- If no entry is both removed and inserted, the order of the changes does not matter. -/
+theorem mem_applyChanges_of_perm {changes : List Change} (hs : Sorted s)
+    (reordered : changes.Perm (createChanges edit removals insertions))
+    (disjoint : ∀ e ∈ removals, e ∉ insertions) :
+    x ∈ applyChanges s changes ↔ x ∈ insertions ∨ x ∈ s ∧ x ∉ removals := by
+  have mem (c : Change) : c ∈ changes ↔
+      c.edit = edit ∧ c.entry ∈ if c.isInsert then insertions else removals := by
+    obtain ⟨_, _ | _, _⟩ := c <;> simp [reordered.mem_iff, createChanges] <;> grind
+  have general (changes : List Change) (s : State) (hs : Sorted s)
+      (independent : AllIndependent changes changes) : x ∈ applyChanges s changes ↔
+      (∃ c ∈ changes, c.entry = x ∧ c.isInsert) ∨ x ∈ s ∧ ∀ c ∈ changes, c.entry ≠ x := by
+    clear mem reordered disjoint
+    induction changes generalizing s with
+    | nil => simp
+    | cons c rest ih =>
+      rw [applyChanges_cons, ih _ (hs.applyChange c) (by grind [AllIndependent]),
+        mem_applyChange hs]
+      have := independent c (by simp)
+      grind [Independent]
+  rw [general changes s hs (by intro c hc d hd; grind [Independent])]
+  have := mem ⟨edit, true, x⟩
+  have := mem ⟨edit, false, x⟩
+  grind
+
 theorem WellFormed.mergeStates_eq {history ours theirs both : List Edit} (wf : WellFormed history)
     (hours : IsLog history ours) (htheirs : IsLog history theirs) (hboth : IsLog history both)
     (union : ∀ a, a ∈ both ↔ a ∈ ours ∨ a ∈ theirs) :
