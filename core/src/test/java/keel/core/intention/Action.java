@@ -1,0 +1,52 @@
+package keel.core.intention;
+
+import java.util.List;
+import keel.core.Edit;
+import keel.core.Id;
+
+/**
+ * One command of an author, with what that author saw. Its edits are delivered together.
+ *
+ * @param node the node that the command names; for an undo, that of the undone action
+ * @param undone for an undo or redo, the action that it reverts; else null
+ */
+record Action(
+    int index,
+    Kind kind,
+    Id node,
+    Action undone,
+    List<Edit> edits,
+    List<Id> created,
+    View before,
+    View after) {
+  enum Kind {
+    INSERT,
+    MOVE,
+    DELETE,
+    RESTORE,
+    RELABEL,
+    SPLIT,
+    JOIN,
+    TYPE,
+    SPAN,
+    PIN,
+    UNDO
+  }
+
+  /** Returns the command at the start of a chain of undos and redos. */
+  Action getOriginal() {
+    return undone == null ? this : undone.getOriginal();
+  }
+
+  boolean hidesWord(String word) {
+    return before.showsWord(word) && !after.showsWord(word);
+  }
+
+  List<String> listAddedWords() {
+    return after.words.stream().filter(word -> !before.showsWord(word)).toList();
+  }
+
+  List<String> listRemovedWords() {
+    return before.words.stream().filter(word -> !after.showsWord(word)).toList();
+  }
+}

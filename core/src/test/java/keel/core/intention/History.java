@@ -1,0 +1,218 @@
+package keel.core.intention;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import keel.core.Conflict;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.PendingEdit;
+import keel.core.intention.Action.Kind;
+
+/** Performs and delivers the actions of several authors, and records what each author saw. */
+final class History {
+  final List<Action> actions = new ArrayList<>();
+  final Map<String, Long> counters = new TreeMap<>();
+
+  private final Map<Id, String> names = new HashMap<>();
+  private final List<Supplier<String>> trace = new ArrayList<>();
+  private final Edit initialEdit;
+  private final View initialView;
+  private int authorCount;
+
+  History(NodeContent manual) {
+    Author importer = new Author("importer", 0, 1, 0);
+    initialEdit =
+        commitEdit(importer, List.of(new Operation.Insert(null, Position.LAST, manual))).getEdit();
+    updateView(importer, "starts");
+    initialView = importer.view;
+  }
+
+  View getInitialView() {
+    return initialView;
+  }
+
+  /** Returns an author who holds the initial manual, with a random site order and clock skew. */
+  Author addAuthor(String name, RandomGenerator random) {
+    authorCount++;
+    long site = 100L * random.nextInt(1, 1000) + authorCount;
+    Author author = new Author(name, authorCount, site, random.nextInt(3) * 20L);
+    author.document.integrate(List.of(initialEdit));
+    author.view = initialView;
+    return author;
+  }
+
+  Action perform(Author author, Kind kind, Id node, String description, Operation operation) {
+    return perform(author, kind, node, description, List.of(List.of(operation)));
+  }
+
+  /** Makes one edit for each element of {@code edits}. */
+  Action perform(
+      Author author, Kind kind, Id node, String description, List<List<Operation>> edits) {
+    return recordAction(author, kind, node, null, description, edits);
+  }
+
+  /** Undoes {@code action} as one edit; returns null if the peer refuses. */
+  Action undoAction(Author author, Action action) {
+    author.undoStack.removeIf(other -> other.index() == action.index());
+    List<Operation> operations =
+        action.edits().reversed().stream()
+            .<Operation>map(edit -> new Operation.Undo(edit.getId()))
+            .toList();
+    try {
+      return recordAction(
+          author, Kind.UNDO, action.node(), action, "of #" + action.index(), List.of(operations));
+    } catch (InvalidOperationException refusal) {
+      addCount("refused undos", 1);
+      return null;
+    }
+  }
+
+  /** Delivers the oldest {@code maxCount} actions that only {@code source} holds, if any. */
+  boolean deliverActions(Author source, Author target, int maxCount) {
+    List<Integer> indexes =
+        source.actions.stream()
+            .filter(index -> !target.actions.get(index))
+            .limit(maxCount)
+            .boxed()
+            .toList();
+    if (indexes.isEmpty()) {
+      return false;
+    }
+    target.document.integrate(
+        indexes.stream().flatMap(index -> actions.get(index).edits().stream()).toList());
+    indexes.forEach(target.actions::set);
+    updateView(target, "receives " + indexes);
+    return true;
+  }
+
+  List<Action> listActions(View view) {
+    return view.actions.stream().mapToObj(actions::get).toList();
+  }
+
+  /** Returns the initial view, and the view after each action that {@code view} contains. */
+  List<View> listEarlierViews(View view) {
+    List<View> views = new ArrayList<>(List.of(initialView));
+    listActions(view).forEach(action -> views.add(action.after()));
+    return views;
+  }
+
+  boolean hasAction(View view, Predicate<Action> filter) {
+    return view.actions.stream().mapToObj(actions::get).anyMatch(filter);
+  }
+
+  boolean isUndone(Action action, View view) {
+    return hasAction(
+        view, other -> other.undone() != null && other.undone().index() == action.index());
+  }
+
+  /**
+   * Returns whether {@code view} lists a matching conflict, or an author who saw one has made a
+   * command that can resolve it. Typing, inserts, splits and joins resolve no conflict.
+   */
+  boolean isListed(View view, Predicate<Conflict> filter) {
+    return view.conflicts.stream().anyMatch(filter)
+        || hasAction(
+            view,
+            action ->
+                switch (action.kind()) {
+                  case MOVE, DELETE, RESTORE, SPAN, UNDO ->
+                      action.before().conflicts.stream()
+                          .anyMatch(filter.and(each -> !action.after().conflicts.contains(each)));
+                  default -> false;
+                });
+  }
+
+  void addCount(String counter, long count) {
+    counters.merge(counter, count, Long::sum);
+  }
+
+  String getName(Id node) {
+    return names.getOrDefault(node, String.valueOf(node));
+  }
+
+  String renderView(View view) {
+    return view.grid == null
+        ? view.renderTree(this::getName)
+        : TableWorkload.renderGrid(view.grid, this::getName);
+  }
+
+  String renderTrace() {
+    return trace.stream().map(Supplier::get).collect(Collectors.joining("\n"));
+  }
+
+  private Action recordAction(
+      Author author,
+      Kind kind,
+      Id node,
+      Action undone,
+      String description,
+      List<List<Operation>> operations) {
+    View before = author.view;
+    int index = actions.size();
+    List<Edit> edits = new ArrayList<>();
+    List<Id> created = new ArrayList<>();
+    for (List<Operation> editOperations : operations) {
+      PendingEdit pending = commitEdit(author, editOperations);
+      edits.add(pending.getEdit());
+      created.addAll(pending.getCreated());
+    }
+    author.actions.set(index);
+    updateView(author, "#" + index + " " + kind + " " + getName(node) + " " + description);
+    Action action = new Action(index, kind, node, undone, edits, created, before, author.view);
+    actions.add(action);
+    if (kind != Kind.PIN) {
+      author.undoStack.add(action);
+    }
+    addCount("actions", 1);
+    return action;
+  }
+
+  private PendingEdit commitEdit(Author author, List<Operation> operations) {
+    PendingEdit pending =
+        author.document.prepareEdit(
+            author.name, operations, 1000 + actions.size() + author.clockSkewMillis);
+    pending.commit();
+    pending.getCreated().forEach(id -> names.putIfAbsent(id, "n" + names.size()));
+    return pending;
+  }
+
+  private void updateView(Author author, String event) {
+    View view = new View(author.document, author.actions);
+    author.view = view;
+    trace.add(
+        () ->
+            "  %s %s%n      %s%s"
+                .formatted(
+                    author.name,
+                    event,
+                    renderView(view),
+                    view.conflicts.stream()
+                        .map(this::renderConflict)
+                        .collect(Collectors.joining())));
+  }
+
+  private String renderConflict(Conflict conflict) {
+    return " !%s:%s%s"
+        .formatted(
+            conflict.kind(),
+            getName(conflict.node()),
+            conflict.sides().stream()
+                .map(
+                    side ->
+                        side.value() == null
+                            ? side.action() + " " + getName(side.target())
+                            : "'" + side.value() + "'")
+                .toList());
+  }
+}

@@ -1,0 +1,124 @@
+package keel.core.intention;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.core.intention.Action.Kind;
+import keel.core.table.Grid;
+
+/** Checks on one merged view that each value is in its own row and column, and none is lost. */
+final class TableRules {
+  private record Slot(Id row, String column) {}
+
+  private final History history;
+  private final View merged;
+
+  TableRules(History history, View merged) {
+    this.history = history;
+    this.merged = merged;
+  }
+
+  void checkAll() {
+    checkSlots();
+    for (View view : history.listEarlierViews(merged)) {
+      view.words.stream().filter(word -> !merged.showsWord(word)).forEach(this::checkHiddenValue);
+      checkOrder("changed row order", listRows(view), listRows(merged));
+      checkOrder(
+          "changed column order",
+          listColumns(view).stream().filter(column -> !isMovedSince(view, column)).toList(),
+          listColumns(merged));
+    }
+  }
+
+  /** Each value covers a slot in which an author saw it after a command of their own. */
+  private void checkSlots() {
+    Map<String, Set<Slot>> authored = new HashMap<>();
+    addSlots(history.getInitialView().grid, authored);
+    for (Action action : history.listActions(merged)) {
+      if (action.kind() != Kind.UNDO) {
+        addSlots(action.after().grid, authored);
+      }
+    }
+    Map<String, Set<Slot>> shown = new HashMap<>();
+    addSlots(merged.grid, shown);
+    for (String value : merged.words) {
+      if (!shown.containsKey(value)) {
+        throw new Violation("value outside the grid", value);
+      }
+      if (Collections.disjoint(shown.get(value), authored.getOrDefault(value, Set.of()))) {
+        throw new Violation("value in another row or column", value);
+      }
+    }
+  }
+
+  private void checkHiddenValue(String value) {
+    if (!history.hasAction(
+            merged,
+            action ->
+                action.hidesWord(value)
+                    || action.before().listSideWords().contains(value)
+                    || (action.undone() != null
+                        && action.undone().listAddedWords().contains(value)))
+        && !merged.listSideWords().contains(value)
+        && !history.isListed(
+            merged,
+            conflict ->
+                conflict.kind() == Conflict.Kind.EDITED_WHILE_DELETED
+                    && merged.getWordPath(value).contains(conflict.node()))) {
+      throw new Violation("lost value", value);
+    }
+  }
+
+  private boolean isMovedSince(View view, String column) {
+    return history.hasAction(
+        merged,
+        action ->
+            !view.contains(action)
+                && action.getOriginal().kind() == Kind.MOVE
+                && action.getOriginal().after().grid.columns().stream()
+                    .anyMatch(
+                        each ->
+                            each.id().equals(column)
+                                && !action.getOriginal().before().grid.columns().contains(each)));
+  }
+
+  private static <T> void checkOrder(String rule, List<T> earlier, List<T> later) {
+    Workload.checkEqual(
+        rule,
+        earlier.stream().filter(later::contains).toList(),
+        later.stream().filter(earlier::contains).toList());
+  }
+
+  private static List<Id> listRows(View view) {
+    return view.grid.rows().stream().map(row -> row.node().id()).toList();
+  }
+
+  private static List<String> listColumns(View view) {
+    return view.grid.columns().stream().map(Grid.Column::id).toList();
+  }
+
+  private static void addSlots(Grid grid, Map<String, Set<Slot>> slotsByValue) {
+    for (int rowIndex = 0; rowIndex < grid.rows().size(); rowIndex++) {
+      for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
+        Set<Slot> slots = new HashSet<>();
+        for (Grid.Row row : grid.rows().subList(rowIndex, rowIndex + cell.rowSpan())) {
+          for (int index = 0; index < cell.columnSpan(); index++) {
+            slots.add(
+                new Slot(row.node().id(), grid.columns().get(cell.columnIndex() + index).id()));
+          }
+        }
+        for (NodeView entry : cell.entries()) {
+          for (String value : View.splitWords(entry.text())) {
+            slotsByValue.computeIfAbsent(value, _ -> new HashSet<>()).addAll(slots);
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package keel.core.intention;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeContent;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.core.intention.Action.Kind;
+import keel.core.table.Grid;
+import keel.core.table.TablePlan;
+import keel.core.table.TablePlanner;
+
+/** Table commands, and typing of unique values in cells. */
+final class TableWorkload extends Workload {
+  /** Renders a cell as {@code columnIndex:text[rowSpan x columnSpan]}. */
+  static String renderGrid(Grid grid, Function<Id, String> names) {
+    StringBuilder text = new StringBuilder();
+    for (Grid.Column column : grid.columns()) {
+      text.append("%.4s%s ".formatted(column.id(), column.isRetained() ? "*" : ""));
+    }
+    for (Grid.Row row : grid.rows()) {
+      text.append("| ").append(names.apply(row.node().id()));
+      text.append(row.node().state() == NodeState.RETAINED ? "* " : " ");
+      for (Grid.Cell cell : row.cells()) {
+        text.append(cell.columnIndex()).append(':');
+        text.append(
+            cell.entries().stream()
+                .map(NodeView::text)
+                .filter(value -> !value.isEmpty())
+                .collect(Collectors.joining("+")));
+        boolean hasSpan = cell.rowSpan() > 1 || cell.columnSpan() > 1;
+        text.append(hasSpan ? "[" + cell.rowSpan() + "x" + cell.columnSpan() + "] " : " ");
+      }
+    }
+    return text.toString();
+  }
+
+  @Override
+  NodeContent createManual(RandomGenerator random) {
+    Supplier<NodeContent> entries =
+        () -> NodeContent.of("entry", "", random.nextInt(5) < 2 ? "" : createWord(true));
+    return createParent(
+        "table",
+        Stream.generate(() -> createParent("row", Stream.generate(entries).limit(3).toList()))
+            .limit(3)
+            .toList());
+  }
+
+  @Override
+  void editRandomly(Author author, RandomGenerator random) {
+    Grid grid = author.view.grid;
+    int rowCount = grid.rows().size();
+    int columnCount = grid.columns().size();
+    if (rowCount == 0 || columnCount == 0) {
+      return;
+    }
+    TablePlanner planner = new TablePlanner(author.document, author.view.root, random);
+    int row = random.nextInt(rowCount);
+    int column = random.nextInt(columnCount);
+    int newIndex = random.nextInt(columnCount);
+    int rowSpan = random.nextInt(1, 3);
+    int columnSpan = random.nextInt(1, 3);
+    switch (random.nextInt(12)) {
+      case 0 -> applyPlan(author, Kind.INSERT, "row " + row, () -> planner.planInsertRow(row));
+      case 1 -> applyPlan(author, Kind.DELETE, "row " + row, () -> planner.planDeleteRow(row));
+      case 2 ->
+          applyPlan(
+              author, Kind.INSERT, "column " + column, () -> planner.planInsertColumn(column));
+      case 3 ->
+          applyPlan(
+              author, Kind.DELETE, "column " + column, () -> planner.planDeleteColumn(column));
+      case 4 ->
+          applyPlan(
+              author,
+              Kind.MOVE,
+              "column " + column + " to " + newIndex,
+              () -> planner.planMoveColumn(column, newIndex));
+      case 5, 6, 7 ->
+          applyPlan(
+              author,
+              Kind.SPAN,
+              "row " + row + " column " + column + " to " + rowSpan + "x" + columnSpan,
+              () -> planner.planSetSpans(row, column, rowSpan, columnSpan));
+      default -> typeValue(author, planner, row, random);
+    }
+  }
+
+  @Override
+  void checkView(View view) {
+    TextRules.checkWordsAreAuthored(history, view);
+    checkNoDuplicates(view);
+    new TableRules(history, view).checkAll();
+  }
+
+  private void typeValue(Author author, TablePlanner planner, int row, RandomGenerator random) {
+    List<Grid.Cell> cells = author.view.grid.rows().get(row).cells();
+    if (cells.isEmpty()) {
+      return;
+    }
+    Grid.Cell cell = pickElement(cells, random);
+    String value = createWord(true);
+    if (cell.entries().isEmpty()) {
+      applyPlan(
+          author,
+          Kind.TYPE,
+          "fills row " + row + " column " + cell.columnIndex(),
+          () -> planner.planFillCell(row, cell.columnIndex(), value));
+    } else {
+      NodeView entry = cell.entries().getFirst();
+      replaceText(author, entry.id(), 0, entry.text().length(), value, random.nextBoolean());
+    }
+  }
+
+  private void applyPlan(
+      Author author, Kind kind, String description, Supplier<TablePlan> command) {
+    TablePlan plan;
+    try {
+      plan = command.get();
+    } catch (InvalidOperationException refusal) {
+      history.addCount("refused table commands", 1);
+      return;
+    }
+    if (!plan.pins().isEmpty()) {
+      history.perform(author, Kind.PIN, author.view.root, "", List.of(plan.pins()));
+    }
+    if (!plan.changes().isEmpty()) {
+      Action action =
+          history.perform(author, kind, author.view.root, description, List.of(plan.changes()));
+      if (kind != Kind.DELETE) {
+        checkEqual("local table command", List.of(), action.listRemovedWords());
+      }
+    }
+  }
+}
