@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keel.core.ByteWriter;
 import keel.core.Edit;
-import keel.testkit.network.SimulatedLink;
+import keel.testkit.network.simulation.SimulatedLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

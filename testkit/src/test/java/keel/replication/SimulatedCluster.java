@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Edit;
 import keel.core.Id;
-import keel.testkit.network.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedNetwork;
 
 /** The running peers of one manual on a {@link SimulatedNetwork}. */
 final class SimulatedCluster {

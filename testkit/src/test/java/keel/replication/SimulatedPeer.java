@@ -3,8 +3,8 @@ package keel.replication;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
-import keel.testkit.network.SimulatedNetwork;
-import keel.testkit.network.SimulatedProcess;
+import keel.testkit.network.simulation.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedProcess;
 
 /** A simulated process with a real replicator and a {@link FakeReplica}. */
 final class SimulatedPeer extends SimulatedProcess implements AddressStore, ReplicationListener {

@@ -3,7 +3,7 @@ package keel.replication;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import keel.testkit.network.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedNetwork;
 
 /**
  * Measures how long a live edit takes to reach each peer, and the packets that this costs, with the

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Id;
-import keel.testkit.network.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedNetwork;
 
 /** Records the virtual time until each of some peers holds a sampled edit. */
 final class VisibilityMeter {

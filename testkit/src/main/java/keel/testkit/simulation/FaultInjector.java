@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keel.storage.disk.MemoryDisk;
-import keel.testkit.network.SimulatedLink;
-import keel.testkit.network.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedLink;
+import keel.testkit.network.simulation.SimulatedNetwork;
 
 /** Injects random faults, and ends them all. It never destroys the last complete directory. */
 final class FaultInjector {

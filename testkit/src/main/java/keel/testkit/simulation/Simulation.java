@@ -19,7 +19,7 @@ import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
-import keel.testkit.network.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**

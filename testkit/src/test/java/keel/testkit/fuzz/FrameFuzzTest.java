@@ -18,8 +18,8 @@ import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
 import keel.storage.disk.MemoryDisk;
-import keel.testkit.network.SimulatedNetwork;
-import keel.testkit.network.SimulatedProcess;
+import keel.testkit.network.simulation.SimulatedNetwork;
+import keel.testkit.network.simulation.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

@@ -1,4 +1,4 @@
-package keel.testkit.network;
+package keel.testkit.network.simulation;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

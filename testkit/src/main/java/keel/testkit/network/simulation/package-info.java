@@ -1,2 +1,2 @@
 /** A seeded network and processes in virtual time, for replication's tests and the simulator. */
-package keel.testkit.network;
+package keel.testkit.network.simulation;
