@@ -47,7 +47,7 @@ public final class EditDecoder extends EntryDecoder {
   /** New entries have ascending ids, so none is used twice. */
   private long lastEntryId;
 
-  /** Only a word change may share the id of a character that its edit typed. */
+  /** Only a text head or a word change may share the id of a character that its edit typed. */
   private long lastTypedId;
 
   /**
@@ -157,7 +157,7 @@ public final class EditDecoder extends EntryDecoder {
                 input.readString());
         case EditEncoder.INSERT_ENTRY -> {
           Entry entry = readEntry();
-          if (entry.kind() == EntryKind.WORD_CHANGE) {
+          if (entry.kind() == EntryKind.TEXT_HEAD || entry.kind() == EntryKind.WORD_CHANGE) {
             lastEntryId = checkIdAfter(lastEntryId, entry.id());
           } else {
             checkNewId(entry.id());

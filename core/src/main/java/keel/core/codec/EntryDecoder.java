@@ -1,12 +1,15 @@
 package keel.core.codec;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
+import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
@@ -99,6 +102,12 @@ abstract class EntryDecoder {
       case JOIN -> new Entry.Join(id, readId(), readId(), readId(), readId());
       case JOIN_MARKER -> new Entry.JoinMarker(id, readId(), readId());
       case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), readContent());
+      case TEXT_HEAD -> new Entry.TextHead(id, readTimestamp(id), readContext());
+      case TOMBSTONE ->
+          new Entry.Tombstone(
+              id, input.readInt(Integer.MAX_VALUE), readKey(), readContent(), readId());
+      case TEXT_GAP -> new Entry.TextGap(id, readKey(), readKey(), readContext());
+      case TEXT_SIDE -> readTextSide(id);
       case CHARACTER -> throw new MalformedDataException("character outside a run");
     };
   }
@@ -136,6 +145,26 @@ abstract class EntryDecoder {
     long moveId = readId();
     return new Entry.Placement(
         id, EntryKind.ORIGIN, timestamp, family, key, readTimestamp(moveId), moveId);
+  }
+
+  private Entry readTextSide(long id) {
+    long author = readId();
+    long winner = readId();
+    int[] lower = readKey();
+    long upperFamily = readId();
+    int[] upper = readKey();
+    int markCount = input.readInt(Integer.MAX_VALUE) - 1;
+    if (markCount < 0) {
+      return new Entry.TextSide(id, author, winner, lower, upperFamily, upper, null, List.of());
+    }
+    String text = readContent();
+    List<Mark> marks = new ArrayList<>();
+    while (marks.size() < markCount) {
+      int from = input.readInt(text.length() - 1);
+      int to = from + 1 + input.readInt(text.length() - from - 1);
+      marks.add(new Mark(from, to, readSymbol(), readAttributes()));
+    }
+    return new Entry.TextSide(id, author, winner, lower, upperFamily, upper, text, marks);
   }
 
   private long[] readContext() {

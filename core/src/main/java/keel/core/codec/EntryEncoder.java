@@ -2,6 +2,7 @@ package keel.core.codec;
 
 import java.util.Map;
 import keel.core.ByteWriter;
+import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
@@ -134,6 +135,19 @@ abstract class EntryEncoder {
         writeKey(change.last());
         writeContent(change.word());
       }
+      case TEXT_HEAD -> {
+        Entry.TextHead head = (Entry.TextHead) entry;
+        writeTimestamp(head.timestamp(), head.id());
+        writeContext(head.context());
+      }
+      case TOMBSTONE -> writeTombstone((Entry.Tombstone) entry);
+      case TEXT_GAP -> {
+        Entry.TextGap gap = (Entry.TextGap) entry;
+        writeKey(gap.first());
+        writeKey(gap.last());
+        writeContext(gap.context());
+      }
+      case TEXT_SIDE -> writeTextSide((Entry.TextSide) entry);
       case CHARACTER ->
           throw new IllegalArgumentException("characters are written as runs: " + entry);
     }
@@ -149,9 +163,40 @@ abstract class EntryEncoder {
 
   private void writeDeleteMarker(Entry.DeleteMarker marker) {
     writeTimestamp(marker.timestamp(), marker.id());
-    output.writeVarint(marker.context().length);
-    for (long id : marker.context()) {
+    writeContext(marker.context());
+  }
+
+  private void writeContext(long[] context) {
+    output.writeVarint(context.length);
+    for (long id : context) {
       writeId(id);
+    }
+  }
+
+  private void writeTombstone(Entry.Tombstone tombstone) {
+    output.writeVarint(tombstone.generation());
+    writeKey(tombstone.key());
+    writeContent(tombstone.characters());
+    writeId(tombstone.copy());
+  }
+
+  /** After the keys, writes 0 for a closed side, or 1 plus the number of marks. */
+  private void writeTextSide(Entry.TextSide side) {
+    writeId(side.author());
+    writeId(side.winner());
+    writeKey(side.lower());
+    writeId(side.upperFamily());
+    writeKey(side.upper());
+    String text = side.text();
+    output.writeVarint(text == null ? 0 : 1 + side.marks().size());
+    if (text != null) {
+      writeContent(text);
+      for (Mark mark : side.marks()) {
+        output.writeVarint(mark.from());
+        output.writeVarint(mark.to() - mark.from() - 1);
+        writeSymbol(mark.type());
+        writeAttributes(mark.attributes());
+      }
     }
   }
 
@@ -171,8 +216,12 @@ abstract class EntryEncoder {
     writeKey(markup.first());
     writeKey(markup.last());
     writeSymbol(markup.type());
-    output.writeVarint(markup.attributes().size());
-    for (Map.Entry<String, String> attribute : markup.attributes().entrySet()) {
+    writeAttributes(markup.attributes());
+  }
+
+  private void writeAttributes(Map<String, String> attributes) {
+    output.writeVarint(attributes.size());
+    for (Map.Entry<String, String> attribute : attributes.entrySet()) {
       writeSymbol(attribute.getKey());
       output.writeString(attribute.getValue());
     }

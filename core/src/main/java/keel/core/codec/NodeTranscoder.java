@@ -189,7 +189,7 @@ final class NodeTranscoder {
         }
         fields.copyString();
       }
-      case DELETE -> {
+      case DELETE, TEXT_HEAD -> {
         copyTimestamp(entryTimestamps, id);
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
@@ -206,14 +206,47 @@ final class NodeTranscoder {
         fields.copyId(memberIds, id);
       }
       case MARK -> copyMarkup(id);
+      case TOMBSTONE -> {
+        fields.copyVarint(otherNumbers);
+        otherKeys.copyKey(id, 0, id);
+        fields.copyString();
+        fields.copyId(otherIds, id);
+      }
+      case TEXT_GAP -> {
+        otherKeys.copyKey(id, 0, id);
+        otherKeys.copyKey(id, 0, id);
+        fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
+      }
+      case TEXT_SIDE -> copyTextSide(id);
       case WORD_CHANGE, CHARACTER ->
           throw new MalformedDataException("entry of kind " + kind + " outside the runs");
+    }
+  }
+
+  private void copyTextSide(long id) {
+    fields.copyIds(otherIds, 2, id);
+    otherKeys.copyKey(id, 0, id);
+    fields.copyId(otherIds, id);
+    otherKeys.copyKey(id, 0, id);
+    long markCount = fields.copyVarint(otherNumbers) - 1;
+    if (markCount >= 0) {
+      fields.copyString();
+    }
+    for (long index = 0; index < markCount; index++) {
+      fields.copyVarint(otherNumbers);
+      fields.copyVarint(otherNumbers);
+      copyMarkValue();
     }
   }
 
   private void copyMarkup(long id) {
     otherKeys.copyKey(id, 0, id);
     otherKeys.copyKey(id, 0, id);
+    copyMarkValue();
+  }
+
+  /** Copies a mark's type and attributes. */
+  private void copyMarkValue() {
     fields.copyVarint(otherNumbers);
     for (long count = fields.copyVarint(otherNumbers); count > 0; count--) {
       fields.copyVarint(otherNumbers);

@@ -1,7 +1,9 @@
 package keel.core.state;
 
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import keel.core.Mark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable element of one of a node's lists. {@link EntryOrder} fixes its position among all
@@ -63,10 +65,7 @@ public sealed interface Entry {
     }
 
     public boolean covers(long entryId) {
-      int index = Arrays.binarySearch(context, entryId);
-      return index >= 0
-          || (~index < context.length
-              && PackedIds.getSiteIndex(context[~index]) == PackedIds.getSiteIndex(entryId));
+      return PackedIds.isCovered(entryId, context);
     }
   }
 
@@ -139,6 +138,78 @@ public sealed interface Entry {
     @Override
     public EntryKind kind() {
       return EntryKind.WORD_CHANGE;
+    }
+  }
+
+  /**
+   * The latest edit of a text on one branch of its history. An edit replaces the heads that it has
+   * seen, so two heads are concurrent.
+   *
+   * @param id may be that of the last character that the edit typed
+   * @param context for each other site with a part in the text, the highest id seen; ascending
+   */
+  record TextHead(long id, long timestamp, long[] context) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.TEXT_HEAD;
+    }
+
+    /** Returns whether the head's author had seen the change {@code changeId} of the text. */
+    public boolean covers(long changeId) {
+      return PackedIds.getSiteIndex(changeId) == PackedIds.getSiteIndex(id)
+          ? changeId <= id
+          : PackedIds.isCovered(changeId, context);
+    }
+  }
+
+  /**
+   * A removed run, kept so that the text of a concurrent author can be rebuilt.
+   *
+   * @param generation above that of each tombstone that its author saw; the lowest is pruned first
+   * @param characters empty for a removed text boundary
+   * @param copy the removed one of {@link Run#copies}, or the member of a removed boundary
+   */
+  record Tombstone(long id, int generation, int[] key, String characters, long copy)
+      implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.TOMBSTONE;
+    }
+  }
+
+  /**
+   * Replaces pruned tombstones, whose keys lay from {@code first} to {@code last}.
+   *
+   * @param context covers their ids; ascending
+   */
+  record TextGap(long id, int[] first, int[] last, long[] context) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.TEXT_GAP;
+    }
+  }
+
+  /**
+   * A hidden side of a text conflict: what one author had between two keys, both exclusive.
+   *
+   * @param author the id of that author's latest change there, which identifies the side
+   * @param winner the same for the side that was shown instead
+   * @param upperFamily the text family of {@code upper}; another one if the side spans a join
+   * @param text null once someone has resolved the conflict
+   */
+  record TextSide(
+      long id,
+      long author,
+      long winner,
+      int[] lower,
+      long upperFamily,
+      int[] upper,
+      @Nullable String text,
+      List<Mark> marks)
+      implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.TEXT_SIDE;
     }
   }
 

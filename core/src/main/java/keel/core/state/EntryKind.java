@@ -18,13 +18,23 @@ public enum EntryKind {
   JOIN_MARKER,
   /** Held in {@link WordChanges}, not in the entry array. */
   WORD_CHANGE,
-  /** Held in a {@link Text}, not in the entry array. */
+  TEXT_HEAD,
+  TOMBSTONE,
+  TEXT_GAP,
+  TEXT_SIDE,
+  /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 
   public static final int ALL_MASK = -1;
 
   /** The kinds that a content edit may insert and remove; see {@link ContentSink}. */
-  public static final int CONTENT_MASK = LABEL.getMask() | WORD_CHANGE.getMask();
+  public static final int CONTENT_MASK =
+      LABEL.getMask()
+          | WORD_CHANGE.getMask()
+          | TEXT_HEAD.getMask()
+          | TOMBSTONE.getMask()
+          | TEXT_GAP.getMask()
+          | TEXT_SIDE.getMask();
 
   private static final EntryKind[] VALUES = values();
 
