@@ -684,6 +684,8 @@ components:
         catchingUp: { type: boolean }
         pendingEditCount: { type: integer }
         unsentEditCount: { type: integer }
+        exclusion: { enum: [revoked, needs_invitation, null] }
+        startMillis: { type: integer }
         transfer: { oneOf: [{ $ref: "#/components/schemas/Transfer" }, { type: "null" }] }
         hasMemoryArea: { type: boolean }
         hasHistory: { type: boolean }

@@ -53,7 +53,7 @@ class TableExportTest {
 
   @Test
   void movedColumnTakesItsEntriesAndSpans() throws Exception {
-    editTable(first, planner -> planner.planMoveColumn(0, 2));
+    editTable(first, planner -> planner.planMoveColumns(0, 1, 2));
     assertTable(3, "B0|C0|A0", "B1 colspan=2|A1 rowspan=2", "B2|C2");
   }
 

@@ -14,6 +14,7 @@ import keel.peer.access.DeviceNames;
 import keel.peer.api.context.NetworkControl;
 import keel.peer.discovery.MulticastDiscovery;
 import keel.peer.link.Addresses;
+import keel.peer.link.Exclusion;
 import keel.peer.link.NettyTransport;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
@@ -135,6 +136,11 @@ final class PeerNetwork implements NetworkControl {
   @Override
   public List<ReplicationStatus.Member> listMembers() {
     return replicator.listMembers();
+  }
+
+  @Override
+  public @Nullable Exclusion getExclusion() {
+    return transport.getExclusion();
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,16 +65,38 @@ public final class TablePlanner {
   public TablePlan planInsertColumn(int columnIndex) {
     checkRange("columnIndex", columnIndex, 0, grid.columns().size());
     String id = "n" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX);
-    return TablePlan.createUnpinned(setPosition(id, grid.columns(), columnIndex));
+    return TablePlan.createUnpinned(insertPosition(id, listPositions(grid.columns()), columnIndex));
   }
 
-  /** Moves a column so that its index becomes {@code newIndex}. */
-  public TablePlan planMoveColumn(int columnIndex, int newIndex) {
-    Grid.Column column = getColumn(columnIndex);
-    checkRange("newIndex", newIndex, 0, grid.columns().size() - 1);
-    List<Grid.Column> others = new ArrayList<>(grid.columns());
-    others.remove(columnIndex);
-    return TablePlan.createUnpinned(setPosition(column.id(), others, newIndex));
+  /**
+   * Moves {@code count} columns so that they start at {@code newIndex}, or beyond it if that is
+   * inside a merged cell. Every merged cell keeps its columns.
+   */
+  public TablePlan planMoveColumns(int columnIndex, int count, int newIndex) {
+    checkRange("columnIndex", columnIndex, 0, grid.columns().size() - 1);
+    checkRange("count", count, 1, grid.columns().size() - columnIndex);
+    checkRange("newIndex", newIndex, 0, grid.columns().size() - count);
+    ColumnMove move = ColumnMove.findMove(grid, columnIndex, count, newIndex);
+    List<Operation> operations = new ArrayList<>();
+    List<BigDecimal> positions = listPositions(grid.columns());
+    positions.subList(columnIndex, columnIndex + count).clear();
+    for (int index = move.index(); index < move.index() + count; index++) {
+      operations.add(insertPosition(move.order().get(index).id(), positions, index));
+    }
+    Set<Operation> pins = new LinkedHashSet<>();
+    for (int rowIndex = grid.rows().size() - 1; rowIndex >= 0; rowIndex--) {
+      for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
+        List<Grid.Column> before = ColumnMove.listColumns(grid, cell);
+        List<Grid.Column> after = before.size() > 1 ? move.sortColumns(before) : before;
+        if (!after.getLast().equals(before.getLast())) {
+          pins.addAll(pinRows(rowIndex, rowIndex + 1));
+          Id entry = cell.entries().getFirst().id();
+          operations.add(
+              new Operation.SetAttribute(entry, TableAttributes.LAST_COLUMN, after.getLast().id()));
+        }
+      }
+    }
+    return new TablePlan(List.copyOf(pins), operations);
   }
 
   /**
@@ -289,22 +312,26 @@ public final class TablePlanner {
     }
   }
 
+  private static List<BigDecimal> listPositions(List<Grid.Column> columns) {
+    return new ArrayList<>(columns.stream().map(Grid.Column::position).toList());
+  }
+
   /**
-   * Positions column {@code id} at a random point in the middle half of a gap in {@code others}.
+   * Positions column {@code id} at a random point in the middle half of the gap at {@code index},
+   * and adds that point to {@code positions}.
    */
-  private Operation setPosition(String id, List<Grid.Column> others, int index) {
-    BigDecimal upper = index < others.size() ? others.get(index).position() : null;
+  private Operation insertPosition(String id, List<BigDecimal> positions, int index) {
+    BigDecimal upper = index < positions.size() ? positions.get(index) : null;
     BigDecimal lower =
         index > 0
-            ? others.get(index - 1).position()
+            ? positions.get(index - 1)
             : upper == null ? BigDecimal.ZERO : upper.subtract(BigDecimal.ONE);
     BigDecimal gap = upper == null ? BigDecimal.ONE : upper.subtract(lower);
     BigDecimal step = gap.multiply(BigDecimal.valueOf(random.nextDouble(0.25, 0.75)));
     int scale = Math.max(0, gap.scale() - gap.precision()) + POSITION_DIGIT_COUNT;
+    positions.add(index, lower.add(step).setScale(scale, RoundingMode.HALF_EVEN));
     return new Operation.SetAttribute(
-        grid.table().id(),
-        TableAttributes.POSITION + id,
-        lower.add(step).setScale(scale, RoundingMode.HALF_EVEN).toPlainString());
+        grid.table().id(), TableAttributes.POSITION + id, positions.get(index).toPlainString());
   }
 
   private static Operation setMoreRows(Id entry, int count) {

@@ -55,12 +55,33 @@ public final class TableSlicer {
 
   /** Returns consecutive slices, which are read on demand. Each row is in exactly one. */
   public Iterator<DocumentView> iterateSlices() {
+    return streamSlices().<DocumentView>map(slice -> slice).iterator();
+  }
+
+  /**
+   * Returns a view with the slices that decide a column's move: the first, that of {@code row}, and
+   * each in which a cell spans columns.
+   */
+  public DocumentView selectColumnSpans(@Nullable Id row) {
+    List<Part> selected = new ArrayList<>();
+    streamSlices()
+        .filter(slice -> slice.from == 0 || slice.hasRow(row) || hasColumnSpan(slice))
+        .forEach(slice -> selected.addAll(slice.shownRows));
+    return new RowView(snapshot, selected);
+  }
+
+  private boolean hasColumnSpan(Slice slice) {
+    return new TableSource(slice, table)
+        .rows.stream()
+            .flatMap(row -> row.entries().stream())
+            .anyMatch(entry -> !entry.lastColumn().equals(entry.column()));
+  }
+
+  private Stream<Slice> streamSlices() {
     return Stream.iterate(
-            sliceFrom(0),
-            slice -> slice.from == 0 || slice.from < rows.size(),
-            slice -> sliceFrom(slice.to))
-        .<DocumentView>map(slice -> slice)
-        .iterator();
+        sliceFrom(0),
+        slice -> slice.from == 0 || slice.from < rows.size(),
+        slice -> sliceFrom(slice.to));
   }
 
   /**
@@ -131,14 +152,27 @@ public final class TableSlicer {
     return column == null || TableSource.getNumber(column) > 0;
   }
 
-  private final class Slice extends CachingView {
+  private final class Slice extends RowView {
     private final int from;
     private final int to;
 
     Slice(DocumentView source, int from, int to) {
-      super(source);
+      super(source, rows.subList(Math.min(from, rows.size()), Math.min(to, rows.size())));
       this.from = from;
       this.to = to;
+    }
+  }
+
+  private class RowView extends CachingView {
+    final List<Part> shownRows;
+
+    RowView(DocumentView source, List<Part> shownRows) {
+      super(source);
+      this.shownRows = shownRows;
+    }
+
+    boolean hasRow(@Nullable Id row) {
+      return shownRows.stream().anyMatch(part -> part.id().equals(row));
     }
 
     @Override
@@ -147,9 +181,7 @@ public final class TableSlicer {
         return super.getChildren(id);
       }
       // The sort is stable, so another part stays before the row with its index.
-      return Stream.concat(
-              otherParts.stream(),
-              rows.subList(Math.min(from, rows.size()), Math.min(to, rows.size())).stream())
+      return Stream.concat(otherParts.stream(), shownRows.stream())
           .filter(part -> part.parent().equals(id))
           .sorted(Comparator.comparingInt(Part::rowIndex))
           .map(Part::id)

@@ -80,7 +80,7 @@ final class TableWorkload extends Workload {
               author,
               Kind.MOVE,
               "column " + column + " to " + newIndex,
-              () -> planner.planMoveColumn(column, newIndex));
+              () -> planner.planMoveColumns(column, 1, newIndex));
       case 5, 6, 7 ->
           applyPlan(
               author,

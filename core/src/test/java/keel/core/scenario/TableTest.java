@@ -79,8 +79,42 @@ class TableTest {
     assertGrid(
         new Scenario(TableTest::insertPlainTable)
             .editOffline(TableTest::appendPlainRow)
-            .editOffline(peer -> applyPlan(peer, planner -> planner.planMoveColumn(2, 0))),
+            .editOffline(peer -> applyPlan(peer, planner -> planner.planMoveColumns(2, 1, 0))),
         "C A B|c a b|c2 a2 b2");
+  }
+
+  private static Scenario moveCalsColumns(int columnIndex, int count, int newIndex) {
+    return new Scenario(TableTest::insertCalsTable)
+        .editOffline(
+            peer ->
+                applyPlan(peer, planner -> planner.planMoveColumns(columnIndex, count, newIndex)));
+  }
+
+  @Test
+  void columnAndMergedCellPassEachOtherWhole() {
+    String expected = "B C A|b[1x2] a[2x1]|b2 c2|_ c3 _";
+    assertGrid(moveCalsColumns(0, 1, 1), expected);
+    assertGrid(moveCalsColumns(1, 2, 0), expected);
+  }
+
+  @Test
+  void columnsSwappedUnderAMergedCellStayUnderIt() {
+    Consumer<Peer> mergeAndMove =
+        peer -> {
+          applyPlan(peer, planner -> planner.planInsertRow(0));
+          applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 3));
+          applyPlan(peer, planner -> planner.planMoveColumns(1, 1, 2));
+        };
+    assertGrid(
+        new Scenario(TableTest::insertPlainTable).editOffline(mergeAndMove), "_[1x3]|A C B|a c b");
+  }
+
+  @Test
+  void firstColumnOfAMergedCellCannotMoveAlone() {
+    for (int newIndex : List.of(0, 2)) {
+      assertThatThrownBy(() -> moveCalsColumns(1, 1, newIndex).forEachOutcome(_ -> {}))
+          .hasMessageContaining("would change a merged cell");
+    }
   }
 
   @Test
@@ -311,7 +345,7 @@ class TableTest {
               List<Function<TablePlanner, TablePlan>> plans =
                   List.of(
                       planner -> planner.planInsertColumn(4),
-                      planner -> planner.planMoveColumn(0, 3),
+                      planner -> planner.planMoveColumns(0, 1, 3),
                       planner -> planner.planDeleteColumn(-1),
                       planner -> planner.planInsertRow(5),
                       planner -> planner.planFillCell(0, 0, "x"),
@@ -393,7 +427,7 @@ class TableTest {
           peer,
           switch (random.nextInt(9)) {
             case 0 -> planner.planInsertColumn(column);
-            case 1 -> planner.planMoveColumn(column, random.nextInt(columnCount));
+            case 1 -> planner.planMoveColumns(column, 1, random.nextInt(columnCount));
             case 2 ->
                 startsSpan ? planner.planInsertRow(row + 1) : planner.planDeleteColumn(column);
             case 3 -> planner.planInsertRow(row);

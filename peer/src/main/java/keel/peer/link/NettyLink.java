@@ -131,6 +131,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         listener.onFrameReceived(this, frame);
       }
     } catch (RefusedException e) {
+      transport.getRefusalMonitor().recordReceivedRefusal(e.getRefusal());
       failAuthentication(e.getRefusal());
     } finally {
       input.release();

@@ -155,6 +155,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return refusalMonitor.getFirstAdmission();
   }
 
+  /** Returns why this peer was last refused, or null if a peer has admitted it since. */
+  public @Nullable Exclusion getExclusion() {
+    return refusalMonitor.getExclusion();
+  }
+
   @Override
   public Link connect(PeerAddress address, int timeoutMillis) {
     NettyLink link = new NettyLink(this, getListener(), address);

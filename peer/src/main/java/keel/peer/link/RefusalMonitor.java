@@ -9,6 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import keel.replication.PeerAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns refused outgoing attempts into one warning for each address, and into one error for a peer
@@ -27,6 +28,7 @@ final class RefusalMonitor {
   private final Set<PeerAddress> refusedAddresses = new HashSet<>();
   private final Set<PeerAddress> backoffAddresses = new HashSet<>();
   private final CompletableFuture<Void> firstAdmission = new CompletableFuture<>();
+  private @Nullable Exclusion exclusion;
 
   /** {@code hasConnectionOutside} tells whether an address outside a set is connected. */
   RefusalMonitor(
@@ -40,7 +42,21 @@ final class RefusalMonitor {
   }
 
   void recordAdmission() {
+    exclusion = null;
     firstAdmission.complete(null);
+  }
+
+  @Nullable Exclusion getExclusion() {
+    return exclusion;
+  }
+
+  /** Records that a member of the manual has refused this peer. */
+  void recordReceivedRefusal(Refusal refusal) {
+    if (refusal == Refusal.REVOKED_DEVICE) {
+      exclusion = Exclusion.REVOKED;
+    } else if (refusal == Refusal.RETIRED_SECRET) {
+      exclusion = Exclusion.NEEDS_INVITATION;
+    }
   }
 
   /** Returns whether a revocation refused {@code address} too recently for another handshake. */

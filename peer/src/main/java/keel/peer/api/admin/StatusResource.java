@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import keel.core.document.Document;
+import keel.formats.Json;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.metrics.ProcessUsage;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.link.Exclusion;
 import keel.replication.ReplicationStatus;
 import keel.storage.Replica;
 import keel.storage.StorageSizes;
@@ -24,6 +26,7 @@ public final class StatusResource implements Handler {
   private static final int SLICE_NODE_COUNT = 80;
 
   private final ApiContext context;
+  private final long startMillis = System.currentTimeMillis();
   private @Nullable StorageSizes sizes;
   private CompletableFuture<Void> measurement;
   private long measurementNanos;
@@ -69,6 +72,9 @@ public final class StatusResource implements Handler {
         status.pendingEditCount() == 0 || replica.getDocument().getDeferredNodeCount() == 0);
     StatusJson.writeRepair(json, replica.getRepairStatus());
     StatusJson.writeReplication(json, status);
+    Exclusion exclusion = context.network().getExclusion();
+    json.writeStringField("exclusion", exclusion == null ? null : Json.getPublicName(exclusion));
+    json.writeNumberField("startMillis", startMillis);
     if (sizes != null) {
       StatusJson.writeSizes(json, sizes);
     }

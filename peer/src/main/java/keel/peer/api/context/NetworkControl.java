@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.peer.access.AccessControl;
 import keel.peer.access.AccessException;
+import keel.peer.link.Exclusion;
 import keel.replication.ReplicationStatus;
+import org.jspecify.annotations.Nullable;
 
 /** What the resources need from the peer's network side. Called on the event loop. */
 public interface NetworkControl {
@@ -28,6 +30,9 @@ public interface NetworkControl {
   ReplicationStatus getStatus();
 
   List<ReplicationStatus.Member> listMembers();
+
+  /** Returns null unless other peers refuse this one because of a revocation. */
+  @Nullable Exclusion getExclusion();
 
   /** While offline, the peer closes and refuses links. */
   void setOnline(boolean isOnline);

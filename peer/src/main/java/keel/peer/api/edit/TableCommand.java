@@ -64,10 +64,13 @@ final class TableCommand {
   /** Returns the slices of the table that the command changes. */
   Iterator<DocumentView> iterateSlices(DocumentView snapshot) {
     TableSlicer slicer = new TableSlicer(snapshot, table);
-    return name.equals("deleteColumn")
-        ? slicer.iterateSlices()
-        : List.of(slicer.sliceAround(Id.parse(row), Math.max(Math.abs((long) offset), rowSpan)))
-            .iterator();
+    return switch (name) {
+      case "deleteColumn" -> slicer.iterateSlices();
+      case "moveColumn" -> List.of(slicer.selectColumnSpans(Id.parse(row))).iterator();
+      default ->
+          List.of(slicer.sliceAround(Id.parse(row), Math.max(Math.abs((long) offset), rowSpan)))
+              .iterator();
+    };
   }
 
   /** Returns null if {@code slice} does not show the column that is to be deleted. */
@@ -86,7 +89,7 @@ final class TableCommand {
       case "deleteRow" -> planner.planDeleteRow(findRow(grid));
       case "insertColumn" -> planner.planInsertColumn(columnIndex + offset);
       case "deleteColumn" -> planner.planDeleteColumn(columnIndex);
-      case "moveColumn" -> planner.planMoveColumn(columnIndex, columnIndex + offset);
+      case "moveColumn" -> planner.planMoveColumns(columnIndex, columnSpan, columnIndex + offset);
       default -> planner.planSetSpans(findRow(grid), columnIndex, rowSpan, columnSpan);
     };
   }
