@@ -174,7 +174,7 @@ public final class DataDirectory {
    */
   public @Nullable OpenedManual openOrRepair(StorageEnvironment environment) {
     try {
-      if (!Failures.call(() -> Repair.isRequested(disk))) {
+      if (!Failures.call(() -> RepairRequest.exists(disk))) {
         return openIfPresent(environment);
       }
     } catch (StorageException e) {

@@ -82,7 +82,7 @@ final class EditHistory {
   StoredEdits createStoredEdits(LogIndex currentLog) {
     List<EditSegment> all = listSegments();
     all.add(currentLog.createSegment());
-    return new StoredEdits(disk, all, gaps);
+    return new SegmentSearch(disk, all, gaps);
   }
 
   /** Returns the logs before {@code firstLog} that are not yet archived. */

@@ -24,7 +24,7 @@ final class MonitoredDisk implements Disk {
         && cause.getCode() == StorageException.Code.CORRUPT
         && !monitored.damage.isDone()) {
       try {
-        Repair.requestRepair(disk);
+        RepairRequest.create(disk);
       } catch (IOException e) {
         // The next run meets the damage again.
         cause.addSuppressed(e);

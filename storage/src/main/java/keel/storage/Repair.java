@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * until after its last, so a repair that a crash interrupts runs again. One use.
  */
 final class Repair {
-  private static final String REQUEST = "repair-requested";
+  
 
   private final Disk disk;
   private final Quarantine quarantine;
@@ -29,16 +29,7 @@ final class Repair {
     this.quarantine = new Quarantine(disk);
   }
 
-  static void requestRepair(Disk disk) throws IOException {
-    if (!isRequested(disk)) {
-      disk.createFile(REQUEST).close();
-    }
-    disk.syncDirectory();
-  }
-
-  static boolean isRequested(Disk disk) throws IOException {
-    return disk.listFiles().contains(REQUEST);
-  }
+  
 
   /** Returns the manifest of a directory that a repair has emptied to join again, or null. */
   static @Nullable Manifest findManifestToRejoin(Disk disk) throws IOException {
@@ -52,7 +43,7 @@ final class Repair {
   }
 
   void repairFiles() throws IOException {
-    requestRepair(disk);
+    RepairRequest.create(disk);
     for (String name : SalvageFile.listNames(disk)) {
       String problem = restoreCopy(name, FileFormat.SALVAGE);
       if (problem != null) {
@@ -73,8 +64,7 @@ final class Repair {
     } else if (disk.listFiles().contains(FileNames.PENDING_MANIFEST)) {
       removeManualFiles();
     }
-    disk.deleteFile(REQUEST);
-    disk.syncDirectory();
+    RepairRequest.delete(disk);
   }
 
   /** Rewrites a file of two copies from the intact one; returns the problem if neither is. */

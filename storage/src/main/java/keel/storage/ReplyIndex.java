@@ -32,8 +32,7 @@ final class ReplyIndex {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reply(String key, long timeMillis, EditReceipt receipt, byte[] inverses) {}
 
-  /** Each block takes 32 bytes of heap, and a save reads one block of each table. */
-  static final int BLOCK_BYTES = 12 << 10;
+  
 
   /** A day, plus a margin for a wall clock that is stepped forward. */
   private static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;

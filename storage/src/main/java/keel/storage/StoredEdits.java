@@ -1,112 +1,17 @@
 package keel.storage;
 
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
-import keel.storage.disk.Disk;
 
-/**
- * Looks edits up by id or by node, in the log and the edit archive as they were at one moment.
- * Methods read the disk, so call them on a worker, and on one at a time.
- */
-public final class StoredEdits {
-  private static final int MAX_ATTEMPT_COUNT = 10;
+/** Looks edits up by id or by node, in the log and the edit archive as they were at one moment. Methods read the disk, so call them on a worker, and on one at a time. */
+public interface StoredEdits {
+/** Returns, for each of {@code ids}, the edit whose counters include it, if that is stored. */
+Map<Id, Edit> findEdits(Collection<Id> ids);
 
-  private final Disk disk;
-
-  /** The sequence number of the last gap, or -1. */
-  private final long gapSequence;
-
-  private List<EditSegment> segments;
-
-  StoredEdits(Disk disk, List<EditSegment> segments, List<Checkpoint.Gap> gaps) {
-    this.disk = disk;
-    this.segments = segments;
-    gapSequence = gaps.isEmpty() ? -1 : gaps.getLast().sequence();
-  }
-
-  /** Returns, for each of {@code ids}, the edit whose counters include it, if that is stored. */
-  public Map<Id, Edit> findEdits(Collection<Id> ids) {
-    NavigableSet<Id> remaining = new TreeSet<>(ids);
-    Map<Id, Edit> found = new HashMap<>();
-    runRelocating(
-        () -> {
-          for (int index = segments.size() - 1; index >= 0 && !remaining.isEmpty(); index--) {
-            EditSegment.Blocks blocks = segments.get(index).openBlocks(disk);
-            if (SiteRanges.containsAny(blocks.getSummary(), remaining)) {
-              findInSegment(blocks, remaining, found);
-            }
-          }
-        });
-    return found;
-  }
-
-  /**
-   * Reports, once each and in causal order, at least the edits that name one of {@code nodes}.
-   * Edits before a gap are left out, so that none is missing after the first that is reported. Some
-   * edits may be newer than this object.
-   */
-  public void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer) {
-    SiteRanges reported = new SiteRanges();
-    Consumer<Edit> reportOnce =
-        edit -> {
-          if (edit.lastCounter() > reported.getLastCounter(edit.site())) {
-            reported.addEdit(edit);
-            consumer.accept(edit);
-          }
-        };
-    runRelocating(
-        () -> {
-          for (EditSegment segment : segments) {
-            if (segment.first().sequence() > gapSequence) {
-              segment.openBlocks(disk).forEachEditOfNodes(disk, nodes, reportOnce);
-            } else if (segment.last().sequence() > gapSequence) {
-              throw new ArchiveUnavailableException("old edits arrived during the search; retry");
-            }
-          }
-        });
-  }
-
-  private void findInSegment(
-      EditSegment.Blocks blocks, NavigableSet<Id> remaining, Map<Id, Edit> found)
-      throws IOException {
-    List<byte[]> summaries = blocks.readSummaries(disk);
-    for (int index = 0; index < summaries.size(); index++) {
-      if (SiteRanges.containsAny(summaries.get(index), remaining)) {
-        for (Edit edit : blocks.readBlock(disk, index)) {
-          NavigableSet<Id> included =
-              remaining.subSet(new Id(edit.site(), edit.firstCounter()), true, edit.getId(), true);
-          included.forEach(id -> found.put(id, edit));
-          included.clear();
-        }
-      }
-    }
-  }
-
-  /** Repeats {@code search} if one of its files has been archived or merged meanwhile. */
-  private void runRelocating(Failures.IoAction search) {
-    Failures.run(
-        () -> {
-          for (int attempt = 1; ; attempt++) {
-            try {
-              search.run();
-              return;
-            } catch (NoSuchFileException e) {
-              if (attempt == MAX_ATTEMPT_COUNT) {
-                throw e;
-              }
-              segments = ArchiveSegment.relocateSegments(disk, segments);
-            }
-          }
-        });
-  }
+/** Reports, once each and in causal order, at least the edits that name one of {@code nodes}. Edits before a gap are left out, so that none is missing after the first that is reported. Some edits may be newer than this object. */
+void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer);
 }

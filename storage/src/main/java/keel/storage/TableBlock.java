@@ -25,6 +25,9 @@ record TableBlock(
     /** The approximate bytes that a record takes beyond its own. */
     private static final int RECORD_OVERHEAD_BYTES = 13;
 
+/** Each block takes 32 bytes of heap, and a save reads one block of each reply table. */
+private static final int REPLY_BLOCK_BYTES = 12 << 10;
+
     /** Null for a table of {@link CompressedRecords}, which collects {@link #records} instead. */
     private final LiveBlock.@Nullable Writer liveWriter;
 
@@ -41,7 +44,7 @@ record TableBlock(
       maxByteCount =
           switch (kind) {
             case MEMORY -> MemorySegmentTable.BLOCK_BYTES;
-            case REPLIES -> ReplyIndex.BLOCK_BYTES;
+            case REPLIES -> REPLY_BLOCK_BYTES;
             default -> LiveTable.BLOCK_BYTES;
           };
     }

@@ -42,7 +42,7 @@ class RepairTest {
         for (int stepCount = 0; hasCrashed; stepCount++) {
           MemoryDisk damaged = disk.copyAfterKill();
           damaged.flipBit(name, offset * 8L);
-          Repair.requestRepair(damaged);
+          RepairRequest.create(damaged);
           damaged.crashAfterSteps(stepCount);
           try {
             openOrRepair(damaged);
@@ -73,7 +73,7 @@ class RepairTest {
       if (isMissing) {
         damaged.deleteFile("00000001-0.edits");
       }
-      Repair.requestRepair(damaged);
+      RepairRequest.create(damaged);
       Replica repaired = openOrRepair(damaged);
       HistoryGap gap = repaired.getHistoryGap();
       runtime.await(
@@ -176,7 +176,7 @@ class RepairTest {
       assertThatThrownBy(() -> Fixtures.readChunks(runtime, replica)).hasMessageContaining(name);
       disk.flipBit(name, offset * 8);
     }
-    assertThat(Repair.isRequested(disk)).isTrue();
+    assertThat(RepairRequest.exists(disk)).isTrue();
   }
 
   @Test

@@ -73,7 +73,7 @@ class FileFuzzTest {
           if (isUnmirrored) {
             copy.deleteFile(name.replace(".wal", ".mirror"));
           }
-          Repair.requestRepair(copy);
+          RepairRequest.create(copy);
           DataDirectory directory = new DataDirectory(copy);
           Replica replica;
           try {

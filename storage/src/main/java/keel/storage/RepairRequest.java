@@ -1,0 +1,20 @@
+package keel.storage;
+
+import java.io.IOException;
+import keel.storage.disk.Disk;
+
+/** The empty file that makes the next start of a peer check and repair its directory. */
+final class RepairRequest {
+private static final String FILE_NAME = "repair-requested";
+
+private RepairRequest() {}
+
+static void create(Disk disk) throws IOException {
+if (!exists(disk)) { disk.createFile(FILE_NAME).close(); }
+disk.syncDirectory();
+}
+
+static boolean exists(Disk disk) throws IOException { return disk.listFiles().contains(FILE_NAME); }
+
+static void delete(Disk disk) throws IOException { disk.deleteFile(FILE_NAME); disk.syncDirectory(); }
+}
