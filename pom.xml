@@ -10,6 +10,8 @@
 
   <modules>
     <module>core</module>
+    <module>disk</module>
+    <module>simulated-disk</module>
     <module>storage</module>
     <module>replication</module>
     <module>formats</module>

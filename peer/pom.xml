@@ -63,5 +63,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>keel</groupId>
+      <artifactId>keel-simulated-disk</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

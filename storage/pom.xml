@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>keel</groupId>
+      <artifactId>keel-disk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>keel</groupId>
       <artifactId>keel-core</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -21,6 +26,12 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>keel</groupId>
+      <artifactId>keel-simulated-disk</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

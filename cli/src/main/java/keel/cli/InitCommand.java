@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import keel.core.NodeContent;
 import keel.formats.ImportedManual;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

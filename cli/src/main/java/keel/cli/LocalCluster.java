@@ -18,8 +18,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import keel.peer.Endpoint;
 import keel.peer.link.Invitation;
-import keel.storage.DataDirectory;
 import keel.storage.Manifest;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,8 +2,8 @@ package keel.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import keel.storage.DataDirectory;
 import keel.storage.VerificationReport;
+import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;

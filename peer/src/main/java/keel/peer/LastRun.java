@@ -7,8 +7,8 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import keel.replication.PeerAddress;
-import keel.storage.DataDirectory;
 import keel.storage.StorageException;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

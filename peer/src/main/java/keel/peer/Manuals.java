@@ -26,11 +26,11 @@ import keel.peer.link.Invitation;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
-import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StoredManual;
 import keel.storage.VerificationReport;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -25,13 +25,13 @@ import keel.peer.link.Invitation;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationListener;
-import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.OpenedManual;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

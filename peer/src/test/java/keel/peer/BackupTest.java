@@ -23,7 +23,7 @@ import keel.core.Version;
 import keel.formats.ImportedManual;
 import keel.peer.access.AdminKey;
 import keel.replication.PeerAddress;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

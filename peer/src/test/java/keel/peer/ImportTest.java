@@ -15,7 +15,7 @@ import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.formats.ImportedManual;
 import keel.formats.StagedImport;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

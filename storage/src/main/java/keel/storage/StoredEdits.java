@@ -7,11 +7,18 @@ import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.Id;
 
-/** Looks edits up by id or by node, in the log and the edit archive as they were at one moment. Methods read the disk, so call them on a worker, and on one at a time. */
+/**
+ * Looks edits up by id or by node, in the log and the edit archive as they were at one moment.
+ * Methods read the disk, so call them on a worker, and on one at a time.
+ */
 public interface StoredEdits {
-/** Returns, for each of {@code ids}, the edit whose counters include it, if that is stored. */
-Map<Id, Edit> findEdits(Collection<Id> ids);
+  /** Returns, for each of {@code ids}, the edit whose counters include it, if that is stored. */
+  Map<Id, Edit> findEdits(Collection<Id> ids);
 
-/** Reports, once each and in causal order, at least the edits that name one of {@code nodes}. Edits before a gap are left out, so that none is missing after the first that is reported. Some edits may be newer than this object. */
-void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer);
+  /**
+   * Reports, once each and in causal order, at least the edits that name one of {@code nodes}.
+   * Edits before a gap are left out, so that none is missing after the first that is reported. Some
+   * edits may be newer than this object.
+   */
+  void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer);
 }

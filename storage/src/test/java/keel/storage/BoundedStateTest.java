@@ -20,7 +20,8 @@ import keel.core.Position;
 import keel.core.codec.EditEncoder;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
-import keel.storage.disk.MemoryDisk;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 /** What a join transfers and a save writes must not follow the length of the history. */

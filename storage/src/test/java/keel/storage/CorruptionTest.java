@@ -16,9 +16,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import keel.core.Operation;
+import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException.Code;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.DiskFile;
-import keel.storage.disk.MemoryDisk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.log.LogContent;
+import keel.storage.log.LogFormat;
+import keel.storage.log.LogMirror;
 import org.junit.jupiter.api.Test;
 
 class CorruptionTest {

@@ -15,14 +15,15 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.Version;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Manuals, edits and transfers that the storage tests share. */
-final class Fixtures {
+public final class Fixtures {
   private Fixtures() {}
 
-  static NodeContent createManual(int chapterCount, int paragraphCount) {
+  public static NodeContent createManual(int chapterCount, int paragraphCount) {
     List<NodeContent> chapters = new ArrayList<>();
     for (int chapter = 0; chapter < chapterCount; chapter++) {
       List<NodeContent> paragraphs = new ArrayList<>();
@@ -34,42 +35,43 @@ final class Fixtures {
     return new NodeContent("book", "Manual", "", Map.of(), List.of(), chapters);
   }
 
-  static Manifest create(TestRuntime runtime, Disk disk, NodeContent root) {
+  public static Manifest create(TestRuntime runtime, Disk disk, NodeContent root) {
     return new DataDirectory(disk)
         .create(root, () -> Instant.ofEpochMilli(runtime.nowMillis), runtime.random.split());
   }
 
-  static Replica open(TestRuntime runtime, Disk disk) {
+  public static Replica open(TestRuntime runtime, Disk disk) {
     return new DataDirectory(disk).open(runtime.createEnvironment());
   }
 
-  static Replica createAndOpen(TestRuntime runtime, Disk disk) {
+  public static Replica createAndOpen(TestRuntime runtime, Disk disk) {
     create(runtime, disk, createManual(4, 5));
     return open(runtime, disk);
   }
 
-  static Id getChapter(Replica replica, int index) {
+  public static Id getChapter(Replica replica, int index) {
     return replica.getDocument().getChildren(replica.getDocument().getRootId()).get(index);
   }
 
   /** Appends a paragraph to the first chapter. */
-  static CompletableFuture<EditReceipt> submitInsert(Replica replica, String text, String key) {
+  public static CompletableFuture<EditReceipt> submitInsert(
+      Replica replica, String text, String key) {
     NodeContent content = NodeContent.of("para", "", text);
     return replica.submitEdit(
         "ada", List.of(new Operation.Insert(getChapter(replica, 0), Position.LAST, content)), key);
   }
 
-  static EditReceipt save(TestRuntime runtime, Replica replica, Operation operation) {
+  public static EditReceipt save(TestRuntime runtime, Replica replica, Operation operation) {
     return runtime.await(replica.submitEdit("ada", List.of(operation), null));
   }
 
-  static void saveInserts(TestRuntime runtime, Replica replica, int editCount) {
+  public static void saveInserts(TestRuntime runtime, Replica replica, int editCount) {
     for (int index = 0; index < editCount; index++) {
       runtime.await(submitInsert(replica, "Torque bolt " + index, null));
     }
   }
 
-  static List<Edit> readAll(TestRuntime runtime, EditCursor cursor) {
+  public static List<Edit> readAll(TestRuntime runtime, EditCursor cursor) {
     List<Edit> edits = new ArrayList<>();
     for (boolean hasMore = true; hasMore; ) {
       hasMore = edits.addAll(runtime.await(cursor.readBatch(2000)));
@@ -77,15 +79,15 @@ final class Fixtures {
     return edits;
   }
 
-  static List<Edit> readMissing(TestRuntime runtime, Replica source, Version from) {
+  public static List<Edit> readMissing(TestRuntime runtime, Replica source, Version from) {
     return readAll(runtime, source.readEdits(from, source.getSendableVersion()));
   }
 
-  static void sendEdits(TestRuntime runtime, Replica source, Replica target) {
+  public static void sendEdits(TestRuntime runtime, Replica source, Replica target) {
     target.appendRemoteEdits(readMissing(runtime, source, target.getSendableVersion()));
   }
 
-  static List<byte[]> readChunks(TestRuntime runtime, Replica replica) {
+  public static List<byte[]> readChunks(TestRuntime runtime, Replica replica) {
     List<byte[]> chunks = new ArrayList<>();
     CheckpointSource source = runtime.await(replica.openCheckpointSource(0));
     while (chunks.size() < source.getChunkCount()) {
@@ -94,18 +96,19 @@ final class Fixtures {
     return chunks;
   }
 
-  static void sendChunks(TestRuntime runtime, List<byte[]> chunks, CheckpointReceiver receiver) {
+  public static void sendChunks(
+      TestRuntime runtime, List<byte[]> chunks, CheckpointReceiver receiver) {
     for (byte[] chunk : chunks) {
       runtime.await(receiver.acceptChunk(chunk));
     }
   }
 
-  static CheckpointReceiver beginJoin(TestRuntime runtime, Manifest manifest, Disk disk) {
+  public static CheckpointReceiver beginJoin(TestRuntime runtime, Manifest manifest, Disk disk) {
     return new DataDirectory(disk)
         .join(manifest.manualId(), manifest.secret(), runtime.createEnvironment());
   }
 
-  static Replica join(TestRuntime runtime, Replica source, Disk disk) {
+  public static Replica join(TestRuntime runtime, Replica source, Disk disk) {
     try (CheckpointReceiver receiver = beginJoin(runtime, source.getManifest(), disk)) {
       sendChunks(runtime, readChunks(runtime, source), receiver);
       return runtime.await(receiver.getReplica());
@@ -113,7 +116,7 @@ final class Fixtures {
   }
 
   /** Lists the visible nodes, then the memory area. */
-  static List<String> dump(DocumentView document) {
+  public static List<String> dump(DocumentView document) {
     List<String> lines = new ArrayList<>();
     DocumentView.Visitor visitor = (node, depth) -> lines.add(depth + " " + node);
     document.walkSubtree(document.getRootId(), visitor);
@@ -123,11 +126,12 @@ final class Fixtures {
     return lines;
   }
 
-  static void assertVerifies(Disk disk) {
+  public static void assertVerifies(Disk disk) {
     assertThat(new DataDirectory(disk).verify().problems()).isEmpty();
   }
 
-  static void assertFails(StorageException.Code code, String messagePart, ThrowingCallable call) {
+  public static void assertFails(
+      StorageException.Code code, String messagePart, ThrowingCallable call) {
     assertThatThrownBy(call)
         .isInstanceOfSatisfying(
             StorageException.class, failure -> assertThat(failure.getCode()).isEqualTo(code))

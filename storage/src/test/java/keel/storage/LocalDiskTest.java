@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import keel.core.Operation;
 import keel.storage.StorageException.Code;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.LocalDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

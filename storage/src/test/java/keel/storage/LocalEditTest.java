@@ -19,8 +19,9 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
 import keel.core.Version;
+import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException.Code;
-import keel.storage.disk.MemoryDisk;
+import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 class LocalEditTest {

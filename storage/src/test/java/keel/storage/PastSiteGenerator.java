@@ -15,7 +15,10 @@ import keel.core.Id;
 import keel.core.Operation;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.LocalDisk;
+import keel.storage.table.TableStore;
 
 /**
  * Adds past sites to a manual, as years of process starts would. Each site relabels one random

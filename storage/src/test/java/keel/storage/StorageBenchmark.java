@@ -17,9 +17,17 @@ import keel.core.Edit;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Version;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.disk.LocalDisk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileNames;
+import keel.storage.segment.FixedVersion;
+import keel.storage.table.TableStore;
+import keel.storage.table.TableWriter;
 
 /**
  * Times storage on real threads and files; docs/storage.md has the command. The arguments are a

@@ -17,7 +17,7 @@ import keel.core.Position;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.search.SearchText;
-import keel.storage.disk.MemoryDisk;
+import keel.simulateddisk.MemoryDisk;
 import org.junit.jupiter.api.Test;
 
 /** Compares the search of stored tables with a naive one that shares none of its matching code. */

@@ -12,18 +12,18 @@ import java.util.concurrent.CompletionException;
 import keel.core.document.Document;
 
 /** Three task queues and a manual clock, run by the test's thread in a seeded order. */
-final class TestRuntime {
-  final ArrayDeque<Runnable> ownerTasks = new ArrayDeque<>();
+public final class TestRuntime {
+  public final ArrayDeque<Runnable> ownerTasks = new ArrayDeque<>();
   final ArrayDeque<Runnable> syncTasks = new ArrayDeque<>();
-  final List<Runnable> workerTasks = new ArrayList<>();
-  final SplittableRandom random;
-  long nowMillis = 1_800_000_000_000L;
+  public final List<Runnable> workerTasks = new ArrayList<>();
+  public final SplittableRandom random;
+  public long nowMillis = 1_800_000_000_000L;
 
-  TestRuntime(long seed) {
+  public TestRuntime(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  StorageEnvironment createEnvironment() {
+  public StorageEnvironment createEnvironment() {
     return createEnvironment(CheckpointPolicy.DEFAULT);
   }
 
@@ -55,14 +55,14 @@ final class TestRuntime {
     return true;
   }
 
-  void runAllTasks() {
+  public void runAllTasks() {
     for (boolean hasRun = true; hasRun; ) {
       hasRun = runTask();
     }
   }
 
   /** Runs tasks until {@code future} completes; returns its value or throws its cause. */
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     while (!future.isDone()) {
       assertThat(runTask()).as("a task exists that can complete the future").isTrue();
     }

@@ -19,7 +19,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import keel.core.NodeContent;
 import keel.formats.ImportedManual;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import keel.testkit.process.Directories;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;

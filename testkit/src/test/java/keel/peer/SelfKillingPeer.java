@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.disk.LocalDisk;

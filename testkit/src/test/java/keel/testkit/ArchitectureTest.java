@@ -83,6 +83,26 @@ class ArchitectureTest {
   }
 
   @Test
+  void storagePackagesDependInOneDirection() {
+    assertPackageOrder(
+        "keel.storage",
+        "disk",
+        "",
+        "file",
+        "task",
+        "segment",
+        "table",
+        "checkpoint",
+        "log",
+        "archive",
+        "transfer",
+        "recovery",
+        "repair",
+        "replica",
+        "directory");
+  }
+
+  @Test
   void coreAndReplicationUseNoFileOrSocket() {
     noClasses()
         .that()

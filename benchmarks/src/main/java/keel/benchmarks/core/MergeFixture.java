@@ -29,9 +29,9 @@ import keel.core.document.Document;
 import keel.core.document.LocalSite;
 import keel.core.document.PendingEdit;
 import keel.formats.Formats;
-import keel.storage.DataDirectory;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
+import keel.storage.directory.DataDirectory;
 
 /**
  * A trace turned into the inputs of a merge: a data directory with the manual and the offline

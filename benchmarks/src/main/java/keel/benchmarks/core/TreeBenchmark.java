@@ -23,7 +23,7 @@ import keel.core.document.ChangeListener;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,7 +12,7 @@ import java.util.function.Function;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.search.SearchText;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 
 /**
  * Times the peer's scan and a word index alternately, on the same queries, and checks that they

@@ -16,8 +16,8 @@ import keel.peer.link.DeviceId;
 import keel.peer.link.NettyTransport;
 import keel.replication.LinkListener;
 import keel.replication.Scheduler;
-import keel.storage.DataDirectory;
 import keel.storage.StorageException;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

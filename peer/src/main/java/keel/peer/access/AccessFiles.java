@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
-import keel.storage.DataDirectory;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

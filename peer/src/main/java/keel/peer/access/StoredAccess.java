@@ -3,8 +3,8 @@ package keel.peer.access;
 import java.util.List;
 import java.util.Set;
 import keel.peer.link.AccessPolicy;
-import keel.storage.DataDirectory;
 import keel.storage.Manifest;
+import keel.storage.directory.DataDirectory;
 
 /** Reads the access files of a peer that is not running. */
 public final class StoredAccess {

@@ -4,9 +4,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import keel.replication.AddressStore;
 import keel.replication.ReplicationListener;
-import keel.storage.DataDirectory;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the replicator's state in a side file. A worker writes the latest state. */

@@ -12,11 +12,11 @@ import keel.replication.ReplicationStatus;
 import keel.replication.Replicator;
 import keel.replication.Scheduler;
 import keel.storage.CheckpointReceiver;
-import keel.storage.DataDirectory;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.directory.DataDirectory;
 
 /** Builds the replicator of a data directory and feeds it storage's events. Owner thread only. */
 public final class Synchronizer {

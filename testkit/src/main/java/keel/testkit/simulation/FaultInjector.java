@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import keel.storage.disk.MemoryDisk;
+import keel.simulateddisk.MemoryDisk;
 import keel.testkit.network.simulation.SimulatedLink;
 import keel.testkit.network.simulation.SimulatedNetwork;
 

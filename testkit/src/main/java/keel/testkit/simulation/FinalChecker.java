@@ -14,9 +14,9 @@ import keel.core.Edit;
 import keel.core.MemoryNodeStore;
 import keel.core.Version;
 import keel.core.document.Document;
-import keel.storage.DataDirectory;
+import keel.simulateddisk.MemoryDisk;
 import keel.storage.Replica;
-import keel.storage.disk.MemoryDisk;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what must hold once the faults have ended. */

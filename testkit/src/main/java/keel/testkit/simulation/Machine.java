@@ -6,9 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import keel.replication.PeerAddress;
+import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException;
 import keel.storage.disk.DiskFile;
-import keel.storage.disk.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A computer: its address, clock and disk, and the peer that runs on it, if any. */

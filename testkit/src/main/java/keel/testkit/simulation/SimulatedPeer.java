@@ -18,13 +18,13 @@ import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.ReplicationListener;
 import keel.replication.Replicator;
-import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.OpenedManual;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.directory.DataDirectory;
 import keel.testkit.network.simulation.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 

@@ -15,10 +15,10 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeView;
 import keel.core.document.Document;
 import keel.replication.PeerAddress;
-import keel.storage.DataDirectory;
 import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
+import keel.storage.directory.DataDirectory;
 import keel.testkit.network.simulation.SimulatedNetwork;
 import org.jspecify.annotations.Nullable;
 

@@ -33,7 +33,7 @@ public class PlantedBugTest {
   void missingFsyncIsCaught() throws Exception {
     assertCaught(
         "P1",
-        "keel.storage.WriteAheadLog",
+        "keel.storage.log.WriteAheadLog",
         "sync",
         (code, call) -> {
           if (call.owner().asInternalName().endsWith("DiskFile")) {
@@ -48,7 +48,7 @@ public class PlantedBugTest {
   void missingCausalOrderIsCaught() throws Exception {
     assertCaught(
         "P3",
-        "keel.storage.HistoryReader",
+        "keel.storage.archive.HistoryReader",
         "readBlock",
         (code, call) ->
             code.with(call)

@@ -1,0 +1,194 @@
+package keel.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keel.core.Edit;
+import keel.storage.StorageEnvironment;
+import keel.storage.StoredEdits;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.log.LogFormat;
+import keel.storage.log.LogIndex;
+import keel.storage.log.LogMirror;
+import keel.storage.segment.EditSegment;
+import keel.storage.segment.EditSegment.Position;
+import keel.storage.segment.SiteRanges;
+import keel.storage.task.Tasks;
+
+/**
+ * The sealed logs and archive segments in causal order, and the gaps between them. Every edit of
+ * the document is in exactly one segment, one gap, or the current log. Used on the owner thread.
+ */
+public final class EditHistory {
+  /** The number of new files after which the archive looks for some to merge. */
+  private static final int MERGE_INTERVAL = 16;
+
+  private final Disk disk;
+  private final List<EditSegment> segments = new ArrayList<>();
+  private final List<Checkpoint.Gap> gaps = new ArrayList<>();
+  private int countAfterMerge;
+
+  public EditHistory(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Adds a segment, in place of those whose positions it includes. */
+  public void addSegment(EditSegment segment) {
+    int end = segments.size();
+    while (end > 0 && segments.get(end - 1).last().compareTo(segment.last()) > 0) {
+      end--;
+    }
+    int start = end;
+    while (start > 0 && segment.includes(segments.get(start - 1).last())) {
+      start--;
+    }
+    segments.subList(start, end).clear();
+    segments.add(start, segment);
+  }
+
+  public void addGap(Checkpoint.Gap gap) {
+    if (gap.ranges().length > 0) {
+      gaps.add(gap);
+    }
+  }
+
+  /** Adds a gap of a checkpoint, less the segments that were backfilled after it was written. */
+  public void recoverGap(Checkpoint.Gap gap) throws IOException {
+    SiteRanges ranges = SiteRanges.decode(gap.ranges());
+    for (EditSegment segment : segments) {
+      if (segment.first().sequence() <= gap.sequence()
+          && segment.last().compareTo(new Position(gap.sequence(), 0)) > 0) {
+        ranges.removePrefixes(SiteRanges.decode(segment.openBlocks(disk).getSummary()));
+      }
+    }
+    addGap(new Checkpoint.Gap(gap.sequence(), ranges.encode()));
+  }
+
+  public List<Checkpoint.Gap> listGaps() {
+    return new ArrayList<>(gaps);
+  }
+
+  public List<EditSegment> listSegments() {
+    return new ArrayList<>(segments);
+  }
+
+  public boolean hasEdits(SiteRanges requested) {
+    return !overlapsGap(requested, gaps);
+  }
+
+  public static boolean overlapsGap(SiteRanges requested, List<Checkpoint.Gap> gaps) {
+    for (Checkpoint.Gap gap : gaps) {
+      if (requested.countOverlap(gap.ranges()) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the present segments and {@code currentLog} for a worker to search. */
+  public StoredEdits createStoredEdits(LogIndex currentLog) {
+    List<EditSegment> all = listSegments();
+    all.add(currentLog.createSegment());
+    return new SegmentSearch(disk, all, gaps);
+  }
+
+  /** Returns the logs before {@code firstLog} that are not yet archived. */
+  List<LogIndex.Segment> listArchivableLogs(long firstLog) {
+    List<LogIndex.Segment> logs = new ArrayList<>();
+    for (EditSegment segment : segments) {
+      if (segment instanceof LogIndex.Segment log && log.format().sequence() < firstLog) {
+        logs.add(log);
+      }
+    }
+    return logs;
+  }
+
+  /** Compresses the logs before {@code firstLog} into the archive, and deletes them. */
+  public CompletableFuture<Void> archiveLogs(StorageEnvironment environment, long firstLog) {
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (LogIndex.Segment log : listArchivableLogs(firstLog)) {
+      LogFormat format = log.format();
+      ArchiveSegment segment = new ArchiveSegment(format.sequence(), 0);
+      Failures.IoAction archiveLog =
+          () -> {
+            segment.writeLog(disk, log);
+            DiskFiles.deleteQuietly(disk, LogMirror.getFileName(format.sequence()));
+            DiskFiles.deleteQuietly(disk, format.getFileName());
+          };
+      done =
+          done.thenCompose(_ -> Tasks.runOnWorker(environment, archiveLog))
+              .thenRun(() -> addSegment(segment));
+    }
+    return done.thenCompose(_ -> mergeSegmentsIfDue(environment));
+  }
+
+  /** Archives the edits that come next in a gap, and skips others. Calls must not overlap. */
+  public CompletableFuture<Void> fillGap(StorageEnvironment environment, List<Edit> edits) {
+    for (int index = 0; index < gaps.size(); index++) {
+      SiteRanges ranges = SiteRanges.decode(gaps.get(index).ranges());
+      List<Edit> accepted = new ArrayList<>();
+      for (Edit edit : edits) {
+        if (edit.lastCounter() <= ranges.getLastCounter(edit.site()) && ranges.removeIfNext(edit)) {
+          accepted.add(edit);
+        }
+      }
+      if (!accepted.isEmpty()) {
+        return writeGapPart(environment, index, accepted, ranges)
+            .thenCompose(_ -> mergeSegmentsIfDue(environment));
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<Void> writeGapPart(
+      StorageEnvironment environment, int gapIndex, List<Edit> edits, SiteRanges rest) {
+    long sequence = gaps.get(gapIndex).sequence();
+    int lastPart = 0;
+    for (EditSegment segment : segments) {
+      lastPart = segment.last().sequence() == sequence ? segment.last().part() : lastPart;
+    }
+    ArchiveSegment segment = new ArchiveSegment(sequence, lastPart + 1);
+    return Tasks.runOnWorker(environment, () -> segment.writeEdits(disk, edits))
+        .thenRun(
+            () -> {
+              addSegment(segment);
+              if (rest.isEmpty()) {
+                gaps.remove(gapIndex);
+              } else {
+                gaps.set(gapIndex, new Checkpoint.Gap(sequence, rest.encode()));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> mergeSegmentsIfDue(StorageEnvironment environment) {
+    if (segments.size() < countAfterMerge + MERGE_INTERVAL) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // A failed merge waits for the next interval too.
+    countAfterMerge = segments.size();
+    List<EditSegment> inputs = listSegments();
+    List<Checkpoint.Gap> openGaps = listGaps();
+    return Tasks.callOnWorker(environment, () -> ArchiveMerger.planMerges(disk, inputs, openGaps))
+        .thenCompose(runs -> mergeRuns(environment, runs))
+        .thenRun(() -> countAfterMerge = segments.size());
+  }
+
+  private CompletableFuture<Void> mergeRuns(
+      StorageEnvironment environment, List<List<ArchiveSegment>> runs) {
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (List<ArchiveSegment> run : runs) {
+      Failures.IoAction deleteInputs =
+          () -> run.forEach(input -> DiskFiles.deleteQuietly(disk, input.getFileName()));
+      done =
+          done.thenCompose(
+                  _ -> Tasks.callOnWorker(environment, () -> ArchiveMerger.mergeRun(disk, run)))
+              .thenAccept(this::addSegment)
+              .thenCompose(_ -> Tasks.runOnWorker(environment, deleteInputs));
+    }
+    return done;
+  }
+}

@@ -1,0 +1,111 @@
+package keel.storage.archive;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Edit;
+import keel.storage.StorageException;
+import keel.storage.disk.Disk;
+import keel.storage.segment.EditSegment;
+import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a set of edits in stored order, which is causal. It goes back through the summaries only as
+ * far as the oldest edit of the set, and reads only blocks that hold part of the set. Used by one
+ * worker at a time.
+ */
+public final class HistoryReader {
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final Disk disk;
+  private final SiteRanges remaining;
+  private final ArrayDeque<Edit> buffered = new ArrayDeque<>();
+  private List<EditSegment> segments;
+  private EditSegment.@Nullable Blocks blocks;
+  private List<byte[]> summaries = List.of();
+  private int segmentIndex = -1;
+  private int blockIndex;
+
+  /** Takes ownership of {@code requested}. */
+  public HistoryReader(Disk disk, List<EditSegment> segments, SiteRanges requested) {
+    this.disk = disk;
+    this.segments = segments;
+    this.remaining = requested;
+  }
+
+  /** Returns at least one edit, or none at the end. */
+  public List<Edit> readBatch(int maxBytes) throws IOException {
+    List<Edit> batch = new ArrayList<>();
+    int attemptCount = 0;
+    for (long bytes = 0; batch.isEmpty() || bytes < maxBytes; ) {
+      Edit edit = buffered.poll();
+      if (edit != null) {
+        batch.add(edit);
+        bytes += edit.bytes().length;
+      } else if (remaining.isEmpty()) {
+        break;
+      } else {
+        try {
+          readNextBlock();
+        } catch (NoSuchFileException e) {
+          if (++attemptCount == MAX_ATTEMPT_COUNT) {
+            throw e;
+          }
+          // The file was archived or merged. Edits that were read do not match again.
+          segments = ArchiveSegment.relocateSegments(disk, segments);
+          segmentIndex = -1;
+          blocks = null;
+        }
+      }
+    }
+    return batch;
+  }
+
+  private int findFirstSegment() throws IOException {
+    int index = segments.size();
+    for (long unlocated = remaining.countCounters(); unlocated > 0; ) {
+      if (index == 0) {
+        throw createUnavailable(unlocated);
+      }
+      unlocated -= remaining.countOverlap(segments.get(--index).openBlocks(disk).getSummary());
+    }
+    return index;
+  }
+
+  private void readNextBlock() throws IOException {
+    if (segmentIndex < 0) {
+      segmentIndex = findFirstSegment();
+    }
+    if (segmentIndex == segments.size()) {
+      throw createUnavailable(remaining.countCounters());
+    }
+    if (blocks == null) {
+      blocks = segments.get(segmentIndex).openBlocks(disk);
+      boolean isNeeded = remaining.countOverlap(blocks.getSummary()) > 0;
+      summaries = isNeeded ? blocks.readSummaries(disk) : List.of();
+      blockIndex = 0;
+    }
+    if (blockIndex == summaries.size()) {
+      blocks = null;
+      segmentIndex++;
+      return;
+    }
+    if (remaining.countOverlap(summaries.get(blockIndex)) > 0) {
+      for (Edit edit : blocks.readBlock(disk, blockIndex)) {
+        if (remaining.removeIfNext(edit)) {
+          buffered.add(edit);
+        }
+      }
+    }
+    blockIndex++;
+  }
+
+  private static StorageException createUnavailable(long counterCount) {
+    return new StorageException(
+        StorageException.Code.HISTORY_UNAVAILABLE,
+        "the edit archive lacks " + counterCount + " of the requested counters");
+  }
+}

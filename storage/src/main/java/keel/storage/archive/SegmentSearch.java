@@ -1,0 +1,110 @@
+package keel.storage.archive;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import keel.core.ArchiveUnavailableException;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.storage.StoredEdits;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.disk.Disk;
+import keel.storage.file.Failures;
+import keel.storage.segment.EditSegment;
+import keel.storage.segment.SiteRanges;
+
+/** Implements {@link StoredEdits} on a fixed list of segments. */
+final class SegmentSearch implements StoredEdits {
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final Disk disk;
+
+  /** The sequence number of the last gap, or -1. */
+  private final long gapSequence;
+
+  private List<EditSegment> segments;
+
+  SegmentSearch(Disk disk, List<EditSegment> segments, List<Checkpoint.Gap> gaps) {
+    this.disk = disk;
+    this.segments = segments;
+    gapSequence = gaps.isEmpty() ? -1 : gaps.getLast().sequence();
+  }
+
+  @Override
+  public Map<Id, Edit> findEdits(Collection<Id> ids) {
+    NavigableSet<Id> remaining = new TreeSet<>(ids);
+    Map<Id, Edit> found = new HashMap<>();
+    runRelocating(
+        () -> {
+          for (int index = segments.size() - 1; index >= 0 && !remaining.isEmpty(); index--) {
+            EditSegment.Blocks blocks = segments.get(index).openBlocks(disk);
+            if (SiteRanges.containsAny(blocks.getSummary(), remaining)) {
+              findInSegment(blocks, remaining, found);
+            }
+          }
+        });
+    return found;
+  }
+
+  @Override
+  public void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer) {
+    SiteRanges reported = new SiteRanges();
+    Consumer<Edit> reportOnce =
+        edit -> {
+          if (edit.lastCounter() > reported.getLastCounter(edit.site())) {
+            reported.addEdit(edit);
+            consumer.accept(edit);
+          }
+        };
+    runRelocating(
+        () -> {
+          for (EditSegment segment : segments) {
+            if (segment.first().sequence() > gapSequence) {
+              segment.openBlocks(disk).forEachEditOfNodes(disk, nodes, reportOnce);
+            } else if (segment.last().sequence() > gapSequence) {
+              throw new ArchiveUnavailableException("old edits arrived during the search; retry");
+            }
+          }
+        });
+  }
+
+  private void findInSegment(
+      EditSegment.Blocks blocks, NavigableSet<Id> remaining, Map<Id, Edit> found)
+      throws IOException {
+    List<byte[]> summaries = blocks.readSummaries(disk);
+    for (int index = 0; index < summaries.size(); index++) {
+      if (SiteRanges.containsAny(summaries.get(index), remaining)) {
+        for (Edit edit : blocks.readBlock(disk, index)) {
+          NavigableSet<Id> included =
+              remaining.subSet(new Id(edit.site(), edit.firstCounter()), true, edit.getId(), true);
+          included.forEach(id -> found.put(id, edit));
+          included.clear();
+        }
+      }
+    }
+  }
+
+  /** Repeats {@code search} if one of its files has been archived or merged meanwhile. */
+  private void runRelocating(Failures.IoAction search) {
+    Failures.run(
+        () -> {
+          for (int attempt = 1; ; attempt++) {
+            try {
+              search.run();
+              return;
+            } catch (NoSuchFileException e) {
+              if (attempt == MAX_ATTEMPT_COUNT) {
+                throw e;
+              }
+              segments = ArchiveSegment.relocateSegments(disk, segments);
+            }
+          }
+        });
+  }
+}

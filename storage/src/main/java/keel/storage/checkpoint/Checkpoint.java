@@ -1,0 +1,104 @@
+package keel.storage.checkpoint;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Encodings;
+import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
+
+/**
+ * The content of the checkpoint file, whose atomic replacement commits every change of tables.
+ *
+ * <p>Layout, in two {@link FileFormat} envelopes: the document header; the names of the live
+ * tables, of the memory-area segments and of the reply tables, each as a counted list; a byte for
+ * {@code hasMemoryArea}; the first log; and the counted gaps (sequence, {@link SiteRanges}).
+ *
+ * @param firstLog the sequence number of the first log with edits that {@code store} lacks
+ */
+public record Checkpoint(
+    TableStore store, List<RecordTable> replyTables, long firstLog, List<Checkpoint.Gap> gaps) {
+  /**
+   * Edits that the archive lacks. In causal order they follow the log numbered {@code sequence}.
+   *
+   * @param ranges encoded {@link SiteRanges}
+   */
+  public record Gap(long sequence, byte[] ranges) {}
+
+  /** Opens a table, or returns none to leave it out. */
+  public interface TableOpener {
+    List<RecordTable> openTable(String name) throws IOException;
+  }
+
+  public static Checkpoint read(Disk disk) throws IOException {
+    return read(disk, name -> List.of(RecordTable.open(disk, name)));
+  }
+
+  public static Checkpoint read(Disk disk, TableOpener opener) throws IOException {
+    String name = FileNames.CHECKPOINT;
+    ByteReader reader = FileFormat.CHECKPOINT.decodeTwice(name, DiskFiles.readFile(disk, name));
+    return Failures.decode(name, () -> decode(opener, reader));
+  }
+
+  public List<RecordTable> listTables() {
+    return TableStore.concatenate(store.listTables(), replyTables);
+  }
+
+  /**
+   * Makes this the current checkpoint. An {@link IOException} means that the old one remains;
+   * {@code FAILED} means that either may survive a crash.
+   */
+  public void commit(Disk disk) throws IOException {
+    ByteWriter writer = new ByteWriter(store.header().length + 256);
+    Encodings.writeField(writer, store.header());
+    for (List<RecordTable> tables :
+        List.of(store.liveTables(), store.memorySegments(), replyTables)) {
+      writer.writeVarint(tables.size());
+      for (RecordTable table : tables) {
+        writer.writeString(table.getName());
+      }
+    }
+    writer.writeByte(store.hasMemoryArea() ? 1 : 0);
+    writer.writeVarint(firstLog);
+    writer.writeVarint(gaps.size());
+    for (Gap gap : gaps) {
+      writer.writeVarint(gap.sequence());
+      Encodings.writeField(writer, gap.ranges());
+    }
+    disk.syncDirectory();
+    String temporaryName = FileNames.CHECKPOINT + FileNames.TEMPORARY_SUFFIX;
+    DiskFiles.writeFile(
+        disk, temporaryName, FileFormat.CHECKPOINT.encodeTwice(writer.toByteArray()));
+    DiskFiles.commitRename(disk, temporaryName, FileNames.CHECKPOINT);
+  }
+
+  private static Checkpoint decode(TableOpener opener, ByteReader reader) throws IOException {
+    byte[] header = Encodings.readField(reader);
+    List<RecordTable> liveTables = openTables(opener, reader);
+    List<RecordTable> memorySegments = openTables(opener, reader);
+    List<RecordTable> replyTables = openTables(opener, reader);
+    TableStore store = new TableStore(header, liveTables, memorySegments, reader.readByte() != 0);
+    long firstLog = reader.readVarint();
+    List<Gap> gaps = new ArrayList<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      gaps.add(new Gap(reader.readVarint(), Encodings.readField(reader)));
+    }
+    return new Checkpoint(store, replyTables, firstLog, gaps);
+  }
+
+  private static List<RecordTable> openTables(TableOpener opener, ByteReader reader)
+      throws IOException {
+    List<RecordTable> tables = new ArrayList<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      tables.addAll(opener.openTable(reader.readString()));
+    }
+    return List.copyOf(tables);
+  }
+}

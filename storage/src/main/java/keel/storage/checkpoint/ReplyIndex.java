@@ -1,0 +1,174 @@
+package keel.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.core.Hashes;
+import keel.core.Id;
+import keel.core.NodeRecord;
+import keel.storage.EditReceipt;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Encodings;
+import keel.storage.table.LiveTable;
+import keel.storage.table.RecordTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receipts of edits that had an idempotency key. Those since the last checkpoint are on the
+ * heap; older ones are in the checkpoint's reply tables. Both are keyed by a salted 63-bit hash of
+ * the key. Lookups in a table are uniformly random, so they read its file: through the mapping,
+ * they would make all of it resident. Used on the owner thread.
+ *
+ * <p>Layout of a reply: the key; the wall-clock time; the edit's site and last counter; its
+ * inverses as a field, which is empty if they are not kept; and the counters of the created nodes,
+ * which have the same site, as signed deltas. The index holds the inverses apart, in a reply
+ * without a key that it finds by a hash of the edit's id. So an undo works after a restart.
+ */
+public final class ReplyIndex {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Reply(String key, long timeMillis, EditReceipt receipt, byte[] inverses) {}
+
+  /** A day, plus a margin for a wall clock that is stepped forward. */
+  private static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
+
+  private static final int MAX_INVERSE_BYTES = 1 << 20;
+  private static final byte[] NO_INVERSES = {};
+
+  private final Disk disk;
+  private final long salt;
+  private final Map<RecordTable, DiskFile> openFiles = new HashMap<>();
+  private final TreeMap<Long, NodeRecord> recentReplies = new TreeMap<>();
+
+  public ReplyIndex(Disk disk, long salt) {
+    this.disk = disk;
+    this.salt = salt;
+  }
+
+  public static byte[] encodeReply(
+      String key, EditReceipt receipt, byte[] inverses, long nowMillis) {
+    ByteWriter writer = new ByteWriter(key.length() + receipt.created().size() + 96);
+    writer.writeString(key);
+    writer.writeVarint(nowMillis);
+    writer.writeLong(receipt.edit().site());
+    writer.writeVarint(receipt.edit().counter());
+    Encodings.writeField(writer, inverses.length > MAX_INVERSE_BYTES ? NO_INVERSES : inverses);
+    int previousCounter = receipt.edit().counter();
+    for (Id node : receipt.created()) {
+      writer.writeSignedVarint(node.counter() - (long) previousCounter);
+      previousCounter = node.counter();
+    }
+    return writer.toByteArray();
+  }
+
+  static boolean isExpired(byte[] reply, long nowMillis) {
+    ByteReader reader = new ByteReader(reply);
+    reader.advance(reader.readCount());
+    return nowMillis - reader.readVarint() > RETENTION_MILLIS;
+  }
+
+  public void addReply(byte[] encoded) {
+    Reply reply = decodeReply(encoded);
+    EditReceipt receipt = reply.receipt();
+    addRecord(
+        hashKey(reply.key()), encodeReply(reply.key(), receipt, NO_INVERSES, reply.timeMillis()));
+    if (reply.inverses().length > 0) {
+      EditReceipt idOnly = new EditReceipt(receipt.edit(), List.of());
+      addRecord(
+          hashEdit(receipt.edit()), encodeReply("", idOnly, reply.inverses(), reply.timeMillis()));
+    }
+  }
+
+  public @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables)
+      throws IOException {
+    Reply reply = findReply(hashKey(key), tables);
+    return reply != null && reply.key().equals(key) ? reply.receipt() : null;
+  }
+
+  /** Implements {@link keel.core.edit.UndoHistory.Store}. */
+  public byte @Nullable [] findInverses(Id edit, List<RecordTable> tables) throws IOException {
+    Reply reply = findReply(hashEdit(edit), tables);
+    return reply != null && reply.receipt().edit().equals(edit) ? reply.inverses() : null;
+  }
+
+  public static EditReceipt decodeReceipt(byte[] reply) {
+    return decodeReply(reply).receipt();
+  }
+
+  private static Reply decodeReply(byte[] reply) {
+    ByteReader reader = new ByteReader(reply);
+    String key = reader.readString();
+    long timeMillis = reader.readVarint();
+    Id edit = new Id(reader.readLong(), reader.readInt(Edit.MAX_COUNTER));
+    byte[] inverses = Encodings.readField(reader);
+    List<Id> created = new ArrayList<>();
+    for (int counter = edit.counter(); reader.hasRemaining(); ) {
+      counter += (int) reader.readSignedVarint();
+      created.add(new Id(edit.site(), counter));
+    }
+    return new Reply(key, timeMillis, new EditReceipt(edit, created), inverses);
+  }
+
+  private void addRecord(long hash, byte[] reply) {
+    recentReplies.put(hash, new NodeRecord(hash, reply));
+  }
+
+  private @Nullable Reply findReply(long hash, List<RecordTable> tables) throws IOException {
+    NodeRecord recent = recentReplies.get(hash);
+    byte[] reply = recent != null ? recent.bytes() : readReply(tables, hash);
+    return reply == null ? null : decodeReply(reply);
+  }
+
+  /** Returns the replies on the heap, in ascending order of hash. */
+  public List<NodeRecord> listRecentReplies() {
+    return List.copyOf(recentReplies.values());
+  }
+
+  /** Drops the heap copies of replies that a committed checkpoint holds. */
+  public void removeReplies(List<NodeRecord> stored) {
+    for (NodeRecord reply : stored) {
+      recentReplies.remove(reply.key(), reply);
+    }
+  }
+
+  /** Closes the files that lookups have opened; later lookups open those that they need. */
+  public void closeFiles() {
+    openFiles.values().forEach(DiskFiles::closeQuietly);
+    openFiles.clear();
+  }
+
+  private byte @Nullable [] readReply(List<RecordTable> tables, long hash) throws IOException {
+    for (RecordTable table : tables) {
+      DiskFile file = openFiles.get(table);
+      if (file == null) {
+        file = disk.openFile(table.getName(), false);
+        openFiles.put(table, file);
+      }
+      byte[] reply = ((LiveTable) table).readRecord(file, hash);
+      if (reply != null) {
+        return reply;
+      }
+    }
+    return null;
+  }
+
+  private long hashEdit(Id edit) {
+    return Math.max(1, Hashes.combine(Hashes.combine(salt, edit.site()), edit.counter()) >>> 1);
+  }
+
+  private long hashKey(String key) {
+    long hash = salt;
+    for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
+      hash = Hashes.combine(hash, next);
+    }
+    return Math.max(1, hash >>> 1);
+  }
+}

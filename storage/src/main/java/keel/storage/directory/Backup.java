@@ -1,0 +1,191 @@
+package keel.storage.directory;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import keel.storage.Manifest;
+import keel.storage.StorageException;
+import keel.storage.StorageException.Code;
+import keel.storage.VerificationReport;
+import keel.storage.checkpoint.ManifestFile;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.log.LogContent;
+import keel.storage.log.LogFormat;
+import keel.storage.repair.SalvageFile;
+import keel.storage.repair.Verifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a manual to an empty directory, under a new device id, while its peer may be running. The
+ * copy holds every edit that was acknowledged before it began, and its manifest is committed only
+ * after it has passed verification. One use, on any thread. See journal/backup.md.
+ *
+ * <p>An open file stays readable after the peer deletes it. So the files are all opened first, and
+ * if the names and the checkpoint have not changed meanwhile, they are a state that a crash could
+ * have left. Only the logs still change, by appends.
+ */
+final class Backup {
+  private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final List<String> IGNORED_TARGET_NAMES = List.of("lock", "lost+found");
+
+  private final Disk source;
+  private final Disk target;
+  private final Manifest sourceManifest;
+  private final Manifest targetManifest;
+  private final Collection<String> sideFileNames;
+  private final Map<String, DiskFile> openFiles = new TreeMap<>();
+  private final Map<String, byte[]> contents = new TreeMap<>();
+
+  Backup(
+      Disk source,
+      Manifest sourceManifest,
+      Disk target,
+      int targetDeviceId,
+      Collection<String> sideFileNames) {
+    this.source = source;
+    this.target = target;
+    this.sourceManifest = sourceManifest;
+    this.targetManifest =
+        new Manifest(sourceManifest.manualId(), sourceManifest.secret(), targetDeviceId);
+    this.sideFileNames = sideFileNames;
+  }
+
+  /** Throws unless {@code target} is empty or does not exist. */
+  static void checkEmpty(Disk target) throws IOException {
+    if (!IGNORED_TARGET_NAMES.containsAll(target.listFiles())) {
+      throw new StorageException(
+          Code.MANUAL_EXISTS, target + " is not empty; name a new or empty directory");
+    }
+  }
+
+  /** Fills the locked, empty target. After a failure it is empty again. */
+  VerificationReport copyManual() throws IOException {
+    try {
+      takeSnapshot();
+      ManifestFile.begin(target, targetManifest);
+      for (Map.Entry<String, DiskFile> file : openFiles.entrySet()) {
+        copyFile(file.getKey(), file.getValue());
+      }
+      for (Map.Entry<String, byte[]> content : contents.entrySet()) {
+        DiskFiles.writeFile(target, content.getKey(), content.getValue());
+      }
+      target.syncDirectory();
+      VerificationReport report = new Verifier(target).verify(targetManifest);
+      if (!report.problems().isEmpty()) {
+        throw new StorageException(
+            Code.CORRUPT,
+            "the copy of " + source + " failed verification: " + report.problems().getFirst());
+      }
+      DiskFiles.commitRename(target, FileNames.PENDING_MANIFEST, FileNames.MANIFEST);
+      return report;
+    } catch (IOException | RuntimeException e) {
+      DiskFiles.deleteQuietly(target, FileNames.MANIFEST);
+      openFiles.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
+      contents.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
+      DiskFiles.deleteQuietly(target, FileNames.PENDING_MANIFEST);
+      throw e;
+    } finally {
+      discardSnapshot();
+    }
+  }
+
+  private void takeSnapshot() throws IOException {
+    for (int attempt = 1; attempt <= MAX_SNAPSHOT_ATTEMPTS; attempt++) {
+      try {
+        if (trySnapshot()) {
+          return;
+        }
+      } catch (NoSuchFileException | StorageException e) {
+        // The peer has deleted a file, or has overtaken the read of a log. Real damage repeats.
+        if (attempt == MAX_SNAPSHOT_ATTEMPTS) {
+          throw e;
+        }
+      }
+      discardSnapshot();
+    }
+    throw new IOException(
+        "the files of "
+            + source
+            + " changed during each of "
+            + MAX_SNAPSHOT_ATTEMPTS
+            + " attempts");
+  }
+
+  private boolean trySnapshot() throws IOException {
+    byte[] checkpoint = DiskFiles.readFile(source, FileNames.CHECKPOINT);
+    List<String> names = listCopiedNames();
+    // Newest first: a log that has a successor is sealed by the time that it is read.
+    for (String name : names.reversed()) {
+      FileNames.Numbered file = FileNames.parse(name);
+      if (file == null) {
+        contents.put(name, DiskFiles.readFile(source, name));
+      } else if (file.kind() == FileNames.Kind.LOG) {
+        contents.put(name, convertLog(file.number()));
+      } else {
+        openFiles.put(name, source.openFile(name, false));
+      }
+    }
+    contents.put(FileNames.CHECKPOINT, checkpoint);
+    return names.equals(listCopiedNames())
+        && Arrays.equals(checkpoint, DiskFiles.readFile(source, FileNames.CHECKPOINT));
+  }
+
+  private List<String> listCopiedNames() throws IOException {
+    List<String> salvageNames = SalvageFile.listNames(source);
+    return source.listFiles().stream()
+        .filter(
+            name ->
+                isCopiedKind(FileNames.parse(name))
+                    || salvageNames.contains(name)
+                    || sideFileNames.contains(name))
+        .toList();
+  }
+
+  /** A mirror is valid for one device id only; the copy's first start writes its own. */
+  private static boolean isCopiedKind(FileNames.@Nullable Numbered file) {
+    return file != null && file.kind() != FileNames.Kind.MIRROR;
+  }
+
+  /** Returns the valid prefix of a log, with the checksums of the target's device id. */
+  private byte[] convertLog(long sequence) throws IOException {
+    LogFormat sourceFormat = new LogFormat(sourceManifest.deviceId(), sequence);
+    LogFormat targetFormat = new LogFormat(targetManifest.deviceId(), sequence);
+    byte[] bytes = DiskFiles.readFile(source, sourceFormat.getFileName());
+    LogContent log = LogContent.parse(bytes, sourceFormat);
+    int end = Math.toIntExact(log.endOffset()) + (log.isSealed() ? LogFormat.END_BYTES : 0);
+    byte[] converted = Arrays.copyOf(bytes, end);
+    for (int offset = FileFormat.HEADER_BYTES; offset < end; ) {
+      offset += targetFormat.replaceChecksum(converted, offset);
+    }
+    return converted;
+  }
+
+  private void copyFile(String name, DiskFile input) throws IOException {
+    try (DiskFile output = target.createFile(name)) {
+      long size = input.getSize();
+      for (long position = 0; position < size; position += BUFFER_BYTES) {
+        byte[] bytes = input.read(position, (int) Math.min(BUFFER_BYTES, size - position));
+        output.write(position, bytes, bytes.length);
+      }
+      output.sync();
+    }
+  }
+
+  private void discardSnapshot() {
+    for (Closeable file : openFiles.values()) {
+      DiskFiles.closeQuietly(file);
+    }
+    openFiles.clear();
+    contents.clear();
+  }
+}

@@ -1,0 +1,384 @@
+package keel.storage.directory;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import keel.core.document.PendingEdit;
+import keel.core.history.EditSplitter;
+import keel.storage.CheckpointReceiver;
+import keel.storage.Manifest;
+import keel.storage.OpenedManual;
+import keel.storage.Replica;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.StoredManual;
+import keel.storage.VerificationReport;
+import keel.storage.archive.ArchiveSegment;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.checkpoint.ManifestFile;
+import keel.storage.disk.Disk;
+import keel.storage.disk.LocalDisk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.FileNames;
+import keel.storage.file.MonitoredDisk;
+import keel.storage.file.Quarantine;
+import keel.storage.file.RepairRequest;
+import keel.storage.recovery.LogRestorer;
+import keel.storage.recovery.LogTail;
+import keel.storage.recovery.Recovery;
+import keel.storage.repair.Repair;
+import keel.storage.repair.SalvageFile;
+import keel.storage.repair.Verifier;
+import keel.storage.replica.DurableReplica;
+import keel.storage.replica.JoinTarget;
+import keel.storage.table.TableStore;
+import keel.storage.transfer.CheckpointDownload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point to the files of one peer. Methods block, may be called on any thread, and report
+ * failures by {@link StorageException}.
+ */
+public final class DataDirectory {
+  private static final int MAX_VERIFY_ATTEMPTS = 10;
+  private static final int CREATION_PART_BYTES = 128 << 10;
+
+  private final Disk disk;
+
+  public DataDirectory(Path path) {
+    this(new LocalDisk(path));
+  }
+
+  public DataDirectory(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Returns the manifest, or null if the directory holds no manual. Needs no lock. */
+  public @Nullable Manifest readManifest() {
+    try {
+      return ManifestFile.read(disk);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+  }
+
+  /** Creates a manual with a new id and secret, completely or not at all. */
+  public Manifest create(NodeContent root) {
+    return create(root, List.of(), Runnable::run);
+  }
+
+  /**
+   * As {@link #create(NodeContent)}, with the nodes at the preorder {@code deletedIndexes} deleted.
+   * The edit archive is built on {@code worker}, in parallel with the tables.
+   */
+  public Manifest create(NodeContent root, List<Integer> deletedIndexes, Executor worker) {
+    return create(root, deletedIndexes, UUID.randomUUID(), worker);
+  }
+
+  /** As {@link #create(NodeContent, List, Executor)}, with the id {@code manualId}. */
+  public Manifest create(
+      NodeContent root, List<Integer> deletedIndexes, UUID manualId, Executor worker) {
+    return create(
+        root, deletedIndexes, manualId, worker, InstantSource.system(), new SecureRandom());
+  }
+
+  /** As {@link #create(NodeContent)}; {@code random} yields the secret. */
+  public Manifest create(NodeContent root, InstantSource clock, RandomGenerator random) {
+    return create(root, List.of(), null, Runnable::run, clock, random);
+  }
+
+  private Manifest create(
+      NodeContent root,
+      List<Integer> deletedIndexes,
+      @Nullable UUID manualId,
+      Executor worker,
+      InstantSource clock,
+      RandomGenerator random) {
+    Failures.run(() -> ManifestFile.checkAbsent(disk));
+    byte[] secret = new byte[Manifest.SECRET_BYTES];
+    random.nextBytes(secret);
+    Manifest manifest =
+        new Manifest(
+            manualId == null ? new UUID(random.nextLong(), random.nextLong()) : manualId,
+            secret,
+            random.nextInt(Integer.MAX_VALUE));
+    Document document = Document.open(TableStore.EMPTY, manifest.deviceId(), random);
+    PendingEdit pending =
+        document.prepareEdit(
+            "", List.of(new Operation.Insert(null, Position.LAST, root)), clock.millis());
+    Edit creation = pending.getEdit();
+    CompletableFuture<List<Edit>> parts =
+        CompletableFuture.supplyAsync(
+            () -> EditSplitter.splitCreation(creation, CREATION_PART_BYTES), worker);
+    List<Operation> deletions = new ArrayList<>();
+    if (!deletedIndexes.isEmpty()) {
+      List<Id> created = pending.getCreated();
+      deletedIndexes.forEach(index -> deletions.add(new Operation.Delete(created.get(index))));
+    }
+    pending.commit();
+    List<Edit> edits = parts.join();
+    if (!deletions.isEmpty()) {
+      PendingEdit deletion = document.prepareEdit("", deletions, clock.millis());
+      edits.add(deletion.getEdit());
+      deletion.commit();
+    }
+    Failures.run(disk::createDirectory);
+    return callLocked(
+        false,
+        () -> {
+          ManifestFile.begin(disk, manifest);
+          ManifestFile.commit(disk, writeFirstFiles(document, edits, worker), List.of());
+          return manifest;
+        });
+  }
+
+  /** Writes the archive on {@code worker} and the tables on this thread, and waits for both. */
+  private TableStore writeFirstFiles(Document document, List<Edit> edits, Executor worker)
+      throws IOException {
+    CompletableFuture<Void> archive =
+        CompletableFuture.runAsync(
+            () -> Failures.run(() -> new ArchiveSegment(0, 0).writeEdits(disk, edits)), worker);
+    TableStore store;
+    try {
+      // The writer stays unclosed, since closing would delete the tables; if this attempt fails,
+      // the next one deletes them.
+      store =
+          new CheckpointWriter(disk, new AtomicLong())
+              .writeNodes(TableStore.EMPTY, document.createSnapshot());
+    } finally {
+      archive.exceptionally(_ -> null).join(); // No write may outlast the lock.
+    }
+    if (archive.isCompletedExceptionally()) {
+      throw Failures.translate(archive.exceptionNow());
+    }
+    return store;
+  }
+
+  /** Locks the directory and recovers the manual. The result belongs to the owner thread. */
+  public Replica open(StorageEnvironment environment) {
+    Manifest manifest = requireManifest();
+    Closeable lock = acquireLock(false);
+    try {
+      MonitoredDisk monitored = new MonitoredDisk(disk);
+      new LogRestorer(monitored, manifest.deviceId())
+          .restoreLogs(() -> Checkpoint.read(monitored, _ -> List.of()).firstLog());
+      Recovery recovery = Recovery.read(monitored, manifest, environment.random());
+      LogTail tail = new LogTail(monitored);
+      while (tail.restoreMarker(recovery.logs().getLast())) {
+        recovery = Recovery.read(monitored, manifest, environment.random());
+      }
+      tail.quarantineDiscardedBytes(recovery.logs().getLast());
+      DurableReplica replica =
+          new DurableReplica(monitored, lock, environment, recovery, new AtomicLong());
+      replica.applySalvagedEdits();
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      DiskFiles.closeQuietly(lock);
+      throw Failures.translate(e);
+    }
+  }
+
+  /**
+   * As {@link #open}, but repairs the directory if that meets damage or an earlier run has met
+   * some. Returns null if the directory holds no manual.
+   */
+  public @Nullable OpenedManual openOrRepair(StorageEnvironment environment) {
+    try {
+      if (!Failures.call(() -> RepairRequest.exists(disk))) {
+        return openIfPresent(environment);
+      }
+    } catch (StorageException e) {
+      if (e.getCode() != StorageException.Code.CORRUPT) {
+        throw e;
+      }
+    }
+    Closeable lock = acquireLock(false);
+    try {
+      Failures.run(new Repair(disk)::repairFiles);
+    } finally {
+      DiskFiles.closeQuietly(lock);
+    }
+    return openIfPresent(environment);
+  }
+
+  /** Returns the notes of {@link RepairStatus}. Needs no lock. */
+  public List<String> readRepairNotes() {
+    return Failures.call(new Quarantine(disk)::readNotes);
+  }
+
+  private @Nullable OpenedManual openIfPresent(StorageEnvironment environment) {
+    Manifest manifest = readManifest();
+    if (manifest != null) {
+      return new OpenedManual(manifest, open(environment));
+    }
+    try {
+      Manifest pending = Repair.findManifestToRejoin(disk);
+      return pending == null ? null : new OpenedManual(pending, null);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+  }
+
+  /**
+   * Locks a directory without a manual, creating it if necessary, to fill it from another peer. The
+   * directory holds no manual until {@link CheckpointReceiver#getReplica} completes.
+   */
+  public CheckpointReceiver join(UUID manualId, byte[] secret, StorageEnvironment environment) {
+    RandomGenerator random = environment.random();
+    Manifest manifest = new Manifest(manualId, secret.clone(), random.nextInt(Integer.MAX_VALUE));
+    Failures.run(disk::createDirectory);
+    Closeable lock = acquireLock(false);
+    boolean hasSalvagedEdits;
+    try {
+      ManifestFile.begin(disk, manifest);
+      hasSalvagedEdits = !SalvageFile.listNames(disk).isEmpty();
+    } catch (IOException | RuntimeException e) {
+      DiskFiles.closeQuietly(lock);
+      throw Failures.translate(e);
+    }
+    // A closed receiver may still be deleting its files, so each attempt has numbers of its own.
+    AtomicLong fileNumbers = new AtomicLong(random.nextLong(1L << 32));
+    MonitoredDisk monitored = new MonitoredDisk(disk);
+    JoinTarget target = new JoinTarget(monitored, lock, environment, manifest, fileNumbers);
+    CheckpointReceiver receiver =
+        new CheckpointDownload(monitored, environment, manualId, fileNumbers, target);
+    if (hasSalvagedEdits) {
+      receiver.deferCommit(); // They may need the memory area.
+    }
+    return receiver;
+  }
+
+  /** Reads the manual of a stopped peer; fails with {@code LOCKED} if the peer is running. */
+  public StoredManual openReadOnly() {
+    Manifest manifest = requireManifest();
+    return callLocked(
+        true,
+        () -> {
+          Recovery recovery = Recovery.read(disk, manifest, new SplittableRandom());
+          return new StoredManual(
+              manifest,
+              recovery.document(),
+              recovery.history().createStoredEdits(recovery.logs().getLast().index()),
+              DiskFiles.measureSizes(disk),
+              recovery.checkpoint().store().hasMemoryArea(),
+              recovery.history().listGaps().isEmpty());
+        });
+  }
+
+  /** Checks every checksum and the tree's invariants. Takes no lock, so the peer may be running. */
+  public VerificationReport verify() {
+    Manifest manifest = requireManifest();
+    // A running peer can delete or extend a file between two reads; real damage repeats.
+    VerificationReport report = new Verifier(disk).verify(manifest);
+    List<String> previousProblems = List.of();
+    for (int attempt = 1;
+        attempt < MAX_VERIFY_ATTEMPTS
+            && !report.problems().isEmpty()
+            && !report.problems().equals(previousProblems);
+        attempt++) {
+      previousProblems = report.problems();
+      report = new Verifier(disk).verify(manifest);
+    }
+    return report;
+  }
+
+  /**
+   * Makes the empty directory {@code target} a verified copy of the manual and of those of {@code
+   * sideFileNames} that exist, with a new device id. The peer may be running.
+   */
+  public VerificationReport copyTo(DataDirectory target, List<String> sideFileNames) {
+    Manifest manifest = requireManifest();
+    int deviceId = new SecureRandom().nextInt(Integer.MAX_VALUE);
+    Failures.run(() -> Backup.checkEmpty(target.disk));
+    Failures.run(target.disk::createDirectory);
+    return target.callLocked(
+        false,
+        () -> {
+          Backup.checkEmpty(target.disk);
+          return new Backup(disk, manifest, target.disk, deviceId, sideFileNames).copyManual();
+        });
+  }
+
+  /** Returns the content of a side file, or null if it does not exist. Needs no lock. */
+  public byte @Nullable [] readSideFile(String name) {
+    checkSideFileName(name);
+    try {
+      return DiskFiles.readFileIfPresent(disk, name);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+  }
+
+  /**
+   * Replaces a small file atomically and durably, with mode 0600 and exactly {@code content}. It
+   * waits for fsync, so keep it off the owner thread.
+   */
+  public void writeSideFile(String name, byte[] content) {
+    checkSideFileName(name);
+    synchronized (this) {
+      Failures.run(() -> DiskFiles.replaceFile(disk, name, content));
+    }
+    Failures.run(disk::syncDirectory);
+  }
+
+  /** Deletes a side file if it exists. */
+  public void deleteSideFile(String name) {
+    checkSideFileName(name);
+    Failures.run(() -> disk.deleteFile(name));
+  }
+
+  private static void checkSideFileName(String name) {
+    if (FileNames.isReserved(name) || name.equals("lock") || name.contains("/")) {
+      throw new IllegalArgumentException("name=" + name + " is not valid for a side file");
+    }
+  }
+
+  private Manifest requireManifest() {
+    Manifest manifest = readManifest();
+    if (manifest == null) {
+      throw new StorageException(StorageException.Code.NO_MANUAL, disk + " holds no manual");
+    }
+    return manifest;
+  }
+
+  private Closeable acquireLock(boolean isShared) {
+    Closeable lock;
+    try {
+      lock = disk.tryLock(isShared);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+    if (lock == null) {
+      throw new StorageException(
+          StorageException.Code.LOCKED, disk + " is in use by another Keel process");
+    }
+    return lock;
+  }
+
+  private <T> T callLocked(boolean isShared, Failures.IoSupplier<T> task) {
+    Closeable lock = acquireLock(isShared);
+    try {
+      return Failures.call(task);
+    } finally {
+      DiskFiles.closeQuietly(lock);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The entry point: creates, joins, opens, verifies and copies a data directory. */
+package keel.storage.directory;

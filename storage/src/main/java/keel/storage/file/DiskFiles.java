@@ -1,0 +1,96 @@
+package keel.storage.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import keel.storage.StorageException;
+import keel.storage.StorageSizes;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/** Whole-file operations on a {@link Disk}. */
+public final class DiskFiles {
+  private DiskFiles() {}
+
+  public static byte[] readFile(Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.openFile(name, false)) {
+      return file.read(0, Math.toIntExact(file.getSize()));
+    }
+  }
+
+  public static byte @Nullable [] readFileIfPresent(Disk disk, String name) throws IOException {
+    try {
+      return readFile(disk, name);
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  /** Writes and syncs a file. Its name is not yet durable. */
+  public static void writeFile(Disk disk, String name, byte[] content) throws IOException {
+    try (DiskFile file = disk.createFile(name)) {
+      file.write(0, content, content.length);
+      file.sync();
+    } catch (IOException e) {
+      deleteQuietly(disk, name);
+      throw e;
+    }
+  }
+
+  /** Replaces a file atomically. The replacement is durable after the next directory sync. */
+  public static void replaceFile(Disk disk, String name, byte[] content) throws IOException {
+    String temporaryName = name + FileNames.TEMPORARY_SUFFIX;
+    writeFile(disk, temporaryName, content);
+    disk.renameFile(temporaryName, name);
+  }
+
+  /** Renames durably. A failure is {@code FAILED}, since either name may survive a crash. */
+  public static void commitRename(Disk disk, String source, String target) {
+    try {
+      disk.renameFile(source, target);
+      disk.syncDirectory();
+    } catch (IOException e) {
+      throw new StorageException(
+          StorageException.Code.FAILED, "committing " + target + " failed: " + e, e);
+    }
+  }
+
+  /** Deletes a file that nothing references. */
+  public static void deleteQuietly(Disk disk, String name) {
+    try {
+      disk.deleteFile(name);
+    } catch (IOException ignored) {
+      // The next recovery deletes unreferenced files.
+    }
+  }
+
+  /** Closes a file or lock whose content is already durable or is being abandoned. */
+  public static void closeQuietly(Closeable resource) {
+    try {
+      resource.close();
+    } catch (IOException ignored) {
+      // The descriptor is released even if close reports an error.
+    }
+  }
+
+  public static StorageSizes measureSizes(Disk disk) throws IOException {
+    long[] sizes = new long[FileNames.Kind.values().length];
+    for (String name : disk.listFiles()) {
+      FileNames.Numbered parsed = FileNames.parse(name);
+      if (parsed != null || name.equals(FileNames.CHECKPOINT)) {
+        try (DiskFile file = disk.openFile(name, false)) {
+          sizes[(parsed == null ? FileNames.Kind.LIVE : parsed.kind()).ordinal()] += file.getSize();
+        } catch (NoSuchFileException ignored) {
+          // A concurrent checkpoint has deleted the file.
+        }
+      }
+    }
+    return new StorageSizes(
+        sizes[FileNames.Kind.LIVE.ordinal()],
+        sizes[FileNames.Kind.MEMORY.ordinal()],
+        sizes[FileNames.Kind.LOG.ordinal()] + sizes[FileNames.Kind.MIRROR.ordinal()],
+        sizes[FileNames.Kind.EDITS.ordinal()],
+        sizes[FileNames.Kind.REPLIES.ordinal()]);
+  }
+}

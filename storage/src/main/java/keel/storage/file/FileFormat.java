@@ -1,0 +1,112 @@
+package keel.storage.file;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import keel.core.ByteReader;
+import keel.storage.StorageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The formats that storage writes. Each starts with a header of three big-endian 32-bit fields: the
+ * magic number, the version, and the CRC-32C of both. The checksum tells a newer version from a
+ * flipped bit. An envelope is a header, a payload, and the CRC-32C of everything before it.
+ */
+public enum FileFormat {
+  MANIFEST("KLMF"),
+  CHECKPOINT("KLCP"),
+  LOG("KLOG"),
+  SALVAGE("KLSV"),
+  LIVE_TABLE("KLLT"),
+  MEMORY_SEGMENT("KLMS"),
+  EDIT_SEGMENT("KLED"),
+  TRANSFER_CHUNK("KLCH");
+
+  public static final int HEADER_BYTES = 12;
+  private static final int VERSION = 1;
+
+  private final int magic;
+
+  FileFormat(String magic) {
+    this.magic = ByteBuffer.wrap(magic.getBytes(StandardCharsets.US_ASCII)).getInt();
+  }
+
+  public static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  public byte[] encodeHeader() {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(magic).putInt(VERSION);
+    return header.putInt(computeChecksum(header.array(), 8)).array();
+  }
+
+  /** Returns whether {@code bytes} starts with an intact header; throws if it is too new. */
+  public boolean hasHeader(String name, byte[] bytes) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES
+        || header.getInt(0) != magic
+        || header.getInt(8) != computeChecksum(bytes, 8)) {
+      return false;
+    }
+    int version = header.getInt(4);
+    if (version > VERSION) {
+      throw new StorageException(
+          StorageException.Code.TOO_NEW,
+          name + " has format version " + version + ", expected " + VERSION + "; upgrade Keel");
+    }
+    return version == VERSION;
+  }
+
+  public void checkHeader(String name, byte[] bytes) {
+    if (!hasHeader(name, bytes)) {
+      throw Failures.createCorrupt(name, "invalid header at offset 0");
+    }
+  }
+
+  public byte[] encodeEnvelope(byte[] payload) {
+    ByteBuffer envelope = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
+    envelope.put(encodeHeader()).put(payload);
+    return envelope.putInt(computeChecksum(envelope.array(), envelope.position())).array();
+  }
+
+  /** Returns two copies of an envelope, for a small file that nothing else could restore. */
+  public byte[] encodeTwice(byte[] payload) {
+    return repeatBytes(encodeEnvelope(payload));
+  }
+
+  /** Returns the payload if both copies are intact. */
+  public ByteReader decodeTwice(String name, byte[] bytes) {
+    int half = bytes.length / 2;
+    boolean areEqual = Arrays.equals(bytes, 0, half, bytes, half, bytes.length);
+    return decodeEnvelope(name, areEqual ? Arrays.copyOf(bytes, half) : bytes);
+  }
+
+  /** Returns {@code bytes} with the intact copy in place of the other, or null if neither is. */
+  public byte @Nullable [] restoreCopy(String name, byte[] bytes) {
+    int half = bytes.length / 2;
+    for (int start : new int[] {0, half}) {
+      byte[] copy = Arrays.copyOfRange(bytes, start, start + half);
+      if (Failures.findDamage(() -> decodeEnvelope(name, copy)) == null) {
+        return repeatBytes(copy);
+      }
+    }
+    return null;
+  }
+
+  private static byte[] repeatBytes(byte[] bytes) {
+    return ByteBuffer.allocate(2 * bytes.length).put(bytes).put(bytes).array();
+  }
+
+  public ByteReader decodeEnvelope(String name, byte[] envelope) {
+    checkHeader(name, envelope);
+    int end = envelope.length - Integer.BYTES;
+    if (end < HEADER_BYTES
+        || ByteBuffer.wrap(envelope).getInt(end) != computeChecksum(envelope, end)) {
+      throw Failures.createCorrupt(name, "checksum mismatch");
+    }
+    return new ByteReader(envelope, HEADER_BYTES, end);
+  }
+}

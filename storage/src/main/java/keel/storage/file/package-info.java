@@ -1,0 +1,5 @@
+/**
+ * Names, headers, checksummed blocks and whole-file operations, which every format shares.
+ * Internal.
+ */
+package keel.storage.file;

@@ -1,0 +1,166 @@
+package keel.storage.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.core.Hashes;
+import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.file.Encodings;
+import keel.storage.file.Failures;
+import keel.storage.file.FileNames;
+import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one log file, which follow its {@link FileFormat} header; zeros follow them.
+ *
+ * <p>A record is its payload's length and checksum (big-endian, 4 bytes each) and the payload. The
+ * checksum is the CRC-32C of the payload, XORed with a hash of the device id, the log's sequence
+ * number and the record's offset, so a record is valid at one position only. The payload starts
+ * with a type byte:
+ *
+ * <ul>
+ *   <li>{@link #EDITS}: length-prefixed edits.
+ *   <li>{@link #LOCAL_EDIT}: three length-prefixed fields. They are the {@link SiteRanges} of the
+ *       previous local edit and all later ones, for {@link LogSalvage}; a {@link ReplyIndex} reply,
+ *       which is empty without an idempotency key; and the edit.
+ *   <li>{@link #SYNC_MARKER}: the offset (8 bytes) up to which a finished fsync covered the file.
+ *   <li>{@link #END}: nothing; the log continues in the next file.
+ * </ul>
+ */
+public record LogFormat(int deviceId, long sequence) {
+  public static final int FRAME_BYTES = 8;
+  static final int EDITS = 1;
+  static final int LOCAL_EDIT = 2;
+  static final int SYNC_MARKER = 3;
+  public static final int END = 4;
+  private static final int MARKER_PAYLOAD_BYTES = 9;
+  public static final int MARKER_BYTES = FRAME_BYTES + MARKER_PAYLOAD_BYTES;
+  public static final int END_BYTES = FRAME_BYTES + 1;
+
+  /**
+   * A decoded record.
+   *
+   * @param dependencies null unless the record is a local edit
+   * @param durableOffset 0 unless the record is a sync marker
+   */
+  public record Entry(
+      int type,
+      int byteCount,
+      List<Edit> edits,
+      byte @Nullable [] dependencies,
+      byte @Nullable [] reply,
+      long durableOffset) {}
+
+  public String getFileName() {
+    return FileNames.format(FileNames.Kind.LOG, sequence);
+  }
+
+  /** Returns the fields that precede a local edit in its record. */
+  public static byte[] encodeLocalFields(SiteRanges dependencies, byte @Nullable [] reply) {
+    ByteWriter writer = new ByteWriter(256);
+    Encodings.writeField(writer, dependencies.encode());
+    Encodings.writeField(writer, reply == null ? new byte[0] : reply);
+    return writer.toByteArray();
+  }
+
+  static byte[] encodeEdits(List<Edit> edits, byte @Nullable [] localFields) {
+    int capacity =
+        Encodings.estimateFieldBytes(edits) + (localFields == null ? 0 : localFields.length);
+    ByteWriter writer = new ByteWriter(capacity);
+    writer.writeByte(localFields == null ? EDITS : LOCAL_EDIT);
+    if (localFields != null) {
+      writer.writeBytes(localFields);
+    }
+    for (Edit edit : edits) {
+      Encodings.writeField(writer, edit.bytes());
+    }
+    return writer.toByteArray();
+  }
+
+  public static byte[] encodeMarker(long durableOffset) {
+    return ByteBuffer.allocate(MARKER_PAYLOAD_BYTES)
+        .put((byte) SYNC_MARKER)
+        .putLong(durableOffset)
+        .array();
+  }
+
+  public byte[] encodeRecord(long offset, byte[] payload) {
+    return ByteBuffer.allocate(FRAME_BYTES + payload.length)
+        .putInt(payload.length)
+        .putInt(computeChecksum(offset, payload, 0, payload.length))
+        .put(payload)
+        .array();
+  }
+
+  /** Makes the whole record at {@code offset} valid in this log, and returns its size in bytes. */
+  public int replaceChecksum(byte[] file, int offset) {
+    ByteBuffer buffer = ByteBuffer.wrap(file);
+    int length = buffer.getInt(offset);
+    buffer.putInt(
+        offset + Integer.BYTES, computeChecksum(offset, file, offset + FRAME_BYTES, length));
+    return FRAME_BYTES + length;
+  }
+
+  /**
+   * Returns the record at {@code position} of {@code bytes}, or null if there is no valid one.
+   *
+   * @param baseOffset the file offset of {@code bytes[0]}
+   */
+  public @Nullable Entry decodeRecord(byte[] bytes, int position, long baseOffset) {
+    int start = position + FRAME_BYTES;
+    if (start >= bytes.length) {
+      return null;
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int length = buffer.getInt(position);
+    if (length <= 0
+        || length > bytes.length - start
+        || buffer.getInt(position + Integer.BYTES)
+            != computeChecksum(baseOffset + position, bytes, start, length)) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(bytes, start, start + length);
+    int type = reader.readByte();
+    byte[] dependencies = type == LOCAL_EDIT ? Encodings.readField(reader) : null;
+    byte[] replyField = type == LOCAL_EDIT ? Encodings.readField(reader) : null;
+    byte[] reply = replyField == null || replyField.length == 0 ? null : replyField;
+    if (reply != null) {
+      ReplyIndex.decodeReceipt(reply); // Refuses a malformed one here, not at a later retry.
+    }
+    List<Edit> edits = new ArrayList<>(1);
+    if (type == EDITS || type == LOCAL_EDIT) {
+      Encodings.readEdits(reader, edits);
+    } else if (type != SYNC_MARKER && type != END) {
+      throw Failures.createCorrupt(
+          getFileName(), "record type " + type + " at offset " + (baseOffset + position));
+    }
+    long durableOffset =
+        type == SYNC_MARKER && length == MARKER_PAYLOAD_BYTES ? buffer.getLong(start + 1) : 0;
+    return new Entry(type, FRAME_BYTES + length, edits, dependencies, reply, durableOffset);
+  }
+
+  /** Returns the highest offset that a marker at or after {@code position} reports, or 0. */
+  long findDurableOffset(byte[] file, int position) {
+    ByteBuffer buffer = ByteBuffer.wrap(file);
+    long durableOffset = 0;
+    for (int offset = position; offset + MARKER_BYTES <= file.length; offset++) {
+      if (file[offset + FRAME_BYTES] == SYNC_MARKER
+          && buffer.getInt(offset) == MARKER_PAYLOAD_BYTES) {
+        Entry marker = decodeRecord(file, offset, 0);
+        durableOffset = Math.max(durableOffset, marker == null ? 0 : marker.durableOffset());
+      }
+    }
+    return durableOffset;
+  }
+
+  private int computeChecksum(long offset, byte[] bytes, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start, length);
+    return (int) (checksum.getValue() ^ Hashes.combine(Hashes.combine(deviceId, sequence), offset));
+  }
+}

@@ -1,0 +1,2 @@
+/** The write-ahead log and its mirror. Internal. */
+package keel.storage.log;

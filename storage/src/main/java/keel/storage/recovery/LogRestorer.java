@@ -1,0 +1,92 @@
+package keel.storage.recovery;
+
+import java.io.IOException;
+import java.util.Arrays;
+import keel.core.MalformedDataException;
+import keel.storage.StorageException;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.file.Quarantine;
+import keel.storage.log.LogFormat;
+import keel.storage.log.LogMirror;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the invalid, zeroed or missing records of the logs by those of their {@link LogMirror}.
+ * Used while the directory is locked and no log is open for writing.
+ */
+public record LogRestorer(Disk disk, int deviceId) {
+  /**
+   * Restores every log that differs from its mirror, with a note and a copy of the damaged file.
+   *
+   * @param firstLog yields the checkpoint's first log; an earlier one may have been archived
+   */
+  public void restoreLogs(Failures.IoSupplier<Long> firstLog) throws IOException {
+    for (FileNames.Numbered mirror : FileNames.listNumbered(disk, FileNames.Kind.MIRROR)) {
+      LogFormat format = new LogFormat(deviceId, mirror.number());
+      byte[] log = DiskFiles.readFileIfPresent(disk, format.getFileName());
+      if (log != null || format.sequence() >= firstLog.get()) {
+        restoreLog(format, log, DiskFiles.readFile(disk, mirror.toString()));
+      }
+    }
+  }
+
+  private void restoreLog(LogFormat format, byte @Nullable [] log, byte[] mirror)
+      throws IOException {
+    byte[] stored = log == null ? new byte[0] : log;
+    if (stored.length >= mirror.length
+        && Arrays.equals(stored, 0, mirror.length, mirror, 0, mirror.length)) {
+      return;
+    }
+    byte[] restored = mergeCopies(format, stored, mirror);
+    int offset = Arrays.mismatch(stored, restored);
+    if (offset < 0) {
+      return; // The mirror is the torn or damaged one, and recovery rewrites it.
+    }
+    String name = format.getFileName();
+    Quarantine quarantine = new Quarantine(disk);
+    quarantine.addNote(
+        name
+            + (log == null ? " is missing" : " is corrupt: invalid data at offset " + offset)
+            + "; restored from "
+            + LogMirror.getFileName(format.sequence()));
+    if (log != null) {
+      quarantine.copyFile(name);
+    }
+    DiskFiles.replaceFile(disk, name, restored);
+    disk.syncDirectory();
+  }
+
+  /** Returns {@code log} with each valid part of {@code mirror} where its own is invalid. */
+  private static byte[] mergeCopies(LogFormat format, byte[] log, byte[] mirror) {
+    byte[] merged = Arrays.copyOf(log, Math.max(log.length, mirror.length));
+    int end = log.length;
+    if (FileFormat.LOG.hasHeader(LogMirror.getFileName(format.sequence()), mirror)
+        && !FileFormat.LOG.hasHeader(format.getFileName(), log)) {
+      System.arraycopy(mirror, 0, merged, 0, FileFormat.HEADER_BYTES);
+      end = Math.max(end, FileFormat.HEADER_BYTES);
+    }
+    for (int offset = FileFormat.HEADER_BYTES; offset < mirror.length; ) {
+      int byteCount = measureRecord(format, mirror, offset);
+      if (byteCount > 0 && measureRecord(format, log, offset) == 0) {
+        System.arraycopy(mirror, offset, merged, offset, byteCount);
+        end = Math.max(end, offset + byteCount);
+      }
+      offset += Math.max(1, byteCount);
+    }
+    return Arrays.copyOf(merged, end);
+  }
+
+  /** Returns the size of the valid record at {@code offset}, or 0 if there is none. */
+  private static int measureRecord(LogFormat format, byte[] file, int offset) {
+    try {
+      LogFormat.Entry record = format.decodeRecord(file, offset, 0);
+      return record == null ? 0 : record.byteCount();
+    } catch (MalformedDataException | StorageException e) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package keel.storage.recovery;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import keel.core.Edit;
+import keel.core.MalformedDataException;
+import keel.core.document.Document;
+import keel.storage.Manifest;
+import keel.storage.archive.ArchiveSegment;
+import keel.storage.archive.EditHistory;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.file.Encodings;
+import keel.storage.file.Failures;
+import keel.storage.file.FileNames;
+import keel.storage.log.LogContent;
+import keel.storage.log.LogFormat;
+import keel.storage.log.LogMirror;
+import keel.storage.segment.EditSegment;
+import keel.storage.table.RecordTable;
+
+/**
+ * The state of a locked data directory: the checkpoint with the later logs replayed on it.
+ *
+ * @param logs the logs from the checkpoint's first; the last is the current one
+ * @param garbage the files that nothing references
+ * @param lastFileNumber the highest number that a table has
+ */
+public record Recovery(
+    Manifest manifest,
+    Checkpoint checkpoint,
+    Document document,
+    EditHistory history,
+    List<LogContent> logs,
+    List<String> garbage,
+    long lastFileNumber) {
+  /** A batch is one transaction, whose nodes each garbage collection copies until it ends. */
+  public static final int REPLAY_BATCH_BYTES = 32 << 10;
+
+  /** Reads the directory without changing it. */
+  public static Recovery read(Disk disk, Manifest manifest, RandomGenerator random)
+      throws IOException {
+    Checkpoint checkpoint = Checkpoint.read(disk);
+    Set<String> tableNames = new HashSet<>();
+    for (RecordTable table : checkpoint.listTables()) {
+      tableNames.add(table.getName());
+    }
+    EditHistory history = new EditHistory(disk);
+    TreeSet<Long> logSequences = new TreeSet<>();
+    List<String> names = disk.listFiles();
+    List<ArchiveSegment> archived = ArchiveSegment.selectCurrent(names);
+    archived.forEach(history::addSegment);
+    Set<ArchiveSegment> currentSegments = new HashSet<>(archived);
+    List<String> garbage = new ArrayList<>();
+    List<FileNames.Numbered> mirrors = new ArrayList<>();
+    long lastFileNumber = 0;
+    for (String name : names) {
+      FileNames.Numbered file = FileNames.parse(name);
+      if (file == null) {
+        if (FileNames.isTemporary(name)) {
+          garbage.add(name);
+        }
+      } else if (file.kind() == FileNames.Kind.LOG) {
+        logSequences.add(file.number());
+      } else if (file.kind() == FileNames.Kind.EDITS) {
+        if (!currentSegments.contains(ArchiveSegment.fromName(file))) {
+          garbage.add(name);
+        }
+      } else if (file.kind() == FileNames.Kind.MIRROR) {
+        mirrors.add(file);
+      } else {
+        lastFileNumber = Math.max(lastFileNumber, file.number());
+        if (!tableNames.contains(name)) {
+          garbage.add(name);
+        }
+      }
+    }
+    for (long sequence : logSequences.headSet(checkpoint.firstLog())) {
+      LogFormat format = new LogFormat(manifest.deviceId(), sequence);
+      EditSegment.Position position = new EditSegment.Position(sequence, 0);
+      if (archived.stream().anyMatch(segment -> segment.includes(position))) {
+        garbage.add(format.getFileName());
+      } else {
+        history.addSegment(LogContent.readSealed(disk, format).index().createSegment());
+      }
+    }
+    for (Checkpoint.Gap gap : checkpoint.gaps()) {
+      history.recoverGap(gap);
+    }
+    List<LogContent> logs = readLogs(disk, manifest, checkpoint.firstLog(), logSequences, garbage);
+    for (FileNames.Numbered mirror : mirrors) {
+      if (!logSequences.contains(mirror.number())
+          || garbage.contains(FileNames.format(FileNames.Kind.LOG, mirror.number()))) {
+        garbage.add(mirror.toString());
+      }
+    }
+    Document document =
+        Failures.decode(
+            FileNames.CHECKPOINT,
+            () -> Document.open(checkpoint.store(), manifest.deviceId(), random));
+    for (LogContent log : logs) {
+      replayLog(document, log);
+    }
+    for (LogContent log : logs.subList(0, logs.size() - 1)) {
+      history.addSegment(log.index().createSegment());
+    }
+    return new Recovery(manifest, checkpoint, document, history, logs, garbage, lastFileNumber);
+  }
+
+  /**
+   * Deletes the garbage, and syncs what a killed process may have left in the page cache, since
+   * recovered edits and replies are about to be sent.
+   */
+  public void prepareForWriting(Disk disk) throws IOException {
+    // The checkpoint that makes a file garbage must be durable before the file is deleted.
+    disk.syncDirectory();
+    for (LogContent log : logs) {
+      LogFormat format = log.index().getFormat();
+      long end = log.endOffset() + (log.isSealed() ? LogFormat.END_BYTES : 0);
+      try (DiskFile file = disk.openFile(format.getFileName(), true)) {
+        // After a failed fsync, the kernel may cache pages as clean that never reached the disk.
+        byte[] unsynced = file.read(log.durableOffset(), (int) (end - log.durableOffset()));
+        file.write(log.durableOffset(), unsynced, unsynced.length);
+        file.sync();
+      }
+      // The last log continues, so it loses its end record.
+      LogMirror.resetFile(disk, format, (int) (log.equals(logs.getLast()) ? log.endOffset() : end));
+    }
+    for (String name : garbage) {
+      disk.deleteFile(name);
+    }
+    if (!garbage.isEmpty()) {
+      disk.syncDirectory();
+    }
+  }
+
+  public static List<LogContent> readLogs(
+      Disk disk, Manifest manifest, long firstLog, TreeSet<Long> sequences, List<String> garbage)
+      throws IOException {
+    LogFormat format = new LogFormat(manifest.deviceId(), firstLog);
+    LogContent last = LogContent.read(disk, format);
+    if (last.endOffset() == 0) {
+      throw LogContent.createCorrupt(format, 0);
+    }
+    List<LogContent> logs = new ArrayList<>(List.of(last));
+    boolean isContiguous = true;
+    for (long sequence : sequences.tailSet(firstLog, false)) {
+      LogFormat nextFormat = new LogFormat(manifest.deviceId(), sequence);
+      LogContent next = LogContent.read(disk, nextFormat);
+      isContiguous &= last.isSealed() && sequence == format.sequence() + 1 && next.endOffset() > 0;
+      if (isContiguous) {
+        logs.add(next);
+        last = next;
+        format = nextFormat;
+      } else if (next.durableOffset() == 0) {
+        // No marker proves this file durable. LogTail keeps a copy if it has any data.
+        garbage.add(nextFormat.getFileName());
+      } else if (last.isSealed()) {
+        throw Failures.createCorrupt(
+            FileNames.format(FileNames.Kind.LOG, format.sequence() + 1),
+            "the file or its header is missing, but " + nextFormat.getFileName() + " was synced");
+      } else {
+        throw LogContent.createCorrupt(format, last.endOffset());
+      }
+    }
+    return logs;
+  }
+
+  private static void replayLog(Document document, LogContent log) {
+    List<Edit> edits = log.edits();
+    try {
+      for (int start = 0, end; start < edits.size(); start = end) {
+        end = Encodings.findRunEnd(edits, start, REPLAY_BATCH_BYTES);
+        document.integrate(edits.subList(start, end));
+      }
+    } catch (MalformedDataException e) {
+      throw Failures.createCorrupt(
+          log.index().getFormat().getFileName(), "replay failed: " + e.getMessage());
+    }
+  }
+}

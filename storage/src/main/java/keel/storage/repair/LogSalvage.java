@@ -1,0 +1,101 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import keel.core.Edit;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.log.LogFormat;
+import keel.storage.repair.SalvageFile.Barrier;
+import keel.storage.repair.SalvageFile.Salvaged;
+import keel.storage.repair.SalvageFile.Step;
+import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads every intact record of the logs after a checkpoint, also beyond damaged ones.
+ *
+ * <p>The record of a local edit names all that was logged since the previous one. That tells what a
+ * damaged record before it held, so the edits after the damage can wait for exactly that. Remote
+ * edits that follow damage and precede no local edit are dropped, to be fetched again.
+ */
+final class LogSalvage {
+  final List<String> fileNames = new ArrayList<>();
+  final List<byte[]> replies = new ArrayList<>();
+
+  /** The records in order, with null for a damaged range. */
+  private final List<LogFormat.@Nullable Entry> records = new ArrayList<>();
+
+  LogSalvage(Disk disk, int deviceId, long firstLog) throws IOException {
+    long expectedSequence = firstLog;
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.LOG)) {
+      if (file.number() >= firstLog) {
+        if (file.number() != expectedSequence) {
+          records.add(null);
+        }
+        fileNames.add(file.toString());
+        readLog(DiskFiles.readFile(disk, file.toString()), new LogFormat(deviceId, file.number()));
+        expectedSequence = file.number() + 1;
+      }
+    }
+  }
+
+  /** Returns the edits in stored order, with a barrier for each damaged range. */
+  List<Step> listSteps() {
+    List<Step> reversed = new ArrayList<>();
+    // For each site, the counter that the records before the current one reach.
+    Map<Long, Integer> counters = null;
+    for (LogFormat.Entry record : records.reversed()) {
+      if (record != null) {
+        byte[] dependencies = record.dependencies();
+        if (dependencies != null) {
+          counters = new HashMap<>();
+          SiteRanges.decode(dependencies).toHistoryGap().to().forEachSite(counters::put);
+        }
+        for (Edit edit : record.edits().reversed()) {
+          reversed.add(new Salvaged(edit));
+          if (counters != null) {
+            counters.put(edit.site(), edit.firstCounter() - 1);
+          }
+        }
+      } else if (counters == null) {
+        reversed.clear();
+      } else {
+        SiteRanges required = new SiteRanges();
+        counters.forEach((site, counter) -> required.addRange(site, 0, counter));
+        reversed.add(new Barrier(required));
+      }
+    }
+    return reversed.reversed();
+  }
+
+  private void readLog(byte[] bytes, LogFormat format) {
+    boolean isInDamage = false;
+    for (int offset = FileFormat.HEADER_BYTES; offset < bytes.length; ) {
+      LogFormat.Entry record = format.decodeRecord(bytes, offset, 0);
+      if (record == null) {
+        isInDamage = true;
+        offset++;
+        continue;
+      }
+      if (isInDamage) {
+        records.add(null);
+        isInDamage = false;
+      }
+      if (record.type() == LogFormat.END) {
+        return;
+      }
+      records.add(record);
+      if (record.reply() != null) {
+        replies.add(record.reply());
+      }
+      offset += record.byteCount();
+    }
+    records.add(null);
+  }
+}

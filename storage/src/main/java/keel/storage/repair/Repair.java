@@ -1,0 +1,233 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import keel.core.RecordScan;
+import keel.core.document.Document;
+import keel.storage.Manifest;
+import keel.storage.StorageException;
+import keel.storage.archive.ArchiveSegment;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.ManifestFile;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.file.Quarantine;
+import keel.storage.file.RepairRequest;
+import keel.storage.recovery.LogRestorer;
+import keel.storage.recovery.Recovery;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks every file of a locked directory, and turns each damage into a state that recovery and
+ * replication complete. It deletes nothing. The request file exists from before its first change
+ * until after its last, so a repair that a crash interrupts runs again. One use.
+ */
+public final class Repair {
+
+  private final Disk disk;
+  private final Quarantine quarantine;
+  private final List<String> nodeProblems = new ArrayList<>();
+  private final List<String> replyProblems = new ArrayList<>();
+  private final List<String> damagedTables = new ArrayList<>();
+
+  public Repair(Disk disk) {
+    this.disk = disk;
+    this.quarantine = new Quarantine(disk);
+  }
+
+  /** Returns the manifest of a directory that a repair has emptied to join again, or null. */
+  public static @Nullable Manifest findManifestToRejoin(Disk disk) throws IOException {
+    for (String name : SalvageFile.listNames(disk)) {
+      Manifest manifest = ManifestFile.read(disk, FileNames.PENDING_MANIFEST);
+      if (manifest != null && manifest.manualId().equals(SalvageFile.read(disk, name).manualId())) {
+        return manifest;
+      }
+    }
+    return null;
+  }
+
+  public void repairFiles() throws IOException {
+    RepairRequest.create(disk);
+    for (String name : SalvageFile.listNames(disk)) {
+      String problem = restoreCopy(name, FileFormat.SALVAGE);
+      if (problem != null) {
+        quarantine.addNote(problem + "; its salvaged edits are lost unless another peer has them");
+        quarantine.moveFiles(List.of(name));
+      }
+    }
+    restoreCopy(FileNames.PENDING_MANIFEST, FileFormat.MANIFEST);
+    String problem = restoreCopy(FileNames.MANIFEST, FileFormat.MANIFEST);
+    if (problem != null) {
+      throw new StorageException(
+          StorageException.Code.CORRUPT,
+          problem + " in both copies; restore it from a backup, or join in an empty directory");
+    }
+    Manifest manifest = ManifestFile.read(disk);
+    if (manifest != null) {
+      repairManual(manifest);
+    } else if (disk.listFiles().contains(FileNames.PENDING_MANIFEST)) {
+      removeManualFiles();
+    }
+    RepairRequest.delete(disk);
+  }
+
+  /** Rewrites a file of two copies from the intact one; returns the problem if neither is. */
+  private @Nullable String restoreCopy(String name, FileFormat format) throws IOException {
+    byte[] bytes = DiskFiles.readFileIfPresent(disk, name);
+    String problem =
+        bytes == null ? null : Failures.findDamage(() -> format.decodeTwice(name, bytes));
+    byte[] restored = bytes == null || problem == null ? null : format.restoreCopy(name, bytes);
+    if (restored == null) {
+      return problem;
+    }
+    quarantine.addNote(problem + "; restored from its second copy, without loss");
+    quarantine.copyFile(name);
+    DiskFiles.replaceFile(disk, name, restored);
+    disk.syncDirectory();
+    return null;
+  }
+
+  private void repairManual(Manifest manifest) throws IOException {
+    Checkpoint checkpoint = readCheckpoint();
+    Document header =
+        checkpoint == null ? null : Document.open(checkpoint.store(), 0, new SplittableRandom(0));
+    long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
+    new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
+    List<RecordTable> replyTables = checkpoint == null ? List.of() : checkpoint.replyTables();
+    ArchiveRepair archive =
+        new ArchiveRepair(
+            disk,
+            manifest.deviceId(),
+            firstLog,
+            checkpoint == null ? List.of() : checkpoint.gaps(),
+            header == null ? null : header.getVersion());
+    addNotes(archive.problems, "its edits are fetched again if another peer stores them");
+    addNotes(replyProblems, "a retry with one of its idempotency keys makes a new edit");
+    TableStore store = checkpoint == null || !nodeProblems.isEmpty() ? null : checkpoint.store();
+    if (store == null && archive.problems.isEmpty()) {
+      store = new TableRebuild(disk).replayArchive(archive, header);
+    }
+    if (store == null) {
+      prepareRejoin(manifest, archive, firstLog, replyTables);
+      return;
+    }
+    addNotes(nodeProblems, "rebuilt from the edit archive");
+    if (!nodeProblems.isEmpty() || !damagedTables.isEmpty() || !archive.problems.isEmpty()) {
+      // Recovery deletes the tables that the new checkpoint does not name.
+      for (String name : damagedTables) {
+        if (disk.listFiles().contains(name)) {
+          quarantine.copyFile(name);
+        }
+      }
+      new Checkpoint(store, replyTables, firstLog, archive.listGaps()).commit(disk);
+      archive.replaceFiles(quarantine);
+    }
+    repairLogs(manifest, firstLog);
+  }
+
+  /** Returns the checkpoint without its damaged tables, or null if the file itself is lost. */
+  private @Nullable Checkpoint readCheckpoint() throws IOException {
+    restoreCopy(FileNames.CHECKPOINT, FileFormat.CHECKPOINT);
+    List<Checkpoint> read = new ArrayList<>();
+    String problem = Failures.findDamage(() -> read.add(Checkpoint.read(disk, this::openTable)));
+    if (problem != null) {
+      nodeProblems.add(problem);
+      damagedTables.add(FileNames.CHECKPOINT);
+      return null;
+    }
+    return read.getFirst();
+  }
+
+  private List<RecordTable> openTable(String name) {
+    List<RecordTable> intact = new ArrayList<>();
+    String problem =
+        Failures.findDamage(
+            () -> {
+              RecordTable table = RecordTable.open(disk, name);
+              Scrubber.checkBlocks(disk, table.file);
+              intact.add(table);
+            });
+    if (problem != null) {
+      FileNames.Numbered file = FileNames.parse(name);
+      boolean holdsReplies = file != null && file.kind() == FileNames.Kind.REPLIES;
+      (holdsReplies ? replyProblems : nodeProblems).add(problem);
+      damagedTables.add(name);
+    }
+    return intact;
+  }
+
+  private long findFirstUnarchivedLog() throws IOException {
+    List<ArchiveSegment> archive = ArchiveSegment.selectCurrent(disk.listFiles());
+    return archive.isEmpty() ? 1 : archive.getLast().last().sequence() + 1;
+  }
+
+  /** Moves the edits of damaged logs to a salvage file, and starts an empty log. */
+  private void repairLogs(Manifest manifest, long firstLog) throws IOException {
+    TreeSet<Long> sequences = new TreeSet<>();
+    FileNames.listNumbered(disk, FileNames.Kind.LOG).forEach(file -> sequences.add(file.number()));
+    String problem =
+        Failures.findDamage(
+            () -> Recovery.readLogs(disk, manifest, firstLog, sequences, new ArrayList<>()));
+    if (problem == null) {
+      return;
+    }
+    quarantine.addNote(
+        problem + "; intact edits are salvaged, and a damaged one is lost unless a peer has it");
+    LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
+    new SalvageFile(manifest.manualId(), logs.replies, logs.listSteps()).write(disk);
+    // The mirrors go first, or they would be restored into the new log.
+    quarantine.moveFiles(
+        FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
+            .filter(mirror -> mirror.number() >= firstLog)
+            .map(Object::toString)
+            .toList());
+    quarantine.moveFiles(logs.fileNames);
+    DiskFiles.replaceFile(
+        disk, FileNames.format(FileNames.Kind.LOG, firstLog), FileFormat.LOG.encodeHeader());
+    disk.syncDirectory();
+  }
+
+  /** Salvages all stored edits, and leaves a directory that {@link DataDirectory#join} can fill. */
+  private void prepareRejoin(
+      Manifest manifest, ArchiveRepair archive, long firstLog, List<RecordTable> replyTables)
+      throws IOException {
+    addNotes(
+        nodeProblems,
+        "the edit archive is incomplete, so the manual is fetched from another peer and the"
+            + " intact edits are reapplied");
+    LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
+    SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
+    archive.forEachBlock(salvage::addSteps);
+    salvage.addSteps(logs.listSteps());
+    List<byte[]> replies = new ArrayList<>();
+    for (RecordTable table : replyTables.reversed()) {
+      for (RecordScan records = table.scanRecords(); records.advance(); ) {
+        replies.add(records.toRecord().bytes());
+      }
+    }
+    replies.addAll(logs.replies);
+    salvage.finish(replies);
+    DiskFiles.commitRename(disk, FileNames.MANIFEST, FileNames.PENDING_MANIFEST);
+    removeManualFiles();
+  }
+
+  private void removeManualFiles() throws IOException {
+    List<String> names = new ArrayList<>(disk.listFiles());
+    names.removeIf(name -> !FileNames.isReserved(name) || name.equals(FileNames.PENDING_MANIFEST));
+    quarantine.moveFiles(names);
+  }
+
+  private void addNotes(List<String> problems, String remedy) throws IOException {
+    for (String problem : problems) {
+      quarantine.addNote(problem + "; " + remedy);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Encodings;
+import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.segment.SiteRanges;
+
+/**
+ * The intact edits and replies that one repair took from the files that it set aside.
+ *
+ * <p>Layout, in two {@link FileFormat} envelopes: the manual id; the counted, length-prefixed
+ * replies; then for each step a byte (0: barrier, 1: edit) and a length-prefixed field.
+ *
+ * @param steps in causal order; each may be passed only after all earlier ones
+ */
+public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.Step> steps) {
+  private static final String PREFIX = "salvage-";
+
+  /** An element of the causal order. */
+  public sealed interface Step {}
+
+  /** Stands for lost edits: the last counter of each range must be held before the next step. */
+  public record Barrier(SiteRanges required) implements Step {}
+
+  /** An intact edit. */
+  public record Salvaged(Edit edit) implements Step {}
+
+  /** Returns the names in ascending order of number. */
+  public static List<String> listNames(Disk disk) throws IOException {
+    List<String> names = new ArrayList<>(disk.listFiles());
+    names.removeIf(name -> !name.startsWith(PREFIX) || name.endsWith(FileNames.TEMPORARY_SUFFIX));
+    names.sort(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+    return names;
+  }
+
+  public static SalvageFile read(Disk disk, String name) throws IOException {
+    ByteReader reader = FileFormat.SALVAGE.decodeTwice(name, DiskFiles.readFile(disk, name));
+    return Failures.decode(name, () -> decode(reader));
+  }
+
+  /** Writes a new file durably. */
+  void write(Disk disk) throws IOException {
+    ByteWriter writer = new ByteWriter(1024);
+    writer.writeLong(manualId.getMostSignificantBits());
+    writer.writeLong(manualId.getLeastSignificantBits());
+    writer.writeVarint(replies.size());
+    replies.forEach(reply -> Encodings.writeField(writer, reply));
+    for (Step step : steps) {
+      writer.writeByte(step instanceof Salvaged ? 1 : 0);
+      Encodings.writeField(
+          writer,
+          switch (step) {
+            case Barrier barrier -> barrier.required().encode();
+            case Salvaged salvaged -> salvaged.edit().bytes();
+          });
+    }
+    List<String> names = listNames(disk);
+    int number = 1;
+    while (names.contains(PREFIX + number)) {
+      number++;
+    }
+    DiskFiles.replaceFile(
+        disk, PREFIX + number, FileFormat.SALVAGE.encodeTwice(writer.toByteArray()));
+    disk.syncDirectory();
+  }
+
+  private static SalvageFile decode(ByteReader reader) {
+    UUID manualId = new UUID(reader.readLong(), reader.readLong());
+    List<byte[]> replies = new ArrayList<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      replies.add(Encodings.readField(reader));
+    }
+    List<Step> steps = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      boolean isEdit = reader.readInt(1) == 1;
+      byte[] field = Encodings.readField(reader);
+      steps.add(isEdit ? new Salvaged(Edit.parse(field)) : new Barrier(SiteRanges.decode(field)));
+    }
+    return new SalvageFile(manualId, replies, steps);
+  }
+}

@@ -1,0 +1,54 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import keel.storage.disk.Disk;
+import keel.storage.repair.SalvageFile.Barrier;
+import keel.storage.repair.SalvageFile.Salvaged;
+import keel.storage.repair.SalvageFile.Step;
+import keel.storage.segment.SiteRanges;
+
+/**
+ * Divides one causal order into {@link SalvageFile}s that each fit in the heap, which a whole edit
+ * archive does not. Each file starts with a barrier for all steps of the earlier ones. One use.
+ */
+final class SalvageWriter {
+  static final int FILE_BYTES = 2 << 20;
+
+  private final Disk disk;
+  private final UUID manualId;
+  private final SiteRanges earlierEdits = new SiteRanges();
+  private final List<Step> steps = new ArrayList<>();
+  private long byteCount;
+
+  SalvageWriter(Disk disk, UUID manualId) {
+    this.disk = disk;
+    this.manualId = manualId;
+  }
+
+  void addSteps(List<Step> added) throws IOException {
+    for (Step step : added) {
+      if (byteCount >= FILE_BYTES) {
+        new SalvageFile(manualId, List.of(), steps).write(disk);
+        steps.clear();
+        steps.add(new Barrier(SiteRanges.decode(earlierEdits.encode())));
+        byteCount = 0;
+      }
+      steps.add(step);
+      switch (step) {
+        case Barrier barrier -> earlierEdits.addEncoded(barrier.required().encode());
+        case Salvaged salvaged -> {
+          earlierEdits.addEdit(salvaged.edit());
+          byteCount += salvaged.edit().bytes().length;
+        }
+      }
+    }
+  }
+
+  /** Writes the last file, with {@code replies}. */
+  void finish(List<byte[]> replies) throws IOException {
+    new SalvageFile(manualId, replies, steps).write(disk);
+  }
+}

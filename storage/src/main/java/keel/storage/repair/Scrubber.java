@@ -1,0 +1,78 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.List;
+import keel.storage.StorageException;
+import keel.storage.archive.ArchiveSegment;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.ManifestFile;
+import keel.storage.disk.Disk;
+import keel.storage.file.BlockFile;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
+import keel.storage.file.MonitoredDisk;
+import keel.storage.log.LogContent;
+import keel.storage.log.LogFormat;
+import keel.storage.log.LogIndex;
+import keel.storage.segment.EditSegment;
+import keel.storage.table.RecordTable;
+
+/**
+ * Reads every stored byte that is in use, so that damage is repaired while the other tier, or
+ * another peer, still has a copy. Runs on a worker.
+ */
+public final class Scrubber {
+  private Scrubber() {}
+
+  /** Checks the files, and reports the first damage to the disk's monitor. */
+  public static void checkFiles(Disk disk, List<EditSegment> segments) {
+    try {
+      ManifestFile.read(disk);
+      for (RecordTable table : Checkpoint.read(disk).listTables()) {
+        checkBlocks(disk, table.file);
+      }
+      for (ArchiveSegment stored : ArchiveSegment.selectCurrent(disk.listFiles())) {
+        // After a failed job, a file may exist that only the next start would use.
+        if (!segments.contains(stored)) {
+          checkSegment(disk, stored);
+        }
+      }
+      for (EditSegment segment : segments) {
+        checkSegment(disk, segment);
+        if (segment instanceof LogIndex.Segment log) {
+          checkLogBounds(disk, log.format(), segment.equals(segments.getLast()));
+        }
+      }
+    } catch (IOException | StorageException e) {
+      throw MonitoredDisk.reportDamage(disk, Failures.translate(e));
+    }
+  }
+
+  /** Checks what lies outside the blocks of edits. The current log has no end yet. */
+  private static void checkLogBounds(Disk disk, LogFormat log, boolean isCurrent)
+      throws IOException {
+    if (isCurrent) {
+      FileFormat.LOG.checkHeader(log.getFileName(), DiskFiles.readFile(disk, log.getFileName()));
+    } else {
+      LogContent.readSealed(disk, log);
+    }
+  }
+
+  static void checkBlocks(Disk disk, BlockFile file) throws IOException {
+    for (int index = 0; index < file.getBlockCount(); index++) {
+      file.readBlock(disk, index);
+    }
+  }
+
+  static void checkSegment(Disk disk, EditSegment segment) throws IOException {
+    if (segment instanceof ArchiveSegment archived) {
+      checkBlocks(disk, BlockFile.open(disk, archived.getFileName(), FileFormat.EDIT_SEGMENT));
+      return;
+    }
+    EditSegment.Blocks blocks = segment.openBlocks(disk);
+    for (int index = 0, count = blocks.readSummaries(disk).size(); index < count; index++) {
+      blocks.readBlock(disk, index);
+    }
+  }
+}

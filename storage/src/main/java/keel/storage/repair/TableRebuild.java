@@ -1,0 +1,88 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import keel.core.Edit;
+import keel.core.MalformedDataException;
+import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
+import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.disk.Disk;
+import keel.storage.file.FileNames;
+import keel.storage.repair.SalvageFile.Barrier;
+import keel.storage.repair.SalvageFile.Salvaged;
+import keel.storage.repair.SalvageFile.Step;
+import keel.storage.table.TableStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes new node tables by replaying the edit archive. The next recovery deletes those that no
+ * checkpoint names. One use.
+ */
+final class TableRebuild {
+  /** Bounds the nodes on the heap. */
+  private static final int MAX_CHANGED_NODE_COUNT = 50_000;
+
+  private final Document document = Document.open(TableStore.EMPTY, 0, new SplittableRandom(0));
+  private final CheckpointWriter writer;
+  private TableStore store = TableStore.EMPTY;
+  private boolean hasGap;
+
+  TableRebuild(Disk disk) throws IOException {
+    long lastNumber = 0;
+    for (String name : disk.listFiles()) {
+      FileNames.Numbered file = FileNames.parse(name);
+      lastNumber = Math.max(lastNumber, file == null ? 0 : file.number());
+    }
+    writer = new CheckpointWriter(disk, new AtomicLong(lastNumber));
+  }
+
+  /**
+   * Returns the new tables, or null if the archive cannot reproduce the old ones.
+   *
+   * @param expected the old state, of which only the header is read; null if it is lost
+   */
+  @Nullable TableStore replayArchive(ArchiveRepair archive, @Nullable Document expected)
+      throws IOException {
+    try {
+      archive.forEachBlock(this::replayBlock);
+    } catch (MalformedDataException e) {
+      return null;
+    }
+    long digest = document.getVersion().getDigest();
+    if (hasGap
+        || digest == 0
+        || (expected != null
+            && (digest != expected.getVersion().getDigest()
+                || document.getTreeHash() != expected.getTreeHash()))) {
+      return null;
+    }
+    writeTables();
+    return store;
+  }
+
+  private void replayBlock(List<Step> steps) throws IOException {
+    List<Edit> edits = new ArrayList<>();
+    for (Step step : steps) {
+      switch (step) {
+        case Barrier barrier -> hasGap |= !barrier.required().isCoveredBy(document.getVersion());
+        case Salvaged salvaged -> edits.add(salvaged.edit());
+      }
+    }
+    if (!hasGap) {
+      document.integrate(edits);
+      if (document.getChangedNodeCount() > MAX_CHANGED_NODE_COUNT) {
+        writeTables();
+      }
+    }
+  }
+
+  private void writeTables() throws IOException {
+    DocumentSnapshot snapshot = document.createSnapshot();
+    store = writer.writeNodes(store, snapshot);
+    document.installCheckpoint(snapshot, store);
+  }
+}

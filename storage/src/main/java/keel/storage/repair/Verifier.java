@@ -1,0 +1,187 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import keel.core.DocumentView;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.NodeState;
+import keel.core.NodeStore;
+import keel.core.NodeView;
+import keel.core.RecordScan;
+import keel.storage.Manifest;
+import keel.storage.StorageException;
+import keel.storage.VerificationReport;
+import keel.storage.archive.ArchiveFile;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.disk.Disk;
+import keel.storage.file.Failures;
+import keel.storage.recovery.Recovery;
+import keel.storage.segment.EditSegment;
+import keel.storage.segment.FixedVersion;
+import keel.storage.segment.SiteRanges;
+import keel.storage.table.RecordTable;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a data directory without changing it, and goes on after a problem. One use. */
+public final class Verifier {
+  private static final int MAX_PROBLEM_COUNT = 100;
+
+  private final Disk disk;
+  private final Set<String> problems = new LinkedHashSet<>();
+  private final Set<Id> visitedNodes = new HashSet<>();
+  private int fileCount;
+  private long editCount;
+  private int nodeCount;
+
+  public Verifier(Disk disk) {
+    this.disk = disk;
+  }
+
+  public VerificationReport verify(Manifest manifest) {
+    fileCount = 2;
+    runCheck(
+        () -> {
+          Recovery recovery = Recovery.read(disk, manifest, new SplittableRandom(0));
+          fileCount++;
+          // First, because a running peer deletes logs, while mapped tables stay readable.
+          checkHistory(recovery);
+          for (RecordTable table : recovery.checkpoint().listTables()) {
+            fileCount++;
+            runCheck(() -> checkTable(table));
+          }
+          checkTree(
+              recovery.document().createSnapshot(), recovery.checkpoint().store().hasMemoryArea());
+        });
+    return new VerificationReport(fileCount, editCount, nodeCount, List.copyOf(problems));
+  }
+
+  private void runCheck(Failures.IoAction check) {
+    try {
+      check.run();
+    } catch (IOException | RuntimeException e) {
+      addProblem(String.valueOf(Failures.translate(e).getMessage()));
+    }
+  }
+
+  private void addProblem(String problem) {
+    if (problems.size() < MAX_PROBLEM_COUNT) {
+      problems.add(problem);
+    }
+  }
+
+  private static void checkTable(RecordTable table) {
+    long previousKey = 0;
+    for (RecordScan records = table.scanRecords(); records.advance(); ) {
+      long key = records.key;
+      if (key <= previousKey) {
+        throw Failures.createCorrupt(table.getName(), "key " + key + " follows " + previousKey);
+      }
+      previousKey = key;
+    }
+    table.forEachIndexed(-1, NodeStore.ANY_VALUE, (_, _, _, _) -> {});
+  }
+
+  /** Checks that the segments and gaps hold each edit of the document once, in order. */
+  private void checkHistory(Recovery recovery) {
+    SiteRanges expected = SiteRanges.subtract(recovery.document().getVersion(), FixedVersion.EMPTY);
+    List<EditSegment> segments = recovery.history().listSegments();
+    fileCount += segments.size();
+    segments.add(recovery.logs().getLast().index().createSegment());
+    ArrayDeque<Checkpoint.Gap> gaps = new ArrayDeque<>(recovery.history().listGaps());
+    int earlierProblemCount = problems.size();
+    for (EditSegment segment : segments) {
+      while (!gaps.isEmpty() && gaps.getFirst().sequence() < segment.first().sequence()) {
+        expected.removePrefixes(SiteRanges.decode(gaps.removeFirst().ranges()));
+      }
+      // After one problem, later edits of the same sites would all be reported as out of order.
+      boolean checksOrder = problems.size() == earlierProblemCount;
+      runCheck(() -> checkSegment(segment, checksOrder ? expected : null));
+    }
+    if (problems.size() == earlierProblemCount && !expected.isEmpty()) {
+      addProblem("the edit archive lacks " + expected.countCounters() + " counters of the manual");
+    }
+  }
+
+  private void checkSegment(EditSegment segment, @Nullable SiteRanges expected) throws IOException {
+    EditSegment.Blocks blocks = segment.openBlocks(disk);
+    if (blocks instanceof ArchiveFile file) {
+      file.forEachPair(disk, (_, _) -> {});
+    }
+    int blockCount = blocks.readSummaries(disk).size();
+    for (int index = 0; index < blockCount; index++) {
+      for (Edit edit : blocks.readBlock(disk, index)) {
+        editCount++;
+        if (expected != null && !expected.removeIfNext(edit)) {
+          throw new StorageException(
+              StorageException.Code.CORRUPT,
+              "edit "
+                  + edit.getId()
+                  + " in segment "
+                  + segment.first().sequence()
+                  + " is out of order; an earlier file of the edit archive may be missing");
+        }
+      }
+    }
+  }
+
+  private void checkTree(DocumentView document, boolean hasMemoryArea) {
+    checkSubtree(document, document.getRootId(), null, true);
+    nodeCount = visitedNodes.size();
+    if (nodeCount != document.getNodeCount()) {
+      addProblem(nodeCount + " nodes are reachable, but nodeCount is " + document.getNodeCount());
+    }
+    if (hasMemoryArea) {
+      for (Id root : document.listMemoryRoots()) {
+        Id parent = document.getNode(root).parent();
+        if (parent == null || !document.getNode(parent).state().isVisible()) {
+          addProblem("memory-area root " + root + " has no visible parent");
+        }
+        checkSubtree(document, root, parent, false);
+      }
+    }
+  }
+
+  private void checkSubtree(
+      DocumentView document, Id root, @Nullable Id rootParent, boolean isVisible) {
+    List<Id> path = new ArrayList<>();
+    document.walkSubtree(
+        root,
+        new DocumentView.Visitor() {
+          private @Nullable Id lastEntered;
+
+          @Override
+          public boolean enterNode(NodeView node, int depth) {
+            path.subList(depth, path.size()).clear();
+            Id parent = depth == 0 ? rootParent : path.getLast();
+            path.add(node.id());
+            lastEntered = node.id();
+            if (!Objects.equals(parent, node.parent())) {
+              addProblem("node " + node.id() + " is under " + parent + ", not " + node.parent());
+            }
+            if (node.state().isVisible() != isVisible) {
+              addProblem("node " + node.id() + " under " + parent + " is " + node.state());
+            }
+            if (!visitedNodes.add(node.id())) {
+              addProblem("node " + node.id() + " is reachable twice");
+              return false;
+            }
+            return true;
+          }
+
+          @Override
+          public void leaveNode(NodeView node, int depth) {
+            if (node.state() == NodeState.RETAINED && node.id().equals(lastEntered)) {
+              addProblem("retained node " + node.id() + " has no visible child");
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,150 @@
+package keel.storage.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import keel.core.codec.TokenDictionary;
+import keel.storage.CheckpointSource;
+import keel.storage.Manifest;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
+import keel.storage.task.Tasks;
+import keel.storage.transfer.LiveChunks;
+import keel.storage.transfer.TransferImage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens checkpoints for other peers, and keeps the latest few for transfers that resume. Used on
+ * the owner thread.
+ */
+final class CheckpointServer {
+  /** Bounds the disk space of the superseded tables that the images keep mapped. */
+  private static final int MAX_IMAGE_COUNT = 4;
+
+  private static final long IMAGE_LIFETIME_MILLIS = 600_000;
+
+  /** Half of the least difference for which replication advises a checkpoint again. */
+  private static final long MAX_OMITTED_BYTES = 16 << 20;
+
+  private record OpenedImage(TransferImage image, long openedMillis) {}
+
+  /** The dictionary of the oldest live table, which changes only in a merge of all tables. */
+  private record SampledTable(RecordTable table, CompletableFuture<TokenDictionary> dictionary) {}
+
+  private final StorageEnvironment environment;
+  private final Manifest manifest;
+  private final Checkpointer checkpointer;
+  private final List<OpenedImage> images = new ArrayList<>();
+  private @Nullable SampledTable sampledTable;
+
+  CheckpointServer(StorageEnvironment environment, Manifest manifest, Checkpointer checkpointer) {
+    this.environment = environment;
+    this.manifest = manifest;
+    this.checkpointer = checkpointer;
+  }
+
+  /** Implements {@link Replica#openCheckpointSource}. */
+  CompletableFuture<CheckpointSource> openJoinSource(long resumedId) {
+    return findImage(resumedId).orElseGet(this::openTranscodedImage);
+  }
+
+  /** Implements {@link Replica#openCatchUpSource}. */
+  CompletableFuture<CheckpointSource> openCatchUpSource(long resumedId, boolean mayOmitEdits) {
+    return findImage(resumedId).orElseGet(() -> openCopiedImage(mayOmitEdits));
+  }
+
+  private CompletableFuture<CheckpointSource> openTranscodedImage() {
+    if (checkpointer.isLongMergeRunning() && canOmitLog()) {
+      TableStore store = getStore(); // The merge may end before the sampling does.
+      return getDictionary().thenApply(dictionary -> createImage(store, dictionary));
+    }
+    return enqueueImageJob(
+        () -> {
+          var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
+          return writeCheckpoint()
+              .thenCompose(_ -> getDictionary())
+              .thenApply(dictionary -> createImage(getStore(), dictionary));
+        });
+  }
+
+  private CompletableFuture<CheckpointSource> openCopiedImage(boolean mayOmitEdits) {
+    return mayOmitEdits && canOmitLog()
+        ? CompletableFuture.completedFuture(createImage(getStore(), null))
+        : enqueueImageJob(() -> writeCheckpoint().thenApply(_ -> createImage(getStore(), null)));
+  }
+
+  private boolean canOmitLog() {
+    return getStore().hasMemoryArea() && checkpointer.getLogBytes() <= MAX_OMITTED_BYTES;
+  }
+
+  private CompletableFuture<Void> writeCheckpoint() {
+    return checkpointer.checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES);
+  }
+
+  private TableStore getStore() {
+    return checkpointer.getCheckpoint().store();
+  }
+
+  private Optional<CompletableFuture<CheckpointSource>> findImage(long id) {
+    return images.stream()
+        .map(OpenedImage::image)
+        .filter(image -> image.getId() == id)
+        .findFirst()
+        .map(image -> CompletableFuture.completedFuture(keepImage(image)));
+  }
+
+  private CompletableFuture<CheckpointSource> enqueueImageJob(
+      Supplier<CompletableFuture<CheckpointSource>> job) {
+    return checkpointer.enqueueJob(
+        () -> {
+          if (!getStore().hasMemoryArea()) {
+            throw new StorageException(
+                StorageException.Code.HISTORY_UNAVAILABLE,
+                "this peer is still fetching the memory area");
+          }
+          return job.get();
+        });
+  }
+
+  void expireImages() {
+    long nowMillis = environment.clock().millis();
+    images.removeIf(opened -> Math.abs(nowMillis - opened.openedMillis()) > IMAGE_LIFETIME_MILLIS);
+    if (images.isEmpty() && sampledTable != null && sampledTable.dictionary().isDone()) {
+      sampledTable = null;
+    }
+  }
+
+  private CompletableFuture<TokenDictionary> getDictionary() {
+    List<RecordTable> tables = getStore().liveTables();
+    if (tables.isEmpty()) {
+      return CompletableFuture.completedFuture(TokenDictionary.fromSample(new byte[0], 1));
+    }
+    RecordTable table = tables.getLast();
+    if (sampledTable == null
+        || !sampledTable.table().equals(table)
+        || sampledTable.dictionary().isCompletedExceptionally()) {
+      sampledTable =
+          new SampledTable(
+              table, Tasks.callOnWorker(environment, () -> LiveChunks.createDictionary(table)));
+    }
+    return sampledTable.dictionary();
+  }
+
+  private CheckpointSource createImage(TableStore store, @Nullable TokenDictionary dictionary) {
+    return keepImage(new TransferImage(environment, manifest, store, dictionary));
+  }
+
+  private CheckpointSource keepImage(TransferImage image) {
+    images.removeIf(opened -> opened.image().getId() == image.getId());
+    images.add(new OpenedImage(image, environment.clock().millis()));
+    if (images.size() > MAX_IMAGE_COUNT) {
+      images.removeFirst();
+    }
+    return image;
+  }
+}

@@ -1,0 +1,440 @@
+package keel.storage.replica;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.Version;
+import keel.core.document.Document;
+import keel.storage.CheckpointReceiver;
+import keel.storage.CheckpointSource;
+import keel.storage.EditCursor;
+import keel.storage.EditReceipt;
+import keel.storage.HistoryGap;
+import keel.storage.Manifest;
+import keel.storage.RepairStatus;
+import keel.storage.Replica;
+import keel.storage.ReplicaListener;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.StorageException.Code;
+import keel.storage.StorageSizes;
+import keel.storage.StoredEdits;
+import keel.storage.archive.EditHistory;
+import keel.storage.archive.HistoryReader;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.MonitoredDisk;
+import keel.storage.log.LogContent;
+import keel.storage.log.WriteAheadLog;
+import keel.storage.recovery.Recovery;
+import keel.storage.repair.Scrubber;
+import keel.storage.segment.EditSegment;
+import keel.storage.segment.SiteRanges;
+import keel.storage.table.RecordTable;
+import keel.storage.task.Tasks;
+import keel.storage.transfer.CheckpointDownload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of an open replica and their life cycle. {@link EditAppender} is its edit path, and
+ * {@link Checkpointer} does its background work. Between calls, the document holds exactly the
+ * edits of the checkpoint and the logs. Used on the owner thread.
+ */
+public final class DurableReplica implements Replica {
+  private static final int SCRUB_INTERVAL_SECONDS = 6 * 60 * 60;
+
+  private final MonitoredDisk disk;
+  private final Closeable lock;
+  private final StorageEnvironment environment;
+  private final Manifest manifest;
+  private final WriteAheadLog log;
+  private final EditHistory history;
+  private final ReplyIndex replies;
+  private final CommitQueue commits;
+  private final Checkpointer checkpointer;
+  private final CheckpointServer server;
+  private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
+  private final EditAppender appender;
+  private final SalvageQueue salvage;
+
+  /** The first scrub is early, because a laptop may never run for a whole interval. */
+  private int secondsUntilScrub = SCRUB_INTERVAL_SECONDS / 12;
+
+  private Document document;
+
+  private @Nullable CheckpointDownload download;
+  private @Nullable StorageException failure;
+  private @Nullable CompletableFuture<Void> closed;
+
+  private long gapRequestCount;
+
+  /** Takes ownership of {@code lock} if it returns normally. */
+  public DurableReplica(
+      MonitoredDisk disk,
+      Closeable lock,
+      StorageEnvironment environment,
+      Recovery recovery,
+      AtomicLong fileNumbers)
+      throws IOException {
+    this.disk = disk;
+    this.lock = lock;
+    this.environment = environment;
+    manifest = recovery.manifest();
+    document = recovery.document();
+    history = recovery.history();
+    replies = new ReplyIndex(disk, manifest.deviceId());
+    commits = new CommitQueue(() -> getDocument().getVersion());
+    fileNumbers.accumulateAndGet(recovery.lastFileNumber(), Math::max);
+    recovery.prepareForWriting(disk);
+    log =
+        new WriteAheadLog(
+            disk, environment, recovery.logs().getLast(), this::completeCommits, this::fail);
+    checkpointer =
+        new Checkpointer(
+            this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
+    server = new CheckpointServer(environment, manifest, checkpointer);
+    appender = new EditAppender(this, environment, log, replies, commits, checkpointer);
+    document.getUndoHistory().setStore(appender::findInverses);
+    for (LogContent content : recovery.logs()) {
+      content.replies().forEach(replies::addReply);
+      appender.countEdits(content.edits());
+    }
+    salvage = new SalvageQueue(this, disk, environment, this::addSalvagedReply);
+    var _ = disk.getDamage().thenAcceptAsync(this::reportDamage, environment.owner());
+  }
+
+  private void addSalvagedReply(byte[] reply) {
+    replies.addReply(reply);
+    checkpointer.addLogBytes(reply.length);
+  }
+
+  /** The document is intact, so a checkpoint first saves the edits of a damaged log. */
+  private void reportDamage(StorageException cause) {
+    var _ =
+        writeCheckpoint()
+            .whenComplete((_, _) -> notifyListeners(listener -> listener.onDamageFound(cause)));
+  }
+
+  public void applySalvagedEdits() {
+    salvage.applyEdits();
+  }
+
+  @Override
+  public Manifest getManifest() {
+    return manifest;
+  }
+
+  @Override
+  public Document getDocument() {
+    return document;
+  }
+
+  @Override
+  public void addListener(ReplicaListener listener) {
+    listeners.add(listener);
+    StorageException cause = failure;
+    if (cause != null) {
+      environment.owner().execute(() -> listener.onFailed(cause));
+    }
+  }
+
+  @Override
+  public CompletableFuture<EditReceipt> submitEdit(
+      String author, List<Operation> operations, @Nullable String idempotencyKey) {
+    return appender.submitEdit(author, operations, idempotencyKey);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) {
+    try {
+      return appender.findReceipt(idempotencyKey);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+  }
+
+  @Override
+  public void appendRemoteEdits(List<Edit> edits) {
+    appender.appendRemoteEdits(edits);
+  }
+
+  @Override
+  public Version getSendableVersion() {
+    return commits;
+  }
+
+  @Override
+  public boolean canReadEdits(Version from, Version to) {
+    return history.hasEdits(selectSendable(from, to));
+  }
+
+  @Override
+  public long estimateEditBytes(long idCount) {
+    return appender.estimateBytes(idCount);
+  }
+
+  @Override
+  public long getCheckpointBytes() {
+    return checkpointer.getCheckpoint().store().listTables().stream()
+        .mapToLong(RecordTable::getSize)
+        .sum();
+  }
+
+  @Override
+  public EditCursor readEdits(Version from, Version to) {
+    HistoryReader reader = createReader(selectSendable(from, to));
+    return maxBytes -> Tasks.callOnWorker(environment, () -> reader.readBatch(maxBytes));
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Edit> findEdit(Id id) {
+    if (!commits.contains(id)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    StoredEdits edits = getStoredEdits();
+    return Tasks.callOnWorker(environment, () -> edits.findEdits(List.of(id)))
+        .thenApply(found -> found.get(id));
+  }
+
+  @Override
+  public StoredEdits getStoredEdits() {
+    return history.createStoredEdits(log.getIndex());
+  }
+
+  private SiteRanges selectSendable(Version from, Version to) {
+    SiteRanges ranges = new SiteRanges();
+    to.forEachSite(
+        (site, counter) ->
+            ranges.addRange(
+                site, from.getCounter(site), Math.min(counter, commits.getCounter(site))));
+    return ranges;
+  }
+
+  private HistoryReader createReader(SiteRanges requested) {
+    List<EditSegment> segments = history.listSegments();
+    segments.add(log.getIndex().createSegment());
+    return new HistoryReader(disk, segments, requested);
+  }
+
+  @Override
+  public boolean hasHistory() {
+    return history.listGaps().isEmpty();
+  }
+
+  @Override
+  public @Nullable HistoryGap getHistoryGap() {
+    List<Checkpoint.Gap> gaps = history.listGaps();
+    // The gaps take turns, so that one which no peer can fill does not block the others.
+    return gaps.isEmpty()
+        ? null
+        : SiteRanges.decode(gaps.get((int) (gapRequestCount++ % gaps.size())).ranges())
+            .toHistoryGap();
+  }
+
+  @Override
+  public CompletableFuture<Void> appendHistory(List<Edit> edits) {
+    List<Edit> copy = List.copyOf(edits);
+    return checkpointer.enqueueJob(() -> history.fillGap(environment, copy));
+  }
+
+  @Override
+  public boolean hasMemoryArea() {
+    return checkpointer.getCheckpoint().store().hasMemoryArea();
+  }
+
+  @Override
+  public CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId) {
+    return server.openJoinSource(resumedId);
+  }
+
+  @Override
+  public CompletableFuture<CheckpointSource> openCatchUpSource(
+      long resumedId, boolean mayOmitEdits) {
+    return server.openCatchUpSource(resumedId, mayOmitEdits);
+  }
+
+  @Override
+  public CheckpointReceiver receiveCheckpoint() {
+    CheckpointDownload next = checkpointer.createDownload();
+    setDownload(next);
+    return next;
+  }
+
+  /** Makes {@code next} the only open download, which closes with this replica. */
+  void setDownload(CheckpointDownload next) {
+    if (download != null) {
+      download.close();
+    }
+    download = next;
+    if (closed != null) {
+      next.close();
+    }
+  }
+
+  Checkpointer getCheckpointer() {
+    return checkpointer;
+  }
+
+  /** Refuses remote edits until {@link #endInstall}. */
+  void beginInstall() {
+    appender.beginInstall();
+  }
+
+  /** Adds the local edits since {@link #beginInstall} to {@code next}, and switches to it. */
+  void replaceDocument(Document next) {
+    next.integrate(appender.endInstall());
+    next.getUndoHistory().addAll(document.getUndoHistory());
+    document = next;
+    notifyListeners(ReplicaListener::onDocumentReplaced);
+  }
+
+  void endInstall() {
+    appender.endInstall();
+    notifyListeners(ReplicaListener::onRemoteEditsUnblocked);
+  }
+
+  @Override
+  public void runMaintenance() {
+    // A failed replica is still read until its process has closed it.
+    checkpointer.getCheckpoint().listTables().forEach(RecordTable::expireChecks);
+    if (failure == null && closed == null) {
+      salvage.applyEdits();
+      if (--secondsUntilScrub == 0) {
+        secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
+        var _ = scrubFiles();
+      }
+      log.requestSync();
+      log.requestMirrorSync();
+      server.expireImages();
+      checkpointer.startCheckpointIfDue();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> flush() {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return log.isDurable() ? CompletableFuture.completedFuture(null) : awaitSync(null);
+  }
+
+  /** Returns a future that yields {@code result} once the whole log is durable. */
+  <T> CompletableFuture<T> awaitSync(@Nullable T result) {
+    CompletableFuture<T> future = commits.addWaiter(log.getLastTicket(), null, result);
+    log.requestSync();
+    return future;
+  }
+
+  private void completeCommits(long ticket) {
+    if (failure == null) {
+      commits.completeWaiters(
+          ticket, edits -> notifyListeners(listener -> listener.onEditsSendable(edits, true)));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint() {
+    return checkpointer.enqueueJob(checkpointer::checkpointAndArchive);
+  }
+
+  @Override
+  public CompletableFuture<Void> scrubFiles() {
+    // As a job, so that no checkpoint deletes a file meanwhile.
+    return checkpointer.enqueueJob(
+        () -> {
+          List<EditSegment> segments = history.listSegments();
+          segments.add(log.getIndex().createSegment());
+          return Tasks.runOnWorker(environment, () -> Scrubber.checkFiles(disk, segments));
+        });
+  }
+
+  @Override
+  public RepairStatus getRepairStatus() {
+    RepairStatus status = salvage.getStatus();
+    String blockedJoinNote = checkpointer.getBlockedJoinNote();
+    if (blockedJoinNote == null) {
+      return status;
+    }
+    List<String> notes = new ArrayList<>(status.notes());
+    notes.add(blockedJoinNote);
+    return new RepairStatus(notes, status.waitingEditCount());
+  }
+
+  @Override
+  public CompletableFuture<StorageSizes> measureSizes() {
+    return Tasks.callOnWorker(environment, () -> DiskFiles.measureSizes(disk));
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    if (closed != null) {
+      return closed;
+    }
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    closed = result;
+    CompletableFuture<Void> downloadClosed =
+        download == null ? CompletableFuture.completedFuture(null) : download.closeAndDrain();
+    var _ =
+        downloadClosed
+            .thenCompose(_ -> checkpointer.finishJobs())
+            .whenComplete(
+                (_, cause) -> {
+                  log.close();
+                  replies.closeFiles();
+                  DiskFiles.closeQuietly(lock);
+                  if (cause == null) {
+                    result.complete(null);
+                  } else {
+                    result.completeExceptionally(Failures.translate(cause));
+                  }
+                });
+    return result;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  void checkOpen() {
+    if (failure != null) {
+      throw failure;
+    }
+    if (closed != null) {
+      throw new StorageException(Code.CLOSED, "the peer is shutting down");
+    }
+  }
+
+  /** An exception from a listener must not look like a failure of a committed operation. */
+  void notifyListeners(Consumer<ReplicaListener> notification) {
+    for (ReplicaListener listener : listeners) {
+      try {
+        notification.accept(listener);
+      } catch (RuntimeException e) {
+        environment
+            .owner()
+            .execute(
+                () -> {
+                  throw e;
+                });
+      }
+    }
+  }
+
+  void fail(StorageException cause) {
+    if (failure == null) {
+      failure = cause;
+      commits.failWaiters(cause);
+      notifyListeners(listener -> listener.onFailed(cause));
+    }
+  }
+}

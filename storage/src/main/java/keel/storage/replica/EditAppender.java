@@ -1,0 +1,230 @@
+package keel.storage.replica;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keel.core.ArchiveUnavailableException;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.Version;
+import keel.core.document.PendingEdit;
+import keel.storage.EditReceipt;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.StorageException.Code;
+import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.file.Failures;
+import keel.storage.log.LogFormat;
+import keel.storage.log.WriteAheadLog;
+import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edit path of a replica: applies each local or remote edit to both the document and the log,
+ * or to neither. Used on the owner thread.
+ */
+final class EditAppender {
+  private final DurableReplica replica;
+  private final StorageEnvironment environment;
+  private final WriteAheadLog log;
+  private final ReplyIndex replies;
+  private final CommitQueue commits;
+  private final Checkpointer checkpointer;
+
+  /** The latest local edit and all that were logged after it; at first, all replayed edits. */
+  private final SiteRanges dependencies = new SiteRanges();
+
+  /** While a checkpoint is being installed: the local edits that the new document will need. */
+  private @Nullable List<Edit> editsDuringInstall;
+
+  // The observed size of a counter, starting from a guess.
+  private long observedBytes = 40_000;
+  private long observedCounters = 1_000;
+
+  EditAppender(
+      DurableReplica replica,
+      StorageEnvironment environment,
+      WriteAheadLog log,
+      ReplyIndex replies,
+      CommitQueue commits,
+      Checkpointer checkpointer) {
+    this.replica = replica;
+    this.environment = environment;
+    this.log = log;
+    this.replies = replies;
+    this.commits = commits;
+    this.checkpointer = checkpointer;
+  }
+
+  /** Returns the approximate size of edits with {@code counterCount} counters. */
+  long estimateBytes(long counterCount) {
+    return (long) Math.ceil(counterCount * (observedBytes / (double) observedCounters));
+  }
+
+  /** Refuses remote edits until {@link #endInstall}. */
+  void beginInstall() {
+    editsDuringInstall = new ArrayList<>();
+  }
+
+  /** Returns the local edits since {@link #beginInstall}; none at a repeated call. */
+  List<Edit> endInstall() {
+    List<Edit> edits = editsDuringInstall == null ? List.of() : editsDuringInstall;
+    editsDuringInstall = null;
+    return edits;
+  }
+
+  /** Implements {@link Replica#findReceipt}. */
+  @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) throws IOException {
+    replica.checkOpen();
+    EditReceipt first =
+        replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
+    if (first == null) {
+      return null;
+    }
+    // The first request may still be waiting for its fsync.
+    return commits.isEmpty() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
+  }
+
+  /** Implements {@link keel.core.edit.UndoHistory.Store}. */
+  byte @Nullable [] findInverses(Id edit) {
+    try {
+      return replies.findInverses(edit, checkpointer.getCheckpoint().replyTables());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Implements {@link Replica#submitEdit}. */
+  CompletableFuture<EditReceipt> submitEdit(
+      String author, List<Operation> operations, @Nullable String idempotencyKey) {
+    try {
+      replica.checkOpen();
+      CompletableFuture<EditReceipt> first =
+          idempotencyKey == null ? null : findReceipt(idempotencyKey);
+      return first != null ? first : applyLocalEdit(author, operations, idempotencyKey);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(Failures.translate(e));
+    } catch (UncheckedIOException e) {
+      return CompletableFuture.failedFuture(Failures.translate(e));
+    } catch (RuntimeException e) {
+      failIfFatal(e);
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private CompletableFuture<EditReceipt> applyLocalEdit(
+      String author, List<Operation> operations, @Nullable String idempotencyKey)
+      throws IOException {
+    long nowMillis = environment.clock().millis();
+    PendingEdit pending = replica.getDocument().prepareEdit(author, operations, nowMillis);
+    Edit edit = pending.getEdit();
+    List<Edit> edits = List.of(edit);
+    EditReceipt receipt = new EditReceipt(edit.getId(), pending.getCreated());
+    byte[] reply =
+        idempotencyKey == null
+            ? null
+            : ReplyIndex.encodeReply(idempotencyKey, receipt, pending.getInverses(), nowMillis);
+    byte[] localFields = LogFormat.encodeLocalFields(dependencies, reply);
+    try {
+      log.reserveSpace(edits, localFields.length);
+      log.appendEdits(edits, localFields);
+    } catch (IOException | RuntimeException e) {
+      pending.abort();
+      throw e;
+    }
+    CompletableFuture<EditReceipt> future = commits.addWaiter(log.getLastTicket(), edit, receipt);
+    if (reply != null) {
+      replies.addReply(reply);
+    }
+    if (editsDuringInstall != null) {
+      editsDuringInstall.add(edit);
+    }
+    dependencies.clear();
+    countEdits(edits);
+    log.requestSync();
+    try {
+      pending.commit();
+    } catch (RuntimeException e) {
+      // The edit is logged, so an ordinary refusal, which promises no change, would be false.
+      replica.fail(new StorageException(Code.FAILED, "committing " + edit + " failed: " + e, e));
+    }
+    return future;
+  }
+
+  /** Implements {@link Replica#appendRemoteEdits}. */
+  void appendRemoteEdits(List<Edit> edits) {
+    replica.checkOpen();
+    List<Edit> newEdits = removeDuplicates(edits);
+    if (newEdits.isEmpty()) {
+      return;
+    }
+    if (editsDuringInstall != null) {
+      throw new ArchiveUnavailableException("a checkpoint is being installed; retry after it");
+    }
+    try {
+      log.reserveSpace(newEdits, 0);
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    }
+    try {
+      replica.getDocument().integrate(newEdits, environment.minDeferredBatchSize());
+    } catch (RuntimeException e) {
+      failIfFatal(e);
+      Version version = replica.getDocument().getVersion();
+      newEdits.removeIf(edit -> !version.contains(edit.getId()));
+      if (!replica.hasFailed() && !newEdits.isEmpty()) {
+        logRemoteEdits(newEdits);
+      }
+      throw e;
+    }
+    logRemoteEdits(newEdits);
+  }
+
+  private List<Edit> removeDuplicates(List<Edit> edits) {
+    Version version = replica.getDocument().getVersion();
+    SiteRanges seen = new SiteRanges();
+    List<Edit> newEdits = new ArrayList<>(edits.size());
+    for (Edit edit : edits) {
+      if (edit.lastCounter() > version.getCounter(edit.site())
+          && edit.lastCounter() > seen.getLastCounter(edit.site())) {
+        seen.addEdit(edit);
+        newEdits.add(edit);
+      }
+    }
+    return newEdits;
+  }
+
+  private void logRemoteEdits(List<Edit> edits) {
+    try {
+      log.appendEdits(edits, null);
+    } catch (StorageException e) {
+      replica.fail(e);
+      throw e;
+    }
+    countEdits(edits);
+    checkpointer.recordMerge(edits.size());
+    replica.notifyListeners(listener -> listener.onEditsSendable(edits, false));
+  }
+
+  /** Accounts for logged or replayed edits. */
+  void countEdits(List<Edit> edits) {
+    long byteCount = 0;
+    for (Edit edit : edits) {
+      dependencies.addEdit(edit);
+      byteCount += edit.bytes().length;
+      observedCounters += edit.lastCounter() - edit.firstCounter() + 1;
+    }
+    observedBytes += byteCount;
+    checkpointer.addLogBytes(byteCount);
+  }
+
+  /** On the edit path, a storage exception is a failed write or a corrupt table. */
+  private void failIfFatal(RuntimeException thrown) {
+    if (thrown instanceof StorageException cause && cause.getCode() != Code.CLOSED) {
+      replica.fail(cause);
+    }
+  }
+}

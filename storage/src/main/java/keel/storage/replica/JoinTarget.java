@@ -1,0 +1,113 @@
+package keel.storage.replica;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import keel.core.Version;
+import keel.core.document.Document;
+import keel.storage.Manifest;
+import keel.storage.Replica;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.ManifestFile;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.MonitoredDisk;
+import keel.storage.recovery.Recovery;
+import keel.storage.segment.FixedVersion;
+import keel.storage.segment.SiteRanges;
+import keel.storage.table.TableStore;
+import keel.storage.task.Tasks;
+import keel.storage.transfer.CheckpointDownload;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a download into the first checkpoint of a locked, empty directory. Owner thread. */
+public final class JoinTarget implements CheckpointDownload.Target {
+  /** No save can wait behind these writes yet, and each fsync delays the next chunk. */
+  private static final int LIVE_SYNC_INTERVAL_BYTES = 8 << 20;
+
+  private final MonitoredDisk disk;
+  private final Closeable lock;
+  private final StorageEnvironment environment;
+  private final Manifest manifest;
+  private final AtomicLong fileNumbers;
+  private @Nullable DurableReplica replica;
+  private boolean isReleased;
+
+  public JoinTarget(
+      MonitoredDisk disk,
+      Closeable lock,
+      StorageEnvironment environment,
+      Manifest manifest,
+      AtomicLong fileNumbers) {
+    this.disk = disk;
+    this.lock = lock;
+    this.environment = environment;
+    this.manifest = manifest;
+    this.fileNumbers = fileNumbers;
+  }
+
+  @Override
+  public int getLiveSyncIntervalBytes() {
+    return LIVE_SYNC_INTERVAL_BYTES;
+  }
+
+  @Override
+  public CompletableFuture<Replica> commitLivePart(TableStore store, CheckpointDownload download) {
+    return commitFirstCheckpoint(store)
+        .thenApply(
+            created -> {
+              created.setDownload(download);
+              return created;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Replica> commitCheckpoint(TableStore store) {
+    DurableReplica joined = replica;
+    if (joined == null) {
+      return commitFirstCheckpoint(store).thenApply(created -> created);
+    }
+    return joined.getCheckpointer().attachMemoryArea(store.memorySegments()).thenApply(_ -> joined);
+  }
+
+  @Override
+  public void releaseResources() {
+    if (replica == null && !isReleased) {
+      isReleased = true;
+      DiskFiles.closeQuietly(lock);
+    }
+  }
+
+  private CompletableFuture<DurableReplica> commitFirstCheckpoint(TableStore store) {
+    RandomGenerator random = new SplittableRandom(environment.random().nextLong());
+    return Tasks.callOnWorker(environment, () -> createReplica(store, random))
+        .thenApply(
+            created -> {
+              replica = created;
+              // After a repair, the first reader must see this directory's saved edits.
+              created.applySalvagedEdits();
+              return created;
+            });
+  }
+
+  private DurableReplica createReplica(TableStore store, RandomGenerator random)
+      throws IOException {
+    Version version =
+        Failures.decode("the received header", () -> Document.open(store, 0, random).getVersion());
+    SiteRanges missing = SiteRanges.subtract(version, FixedVersion.EMPTY);
+    ManifestFile.commit(disk, store, List.of(new Checkpoint.Gap(0, missing.encode())));
+    try {
+      return new DurableReplica(
+          disk, lock, environment, Recovery.read(disk, manifest, random), fileNumbers);
+    } catch (IOException | RuntimeException e) {
+      throw new StorageException(
+          StorageException.Code.FAILED, "opening the joined manual failed: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package keel.storage.replica;
+
+import static java.util.stream.Collectors.toCollection;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import keel.core.ArchiveUnavailableException;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.MalformedDataException;
+import keel.core.Version;
+import keel.storage.RepairStatus;
+import keel.storage.ReplicaListener;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.disk.Disk;
+import keel.storage.file.MonitoredDisk;
+import keel.storage.file.Quarantine;
+import keel.storage.repair.SalvageFile;
+import keel.storage.repair.SalvageFile.Barrier;
+import keel.storage.repair.SalvageFile.Salvaged;
+import keel.storage.repair.SalvageFile.Step;
+import keel.storage.segment.SiteRanges;
+import keel.storage.task.Tasks;
+
+/**
+ * Reapplies salvaged edits as their predecessors return from other peers, and deletes a salvage
+ * file once a checkpoint holds all of it. Used on the owner thread.
+ */
+final class SalvageQueue {
+  private final DurableReplica replica;
+  private final Disk disk;
+  private final StorageEnvironment environment;
+  private final List<String> notes;
+
+  /** For each file, the steps that have not been passed. */
+  private final Map<String, List<Step>> remainingSteps = new LinkedHashMap<>();
+
+  SalvageQueue(
+      DurableReplica replica, Disk disk, StorageEnvironment environment, Consumer<byte[]> replies)
+      throws IOException {
+    this.replica = replica;
+    this.disk = disk;
+    this.environment = environment;
+    notes = new Quarantine(disk).readNotes();
+    for (String name : SalvageFile.listNames(disk)) {
+      try {
+        SalvageFile file = SalvageFile.read(disk, name);
+        if (file.manualId().equals(replica.getManifest().manualId())) {
+          file.replies().forEach(replies);
+          // After a second join, nearly all edits are held, and together they exceed the heap.
+          remainingSteps.put(
+              name,
+              file.steps().stream().filter(this::isPending).collect(toCollection(ArrayList::new)));
+        }
+      } catch (StorageException e) {
+        if (MonitoredDisk.reportDamage(disk, e).getCode() != StorageException.Code.CORRUPT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  RepairStatus getStatus() {
+    int waitingEditCount = 0;
+    for (List<Step> steps : remainingSteps.values()) {
+      for (Step step : steps) {
+        waitingEditCount += isMissingEdit(step) ? 1 : 0;
+      }
+    }
+    List<String> allNotes = new ArrayList<>(notes);
+    remainingSteps.forEach(
+        (name, steps) -> {
+          if (!steps.isEmpty()
+              && steps.getFirst() instanceof Barrier barrier
+              && isPending(barrier)) {
+            allNotes.add(describeBarrier(name, barrier));
+          }
+        });
+    return new RepairStatus(allNotes, waitingEditCount);
+  }
+
+  private String describeBarrier(String name, Barrier barrier) {
+    List<String> ranges = new ArrayList<>();
+    SiteRanges.subtract(barrier.required().toHistoryGap().to(), getVersion())
+        .toHistoryGap()
+        .to()
+        .forEachSite(
+            (site, last) ->
+                ranges.add(
+                    new Id(site, getVersion().getCounter(site) + 1) + " to " + new Id(site, last)));
+    return "the edits in "
+        + name
+        + " wait for the edits "
+        + String.join(", ", ranges)
+        + "; those that no other peer or salvage file has are lost";
+  }
+
+  /** Applies the edits that no barrier holds back. */
+  void applyEdits() {
+    if (remainingSteps.isEmpty()) {
+      return;
+    }
+    long previousDigest = getVersion().getDigest();
+    for (String name : List.copyOf(remainingSteps.keySet())) {
+      if (passSteps(remainingSteps.getOrDefault(name, List.of()))) {
+        remainingSteps.remove(name);
+        // After a failure the file stays, and the next start finds its edits held.
+        var _ =
+            replica
+                .writeCheckpoint()
+                .thenCompose(_ -> Tasks.runOnWorker(environment, () -> disk.deleteFile(name)));
+      }
+    }
+    if (getVersion().getDigest() != previousDigest) {
+      replica.notifyListeners(ReplicaListener::onEditsSalvaged);
+    }
+  }
+
+  /** Removes the steps that it passes, and returns whether every edit is held. */
+  private boolean passSteps(List<Step> steps) {
+    try {
+      while (!steps.isEmpty()
+          && !(steps.getFirst() instanceof Barrier barrier && isPending(barrier))) {
+        List<Edit> edits = new ArrayList<>();
+        while (edits.size() < steps.size() && steps.get(edits.size()) instanceof Salvaged next) {
+          edits.add(next.edit());
+        }
+        replica.appendRemoteEdits(edits);
+        steps.subList(0, Math.max(1, edits.size())).clear();
+      }
+    } catch (ArchiveUnavailableException | MalformedDataException | StorageException e) {
+      // The edits stay in the status as waiting, and the next call tries them again.
+      return false;
+    }
+    return steps.stream().noneMatch(this::isMissingEdit);
+  }
+
+  private boolean isPending(Step step) {
+    return step instanceof Barrier barrier
+        ? !barrier.required().isCoveredBy(getVersion())
+        : isMissingEdit(step);
+  }
+
+  private boolean isMissingEdit(Step step) {
+    return step instanceof Salvaged salvaged && !getVersion().contains(salvaged.edit().getId());
+  }
+
+  private Version getVersion() {
+    return replica.getDocument().getVersion();
+  }
+}

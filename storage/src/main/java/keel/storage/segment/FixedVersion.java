@@ -1,0 +1,59 @@
+package keel.storage.segment;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import keel.core.Version;
+
+/** An immutable version. */
+public final class FixedVersion implements Version {
+  public static final FixedVersion EMPTY = new Builder().build();
+
+  /** Collects each site once, for one version. */
+  public static final class Builder implements SiteConsumer {
+    private final Long2IntMap counters = new Long2IntOpenHashMap();
+    private long digest;
+
+    @Override
+    public void accept(long site, int counter) {
+      if (counter > 0) {
+        counters.put(site, counter);
+        digest += Version.hashComponent(site, counter);
+      }
+    }
+
+    public FixedVersion build() {
+      return new FixedVersion(counters, digest);
+    }
+  }
+
+  private final Long2IntMap counters;
+  private final long digest;
+
+  private FixedVersion(Long2IntMap counters, long digest) {
+    this.counters = counters;
+    this.digest = digest;
+  }
+
+  public static FixedVersion copyOf(Version version) {
+    Builder builder = new Builder();
+    version.forEachSite(builder);
+    return builder.build();
+  }
+
+  @Override
+  public int getCounter(long site) {
+    return counters.get(site);
+  }
+
+  @Override
+  public void forEachSite(SiteConsumer consumer) {
+    Long2IntMaps.fastForEach(
+        counters, entry -> consumer.accept(entry.getLongKey(), entry.getIntValue()));
+  }
+
+  @Override
+  public long getDigest() {
+    return digest;
+  }
+}

@@ -1,0 +1,175 @@
+package keel.storage.segment;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.NavigableSet;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.Version;
+import keel.storage.HistoryGap;
+
+/**
+ * A set of edits, as one non-empty counter range for each site. Not thread-safe.
+ *
+ * <p>Encoding: for each site, its id (8 bytes), then as varints the counter before the range and
+ * the length of the range.
+ */
+public final class SiteRanges {
+  /** The counters above {@code from}, up to and including {@code to}. */
+  private static final class Range {
+    int from;
+    int to;
+
+    Range(int from, int to) {
+      this.from = from;
+      this.to = to;
+    }
+  }
+
+  private final Long2ObjectOpenHashMap<Range> ranges = new Long2ObjectOpenHashMap<>();
+
+  /** Returns the edits that are in {@code to} and not in {@code from}. */
+  public static SiteRanges subtract(Version to, Version from) {
+    SiteRanges difference = new SiteRanges();
+    to.forEachSite((site, counter) -> difference.addRange(site, from.getCounter(site), counter));
+    return difference;
+  }
+
+  public static SiteRanges decode(byte[] encoded) {
+    SiteRanges decoded = new SiteRanges();
+    decoded.addEncoded(encoded);
+    return decoded;
+  }
+
+  /** Returns whether the {@code encoded} ranges include one of {@code ids}. */
+  public static boolean containsAny(byte[] encoded, NavigableSet<Id> ids) {
+    for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
+      Id before = new Id(reader.readLong(), reader.readInt(Edit.MAX_COUNTER));
+      long last = before.counter() + reader.readVarint();
+      Id next = ids.higher(before);
+      if (next != null && next.site() == before.site() && next.counter() <= last) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Calls {@link #addRange} for each of the {@code encoded} ranges. */
+  public void addEncoded(byte[] encoded) {
+    for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
+      long site = reader.readLong();
+      int from = reader.readInt(Edit.MAX_COUNTER);
+      addRange(site, from, from + reader.readInt(Edit.MAX_COUNTER - from));
+    }
+  }
+
+  public byte[] encode() {
+    ByteWriter writer = new ByteWriter(ranges.size() * 16);
+    for (Long2ObjectMap.Entry<Range> entry : ranges.long2ObjectEntrySet()) {
+      writer.writeLong(entry.getLongKey());
+      writer.writeVarint(entry.getValue().from);
+      writer.writeVarint(entry.getValue().to - entry.getValue().from);
+    }
+    return writer.toByteArray();
+  }
+
+  public boolean isEmpty() {
+    return ranges.isEmpty();
+  }
+
+  public void clear() {
+    ranges.clear();
+  }
+
+  /** Returns whether {@code version} holds every range. */
+  public boolean isCoveredBy(Version version) {
+    for (Long2ObjectMap.Entry<Range> entry : ranges.long2ObjectEntrySet()) {
+      if (entry.getValue().to > version.getCounter(entry.getLongKey())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds a range, or extends the range of {@code site} to {@code to}. */
+  public void addRange(long site, int from, int to) {
+    if (to > from) {
+      Range range = ranges.get(site);
+      if (range == null) {
+        ranges.put(site, new Range(from, to));
+      } else {
+        range.to = Math.max(range.to, to);
+      }
+    }
+  }
+
+  public void addEdit(Edit edit) {
+    addRange(edit.site(), edit.firstCounter() - 1, edit.lastCounter());
+  }
+
+  /** Returns the last counter of {@code site}, or 0. */
+  public int getLastCounter(long site) {
+    Range range = ranges.get(site);
+    return range == null ? 0 : range.to;
+  }
+
+  /** Removes {@code edit} and returns true if it holds the first counter of its site's range. */
+  public boolean removeIfNext(Edit edit) {
+    Range range = ranges.get(edit.site());
+    if (range == null || edit.lastCounter() <= range.from || edit.firstCounter() > range.from + 1) {
+      return false;
+    }
+    removePrefix(edit.site(), edit.lastCounter());
+    return true;
+  }
+
+  /** Removes the counters of each site up to the last one in {@code other}. */
+  public void removePrefixes(SiteRanges other) {
+    other.ranges.forEach((site, range) -> removePrefix(site, range.to));
+  }
+
+  public long countCounters() {
+    long counterCount = 0;
+    for (Range range : ranges.values()) {
+      counterCount += range.to - range.from;
+    }
+    return counterCount;
+  }
+
+  /** Returns the number of counters that are both here and in the {@code encoded} ranges. */
+  public long countOverlap(byte[] encoded) {
+    long counterCount = 0;
+    for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
+      Range range = ranges.get(reader.readLong());
+      long from = reader.readVarint();
+      long to = from + reader.readVarint();
+      if (range != null) {
+        counterCount += Math.max(0, Math.min(to, range.to) - Math.max(from, range.from));
+      }
+    }
+    return counterCount;
+  }
+
+  public HistoryGap toHistoryGap() {
+    FixedVersion.Builder from = new FixedVersion.Builder();
+    FixedVersion.Builder to = new FixedVersion.Builder();
+    ranges.forEach(
+        (site, range) -> {
+          from.accept(site, range.from);
+          to.accept(site, range.to);
+        });
+    return new HistoryGap(from.build(), to.build());
+  }
+
+  private void removePrefix(long site, int counter) {
+    Range range = ranges.get(site);
+    if (range != null) {
+      range.from = Math.max(range.from, counter);
+      if (range.from >= range.to) {
+        ranges.remove(site);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Sets and runs of stored edits, which the log and the archive have in common. Internal. */
+package keel.storage.segment;

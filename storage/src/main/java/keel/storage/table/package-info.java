@@ -1,0 +1,2 @@
+/** Immutable sorted tables of records, and the merge tree that they form. Internal. */
+package keel.storage.table;

@@ -1,0 +1,210 @@
+package keel.storage.transfer;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import keel.storage.CheckpointReceiver;
+import keel.storage.Replica;
+import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
+import keel.storage.StorageException.Code;
+import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.disk.Disk;
+import keel.storage.file.BlockFileWriter;
+import keel.storage.file.Failures;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
+import keel.storage.task.JobQueue;
+import keel.storage.task.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes a few chunks at once on workers, feeds them in order to a {@link ChunkDecoder}, and hands
+ * the finished parts to a target. Tables that the target has not committed are deleted at the end.
+ * Used on the owner thread.
+ */
+public final class CheckpointDownload implements CheckpointReceiver {
+  /** Commits received tables. After a failure other than {@code FAILED}, none is referenced. */
+  public interface Target {
+    /** Returns the bytes of live records that are written between two fsyncs. */
+    default int getLiveSyncIntervalBytes() {
+      return BlockFileWriter.SYNC_INTERVAL_BYTES;
+    }
+
+    /** Returns the replica if the live part alone makes one, else null. */
+    default @Nullable CompletableFuture<Replica> commitLivePart(
+        TableStore store, CheckpointDownload download) {
+      return null;
+    }
+
+    CompletableFuture<Replica> commitCheckpoint(TableStore store);
+
+    /** Reports that the download is closed, and that no commit is running or will start. */
+    default void releaseResources() {}
+  }
+
+  /** The chunks that may be decoded and not yet stored; each takes about 1 MB. */
+  private static final int MAX_DECODED_COUNT = 5;
+
+  private final Disk disk;
+  private final StorageEnvironment environment;
+  private final Target target;
+  private final ChunkDecoder decoder;
+  private final JobQueue jobs = new JobQueue();
+  private final CompletableFuture<Replica> replica = new CompletableFuture<>();
+  private final List<RecordTable> committedTables = new ArrayList<>();
+
+  /** The results of the latest chunks, the oldest first. */
+  private final ArrayDeque<CompletableFuture<Boolean>> recentResults = new ArrayDeque<>();
+
+  private @Nullable CompletableFuture<TransferChunk> firstChunk;
+  private int acceptedCount;
+  private @Nullable StorageException failure;
+  private @Nullable CompletableFuture<Void> drained;
+  private boolean isCommitting;
+  private boolean isCommitDeferred;
+  private double progress;
+
+  public CheckpointDownload(
+      Disk disk,
+      StorageEnvironment environment,
+      UUID manualId,
+      AtomicLong fileNumbers,
+      Target target) {
+    this.disk = disk;
+    this.environment = environment;
+    this.target = target;
+    this.decoder = new ChunkDecoder(disk, manualId, fileNumbers, target.getLiveSyncIntervalBytes());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
+    CompletableFuture<Boolean> result = storeChunk(decodeChunk(chunk));
+    recentResults.add(result);
+    return result;
+  }
+
+  private CompletableFuture<TransferChunk> decodeChunk(byte[] bytes) {
+    int index = acceptedCount++;
+    if (firstChunk == null) {
+      firstChunk = Tasks.callOnWorker(environment, () -> TransferChunk.decode(bytes, index, null));
+      return firstChunk;
+    }
+    CompletableFuture<TransferChunk> ready =
+        recentResults.size() < MAX_DECODED_COUNT
+            ? firstChunk
+            : recentResults.remove().thenCombine(firstChunk, (_, first) -> first);
+    return ready.thenCompose(
+        first -> Tasks.callOnWorker(environment, () -> TransferChunk.decode(bytes, index, first)));
+  }
+
+  private CompletableFuture<Boolean> storeChunk(CompletableFuture<TransferChunk> decoded) {
+    return jobs.enqueue(
+        () -> {
+          checkUsable();
+          return decoded
+              .thenCompose(
+                  chunk -> Tasks.callOnWorker(environment, () -> decoder.storeChunk(chunk)))
+              .thenCompose(this::commitPart)
+              .whenComplete(
+                  (_, cause) -> {
+                    if (cause != null && failure == null) {
+                      failure = Failures.translate(cause);
+                      close();
+                    }
+                  });
+        });
+  }
+
+  private CompletableFuture<Boolean> commitPart(ChunkDecoder.Result result) {
+    checkUsable();
+    progress = decoder.getProgress();
+    if (result == ChunkDecoder.Result.NOTHING
+        || (result == ChunkDecoder.Result.LIVE_PART && isCommitDeferred)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    TableStore store = decoder.getStore();
+    boolean isLast = result == ChunkDecoder.Result.CHECKPOINT;
+    CompletableFuture<Replica> commit =
+        isLast ? target.commitCheckpoint(store) : target.commitLivePart(store, this);
+    if (commit == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    isCommitting = true;
+    return commit
+        .whenComplete(
+            (committed, cause) -> {
+              isCommitting = false;
+              if (cause == null || Failures.translate(cause).getCode() == Code.FAILED) {
+                committedTables.addAll(store.listTables());
+              }
+              if (cause == null) {
+                replica.complete(committed);
+              }
+            })
+        .thenApply(_ -> isLast);
+  }
+
+  @Override
+  public void deferCommit() {
+    isCommitDeferred = true;
+  }
+
+  @Override
+  public CompletableFuture<Replica> getReplica() {
+    return replica;
+  }
+
+  @Override
+  public double getProgress() {
+    return progress;
+  }
+
+  @Override
+  public void close() {
+    var _ = closeAndDrain();
+  }
+
+  /** Closes the download; the future completes once it no longer touches the directory. */
+  public CompletableFuture<Void> closeAndDrain() {
+    if (drained != null) {
+      return drained;
+    }
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    drained = result;
+    if (!isCommitting) {
+      releaseTarget();
+    }
+    var _ =
+        jobs.enqueue(
+                () -> {
+                  releaseTarget();
+                  return Tasks.runOnWorker(environment, this::deleteUncommittedTables);
+                })
+            .whenComplete((_, _) -> result.complete(null));
+    return result;
+  }
+
+  private void releaseTarget() {
+    target.releaseResources();
+    replica.completeExceptionally(failure != null ? failure : createClosed());
+  }
+
+  private void deleteUncommittedTables() {
+    decoder.close();
+    CheckpointWriter.deleteObsoleteTables(disk, decoder.getStore().listTables(), committedTables);
+  }
+
+  private void checkUsable() {
+    if (drained != null) {
+      throw failure != null ? failure : createClosed();
+    }
+  }
+
+  private static StorageException createClosed() {
+    return new StorageException(Code.CLOSED, "the checkpoint receiver is closed");
+  }
+}

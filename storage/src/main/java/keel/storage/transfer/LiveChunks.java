@@ -1,0 +1,166 @@
+package keel.storage.transfer;
+
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.MalformedDataException;
+import keel.core.RecordScan;
+import keel.core.codec.ColumnSet;
+import keel.core.codec.RecordColumns;
+import keel.core.codec.TokenDictionary;
+import keel.storage.file.Compression;
+import keel.storage.file.Compression.FastCompressor;
+import keel.storage.file.Encodings;
+import keel.storage.file.FileNames;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableBlock;
+
+/**
+ * The bodies of the transfer chunks that hold live records.
+ *
+ * <p>Layout: for each of the {@link RecordColumns}, a byte that is 1 if the column is a Zstandard
+ * frame and 0 if it is not compressed, and its length-prefixed bytes.
+ */
+public final class LiveChunks {
+  /** The bytes of a table from which the dictionary is made. */
+  private static final int SAMPLE_BYTES = 3 << 20;
+
+  private static final int SAMPLE_RUN_BLOCK_COUNT = 16;
+
+  private static final int MAX_BLOCK_BUFFER_BYTES = 5 << 18;
+
+  /** A frame would be no shorter than a column of this length. */
+  private static final int MIN_FRAME_BYTES = 16;
+
+  /** The next full collection frees them, so a peer keeps none after a transfer. */
+  private static final Queue<WeakReference<Buffers>> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
+
+  /**
+   * The arrays for one chunk. The chunks in progress exceed the young generation, so new arrays
+   * would each be copied and promoted. Used by one thread at a time.
+   */
+  static final class Buffers {
+    final List<TableBlock> blocks = new ArrayList<>();
+    private final ColumnSet columns = new ColumnSet();
+    private final ByteWriter body = new ByteWriter(0);
+    private byte[] blockBytes = {};
+    private int blockEnd;
+    private byte[] frame = {};
+
+    private byte[] reserveFrame(int contentLength) {
+      int length = Compression.getMaxFrameLength(contentLength);
+      if (frame.length < length) {
+        frame = new byte[length + length / 4];
+      }
+      return frame;
+    }
+
+    /** Gives the arrays to another chunk. */
+    void release() {
+      blocks.clear();
+      blockEnd = 0;
+      IDLE_BUFFERS.add(new WeakReference<>(this));
+    }
+
+    private void addBlock(TableBlock block) {
+      if (block.length() > blockBytes.length - blockEnd) {
+        blockBytes =
+            new byte
+                [Math.max(block.length(), Math.min(4 * blockBytes.length, MAX_BLOCK_BUFFER_BYTES))];
+        blockEnd = 0;
+      }
+      blocks.add(block.copyTo(blockBytes, blockEnd));
+      blockEnd += block.length();
+    }
+  }
+
+  private LiveChunks() {}
+
+  /** Returns a dictionary for evenly spaced blocks of {@code table}. */
+  public static TokenDictionary createDictionary(RecordTable table) {
+    int interval = (int) Math.max(1, table.getSize() / SAMPLE_BYTES);
+    List<RecordScan> sample = new ArrayList<>();
+    for (int block = 0;
+        block < table.firstKeys.length;
+        block += interval * SAMPLE_RUN_BLOCK_COUNT) {
+      int last = Math.min(table.firstKeys.length, block + SAMPLE_RUN_BLOCK_COUNT) - 1;
+      sample.add(table.scanRecords(table.firstKeys[block], table.lastKeys[last]));
+    }
+    byte[] strings = RecordColumns.collectStrings(sample);
+    return TokenDictionary.fromSample(strings, interval);
+  }
+
+  static byte[] encodeRecords(RecordScan records, TokenDictionary dictionary) {
+    Buffers buffers = acquireBuffers();
+    RecordColumns.encodeRecords(records, dictionary, buffers.columns);
+    ByteWriter body = buffers.body;
+    body.clear();
+    try (FastCompressor text = new FastCompressor();
+        FastCompressor symbols = FastCompressor.createForSymbols()) {
+      buffers.columns.forEachColumn(
+          (column, length, isText) ->
+              writeColumn(column, length, isText ? text : symbols, buffers));
+    }
+    byte[] encoded = body.toByteArray();
+    buffers.release();
+    return encoded;
+  }
+
+  /** Decodes {@code body} to the blocks of a live table, which are valid until their release. */
+  static Buffers decodeBlocks(byte[] body, TokenDictionary dictionary) {
+    Buffers buffers = acquireBuffers();
+    ByteReader reader = new ByteReader(body);
+    RecordScan records =
+        RecordColumns.decodeRecords(
+            allocator -> readColumn(reader, allocator), dictionary, buffers.columns);
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException("bytes after the last column at " + reader.getPosition());
+    }
+    TableBlock.Builder builder = new TableBlock.Builder(FileNames.Kind.LIVE);
+    while (records.advance()) {
+      if (builder.addRecord(records)) {
+        buffers.addBlock(builder.takeBlock());
+      }
+    }
+    if (!builder.isEmpty()) {
+      buffers.addBlock(builder.takeBlock());
+    }
+    return buffers;
+  }
+
+  private static void writeColumn(
+      byte[] column, int length, FastCompressor compressor, Buffers buffers) {
+    byte[] frame = buffers.reserveFrame(length);
+    int frameLength =
+        length <= MIN_FRAME_BYTES ? length : compressor.compress(column, length, frame);
+    boolean isCompressed = frameLength < length;
+    buffers.body.writeByte(isCompressed ? 1 : 0);
+    buffers.body.writeVarint(Math.min(length, frameLength));
+    buffers.body.writeBytes(isCompressed ? frame : column, 0, Math.min(length, frameLength));
+  }
+
+  private static void readColumn(ByteReader reader, IntFunction<byte[]> allocator) {
+    boolean isCompressed = reader.readInt(1) == 1;
+    byte[] field = Encodings.readField(reader);
+    if (isCompressed) {
+      Compression.decompress(field, allocator);
+    } else {
+      System.arraycopy(field, 0, allocator.apply(field.length), 0, field.length);
+    }
+  }
+
+  private static Buffers acquireBuffers() {
+    for (var idle = IDLE_BUFFERS.poll(); idle != null; idle = IDLE_BUFFERS.poll()) {
+      Buffers buffers = idle.get();
+      if (buffers != null) {
+        return buffers;
+      }
+    }
+    return new Buffers();
+  }
+}

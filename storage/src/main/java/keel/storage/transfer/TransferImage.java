@@ -1,0 +1,203 @@
+package keel.storage.transfer;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import keel.core.ByteWriter;
+import keel.core.Hashes;
+import keel.core.RecordScan;
+import keel.core.codec.TokenDictionary;
+import keel.storage.CheckpointSource;
+import keel.storage.Manifest;
+import keel.storage.StorageEnvironment;
+import keel.storage.file.BlockFile;
+import keel.storage.file.Compression;
+import keel.storage.file.Encodings;
+import keel.storage.file.FileFormat;
+import keel.storage.table.CompressedRecords;
+import keel.storage.table.LiveTable;
+import keel.storage.table.MemorySegmentTable;
+import keel.storage.table.MergingScan;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
+import keel.storage.task.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a checkpoint into chunks, each of which is made from the mapped tables when it is read.
+ * Sending therefore starts at once, writes nothing, and can resume at any chunk. The live part is
+ * either transcoded, which takes the fewest bytes, or copied, which takes the least CPU time.
+ * Immutable.
+ *
+ * <p>A chunk is a {@link FileFormat} envelope of the image's id (8 bytes), the chunk's index, its
+ * {@link Kind}, and a length-prefixed body. The kinds come in the order of their declaration.
+ */
+public final class TransferImage implements CheckpointSource {
+  /** What the body of a chunk is. */
+  enum Kind {
+    /**
+     * A Zstandard frame of the manual id, the live and total chunk counts, and the length-prefixed
+     * header and list of the {@link TokenDictionary}.
+     */
+    DESCRIPTOR,
+    /**
+     * {@link LiveChunks} of the records that are not archivable; keys ascend through these chunks.
+     */
+    LIVE_RECORDS,
+    /**
+     * Instead of those, a Zstandard frame of the next bytes of the file of a live table. The newest
+     * table comes first.
+     */
+    LIVE_TABLE_BYTES,
+    /** The same for the last bytes of such a file. */
+    LIVE_TABLE_END,
+    /** {@link CompressedRecords} of the archivable records that no memory-area segment has yet. */
+    DELETED_RECORDS,
+    /** The next bytes of the file of a memory-area segment. The newest segment comes first. */
+    SEGMENT_BYTES,
+    /** The last bytes of such a file. */
+    SEGMENT_END
+  }
+
+  /** Each column of a live chunk has its own code table, which smaller chunks would repeat. */
+  private static final int LIVE_CHUNK_BLOCK_COUNT = (1 << 20) / LiveTable.BLOCK_BYTES;
+
+  private static final int DELETED_CHUNK_BLOCK_COUNT = (256 << 10) / LiveTable.BLOCK_BYTES;
+  private static final int LIVE_TABLE_CHUNK_BYTES = 384 << 10;
+  private static final int SEGMENT_CHUNK_BYTES = 128 << 10;
+
+  private record ChunkPlan(Kind kind, Supplier<byte[]> body) {}
+
+  private final StorageEnvironment environment;
+  private final long id;
+  private final TokenDictionary dictionary;
+  private final List<ChunkPlan> chunks = new ArrayList<>();
+  private final int liveChunkCount;
+
+  /**
+   * @param dictionary for the transcoded live part, or null to copy the live tables. It must depend
+   *     only on {@code store}, as the id of the image does.
+   */
+  public TransferImage(
+      StorageEnvironment environment,
+      Manifest manifest,
+      TableStore store,
+      @Nullable TokenDictionary dictionary) {
+    this.dictionary = dictionary != null ? dictionary : TokenDictionary.fromSample(new byte[0], 1);
+    this.environment = environment;
+    long hash = Hashes.combine(manifest.deviceId(), Arrays.hashCode(store.header()));
+    for (RecordTable table : store.listTables()) {
+      hash = Hashes.combine(hash, table.file.getChecksum());
+    }
+    List<RecordTable> tables = store.liveTables();
+    boolean isCopied = dictionary == null && !tables.isEmpty();
+    id = Math.max(1, Hashes.combine(hash, isCopied ? 1 : 0) >>> 1);
+    chunks.add(new ChunkPlan(Kind.DESCRIPTOR, () -> encodeDescriptor(manifest.manualId(), store)));
+    if (isCopied) {
+      tables.forEach(this::planFile);
+    } else {
+      planRecords(Kind.LIVE_RECORDS, tables, LIVE_CHUNK_BLOCK_COUNT);
+    }
+    liveChunkCount = chunks.size();
+    // The oldest live table has no archivable record.
+    planRecords(
+        Kind.DELETED_RECORDS,
+        isCopied ? List.of() : tables.subList(0, Math.max(0, tables.size() - 1)),
+        DELETED_CHUNK_BLOCK_COUNT);
+    store.memorySegments().forEach(this::planFile);
+  }
+
+  @Override
+  public long getId() {
+    return id;
+  }
+
+  @Override
+  public int getLiveChunkCount() {
+    return liveChunkCount;
+  }
+
+  @Override
+  public int getChunkCount() {
+    return chunks.size();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk(int index) {
+    return Tasks.callOnWorker(environment, () -> encodeChunk(index));
+  }
+
+  private byte[] encodeChunk(int index) {
+    byte[] body = chunks.get(index).body().get();
+    ByteWriter writer = new ByteWriter(body.length + 32);
+    writer.writeLong(id);
+    writer.writeVarint(index);
+    writer.writeByte(chunks.get(index).kind().ordinal());
+    Encodings.writeField(writer, body);
+    return FileFormat.TRANSFER_CHUNK.encodeEnvelope(writer.toByteArray());
+  }
+
+  private byte[] encodeDescriptor(UUID manualId, TableStore store) {
+    ByteWriter writer = new ByteWriter(store.header().length + 48);
+    writer.writeLong(manualId.getMostSignificantBits());
+    writer.writeLong(manualId.getLeastSignificantBits());
+    writer.writeVarint(liveChunkCount);
+    writer.writeVarint(chunks.size());
+    Encodings.writeField(writer, store.header());
+    Encodings.writeField(writer, dictionary.getList());
+    return Compression.compress(writer.toByteArray());
+  }
+
+  /** Plans at least one chunk, each for a key range that has a bounded number of blocks. */
+  private void planRecords(Kind kind, List<RecordTable> tables, int blockCount) {
+    LongArrayList keys = new LongArrayList();
+    tables.forEach(table -> keys.addElements(keys.size(), table.firstKeys));
+    Arrays.sort(keys.elements(), 0, keys.size());
+    for (int start = 0; start == 0 || start < keys.size(); start += blockCount) {
+      int end = start + blockCount;
+      long minKey = start == 0 ? 0 : keys.getLong(start);
+      long maxKey = end < keys.size() ? keys.getLong(end) - 1 : Long.MAX_VALUE;
+      chunks.add(new ChunkPlan(kind, () -> encodeRecords(kind, tables, minKey, maxKey)));
+    }
+  }
+
+  private byte[] encodeRecords(Kind kind, List<RecordTable> tables, long minKey, long maxKey) {
+    boolean isArchivable = kind == Kind.DELETED_RECORDS;
+    RecordScan records =
+        new MergingScan(tables, minKey, maxKey)
+            .filterRecords(record -> record.isArchivable == isArchivable);
+    return isArchivable
+        ? CompressedRecords.encode(new ObjectArrayList<>(records.toIterator()))
+        : LiveChunks.encodeRecords(records, dictionary);
+  }
+
+  private void planFile(RecordTable table) {
+    BlockFile file = table.file;
+    int chunkBytes = table instanceof LiveTable ? LIVE_TABLE_CHUNK_BYTES : SEGMENT_CHUNK_BYTES;
+    for (int start = 0, end; start < file.getBlockCount(); start = end) {
+      end = start + 1;
+      while (end < file.getBlockCount()
+          && file.getOffset(end) - file.getOffset(start) < chunkBytes) {
+        end++;
+      }
+      chunks.add(planFileRange(table, start, end));
+    }
+  }
+
+  private static ChunkPlan planFileRange(RecordTable table, int firstBlock, int endBlock) {
+    boolean isEnd = endBlock == table.file.getBlockCount();
+    if (table instanceof MemorySegmentTable) {
+      return new ChunkPlan(
+          isEnd ? Kind.SEGMENT_END : Kind.SEGMENT_BYTES,
+          () -> table.copyFileRange(firstBlock, endBlock));
+    }
+    return new ChunkPlan(
+        isEnd ? Kind.LIVE_TABLE_END : Kind.LIVE_TABLE_BYTES,
+        () -> Compression.compressFast(table.copyFileRange(firstBlock, endBlock)));
+  }
+}

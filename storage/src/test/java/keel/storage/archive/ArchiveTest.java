@@ -1,0 +1,145 @@
+package keel.storage.archive;
+
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.getChapter;
+import static keel.storage.Fixtures.join;
+import static keel.storage.Fixtures.open;
+import static keel.storage.Fixtures.readAll;
+import static keel.storage.Fixtures.readMissing;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.submitInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.EditCursor;
+import keel.storage.EditReceipt;
+import keel.storage.Replica;
+import keel.storage.StoredEdits;
+import keel.storage.TestRuntime;
+import keel.storage.segment.FixedVersion;
+import org.junit.jupiter.api.Test;
+
+/** The merging and the indexes of the edit archive, and the expiry of replies. */
+class ArchiveTest {
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final MemoryDisk disk = new MemoryDisk();
+  private final Replica replica = createAndOpen(runtime, disk);
+
+  @Test
+  void mergesFilesUnderOpenReaders() {
+    saveCheckpoints(replica, 10);
+    List<Edit> expected = readMissing(runtime, replica, FixedVersion.EMPTY);
+    EditCursor cursor = replica.readEdits(FixedVersion.EMPTY, replica.getSendableVersion());
+    List<Edit> edits = new ArrayList<>(runtime.await(cursor.readBatch(1)));
+    StoredEdits stored = replica.getStoredEdits();
+
+    saveCheckpoints(replica, 90);
+
+    assertThat(disk.listFiles()).filteredOn(name -> name.endsWith(".edits")).hasSizeLessThan(18);
+    edits.addAll(readAll(runtime, cursor));
+    assertThat(edits).isEqualTo(expected);
+    Map<Id, Edit> found = stored.findEdits(expected.stream().map(Edit::getId).toList());
+    assertThat(found.values()).containsExactlyInAnyOrderElementsOf(expected);
+    assertVerifies(disk);
+  }
+
+  @Test
+  void archivesLongLogInOrder() {
+    for (int index = 0; index < 600; index++) {
+      // A few edits exceed an archive block.
+      var _ = submitInsert(replica, "t".repeat(index % 200 == 100 ? 150_000 : 1000), null);
+    }
+    runtime.await(replica.flush());
+    List<Edit> expected = readMissing(runtime, replica, FixedVersion.EMPTY);
+    List<String> logs = disk.listFiles().stream().filter(name -> name.endsWith(".wal")).toList();
+
+    runtime.await(replica.writeCheckpoint());
+
+    assertThat(disk.listFiles()).doesNotContainAnyElementsOf(logs);
+    assertThat(readMissing(runtime, replica, FixedVersion.EMPTY))
+        .hasSizeGreaterThan(600)
+        .isEqualTo(expected);
+    assertVerifies(disk);
+  }
+
+  @Test
+  void keepsFilledGapClosedAfterMergeAndRestart() {
+    saveInserts(runtime, replica, 20);
+    MemoryDisk joinedDisk = new MemoryDisk();
+    Replica joined = join(runtime, replica, joinedDisk);
+    saveCheckpoints(joined, 14);
+    List<Edit> history = readMissing(runtime, replica, FixedVersion.EMPTY);
+    runtime.await(joined.appendHistory(history.subList(0, 5)));
+    runtime.await(joined.appendHistory(history));
+    runtime.await(joined.close());
+
+    assertThat(joinedDisk.listFiles()).filteredOn(name -> name.endsWith(".edits")).hasSize(1);
+    assertThat(open(runtime, joinedDisk).hasHistory()).isTrue();
+    assertVerifies(joinedDisk);
+  }
+
+  @Test
+  void decodesOnlyTheSlicesOfABlockThatNameNode() {
+    Id chapter = getChapter(replica, 2);
+    List<Id> expected = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      for (int count = 0; count < 500; count++) {
+        var _ = submitInsert(replica, "text".repeat(10), null);
+      }
+      expected.add(save(runtime, replica, new Operation.Relabel(chapter, "L" + index)).edit());
+    }
+    runtime.await(replica.writeCheckpoint());
+    saveCheckpoints(replica, 20); // The file is merged with others.
+    List<Id> reported = new ArrayList<>();
+    replica.getStoredEdits().forEachEditOfNodes(List.of(chapter), e -> reported.add(e.getId()));
+    assertThat(reported).containsSubsequence(expected).hasSizeLessThan(200);
+  }
+
+  @Test
+  void readsOnlyTheBlocksThatNameNode() {
+    Id chapter = getChapter(replica, 2);
+    List<Id> expected = new ArrayList<>();
+    expected.add(readMissing(runtime, replica, FixedVersion.EMPTY).getFirst().getId());
+    for (int index = 0; index < 5; index++) {
+      expected.add(save(runtime, replica, new Operation.Relabel(chapter, "L" + index)).edit());
+      runtime.await(replica.writeCheckpoint());
+      saveCheckpoints(replica, 7);
+    }
+    List<Id> reported = new ArrayList<>();
+    replica.getStoredEdits().forEachEditOfNodes(List.of(chapter), e -> reported.add(e.getId()));
+    assertThat(reported).isEqualTo(expected);
+  }
+
+  @Test
+  void dropsExpiredReplyTableThatIsTooLargeToMerge() {
+    for (int index = 0; index < 10_000; index++) {
+      var _ = submitInsert(replica, "text", "old-" + index);
+    }
+    runtime.await(replica.writeCheckpoint());
+    EditReceipt kept = runtime.await(submitInsert(replica, "text", "recent"));
+    runtime.await(replica.writeCheckpoint());
+    runtime.nowMillis += 47 * 3_600_000L;
+    saveCheckpoints(replica, 1);
+    assertThat(runtime.await(replica.measureSizes()).replyBytes()).isGreaterThan(300_000);
+    assertThat(runtime.await(submitInsert(replica, "text", "recent"))).isEqualTo(kept);
+
+    runtime.nowMillis += 2 * 3_600_000L;
+    saveCheckpoints(replica, 1);
+    assertThat(runtime.await(replica.measureSizes()).replyBytes()).isLessThan(1000);
+  }
+
+  private void saveCheckpoints(Replica target, int checkpointCount) {
+    for (int index = 0; index < checkpointCount; index++) {
+      saveInserts(runtime, target, 1);
+      runtime.await(target.writeCheckpoint());
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package keel.storage.log;
+
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.open;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.submitInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.EditReceipt;
+import keel.storage.Replica;
+import keel.storage.TestRuntime;
+import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
+import org.junit.jupiter.api.Test;
+
+class LogMirrorTest {
+  private static final String LOG = "00000001-0.wal";
+  private static final String MIRROR = "00000001-0.mirror";
+
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final MemoryDisk disk = new MemoryDisk();
+  private final Replica replica = createAndOpen(runtime, disk);
+
+  @Test
+  void flippedBitAtAnyOffsetOfTheLogLosesNoEditOrReply() throws IOException {
+    EditReceipt receipt = runtime.await(submitInsert(replica, "unsent", "key"));
+    saveInserts(runtime, replica, 2);
+    for (int offset = 0; offset < getMirroredByteCount(disk); offset++) {
+      MemoryDisk damaged = disk.copyAfterKill();
+      damaged.flipBit(LOG, offset * 8L + runtime.random.nextInt(8));
+      Replica restored = assertRestored(damaged);
+      assertThat(runtime.await(submitInsert(restored, "unsent", "key"))).isEqualTo(receipt);
+    }
+  }
+
+  @Test
+  void zeroedTailIsRestoredAfterAPowerLoss() throws IOException {
+    saveInserts(runtime, replica, 3);
+    replica.runMaintenance();
+    runtime.runAllTasks();
+    for (int offset = 0; offset < getMirroredByteCount(disk) - LogFormat.FRAME_BYTES; offset += 7) {
+      MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
+      try (DiskFile file = damaged.openFile(LOG, true)) {
+        byte[] zeros = new byte[(int) file.getSize() - offset];
+        file.write(offset, zeros, zeros.length);
+      }
+      assertRestored(damaged);
+    }
+  }
+
+  @Test
+  void missingLogIsRestored() throws IOException {
+    saveInserts(runtime, replica, 3);
+    MemoryDisk damaged = disk.copyAfterKill();
+    damaged.deleteFile(LOG);
+    assertRestored(damaged);
+  }
+
+  @Test
+  void copiesThatAreDamagedInDifferentRecordsCompleteEachOther() throws IOException {
+    saveInserts(runtime, replica, 3);
+    MemoryDisk damaged = disk.copyAfterKill();
+    damaged.flipBit(MIRROR, 30 * 8);
+    damaged.flipBit(LOG, (getMirroredByteCount(disk) - 5) * 8L);
+    assertRestored(damaged);
+  }
+
+  @Test
+  void startRewritesADamagedOrMissingMirror() throws IOException {
+    saveInserts(runtime, replica, 3);
+    for (boolean isMissing : List.of(false, true)) {
+      MemoryDisk first = disk.copyAfterKill();
+      first.flipBit(MIRROR, 30 * 8);
+      if (isMissing) {
+        first.deleteFile(MIRROR);
+      }
+      assertThat(open(runtime, first).getRepairStatus().notes()).isEmpty();
+      MemoryDisk second = first.copyAfterPowerLoss(runtime.random);
+      second.flipBit(LOG, 30 * 8);
+      assertRestored(second);
+    }
+  }
+
+  @Test
+  void mirrorHoldsNoRecordBeforeItsSync() throws IOException {
+    saveInserts(runtime, replica, 1);
+    int byteCount = getMirroredByteCount(disk);
+    disk.setSyncFailing(true);
+    var save = submitInsert(replica, "never durable", null);
+    runtime.runAllTasks();
+    assertThat(save).isCompletedExceptionally();
+    assertThat(getMirroredByteCount(disk)).isEqualTo(byteCount);
+  }
+
+  @Test
+  void mirrorIsDeletedWithItsLog() {
+    saveInserts(runtime, replica, 1);
+    assertThat(disk.listFiles()).contains(LOG, MIRROR);
+    runtime.await(replica.writeCheckpoint());
+    assertThat(disk.listFiles()).doesNotContain(LOG, MIRROR);
+  }
+
+  private Replica assertRestored(MemoryDisk damaged) {
+    Replica restored = open(runtime, damaged);
+    assertThat(dump(restored.getDocument())).isEqualTo(dump(replica.getDocument()));
+    assertThat(restored.getRepairStatus().notes())
+        .singleElement()
+        .asString()
+        .contains(LOG, "restored from " + MIRROR);
+    assertVerifies(damaged);
+    return restored;
+  }
+
+  private static int getMirroredByteCount(MemoryDisk target) throws IOException {
+    return DiskFiles.readFile(target, MIRROR).length;
+  }
+}

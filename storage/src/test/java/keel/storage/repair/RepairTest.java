@@ -1,0 +1,218 @@
+package keel.storage.repair;
+
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.getChapter;
+import static keel.storage.Fixtures.join;
+import static keel.storage.Fixtures.readAll;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.sendEdits;
+import static keel.storage.Fixtures.submitInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Operation;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.EditReceipt;
+import keel.storage.Fixtures;
+import keel.storage.HistoryGap;
+import keel.storage.OpenedManual;
+import keel.storage.Replica;
+import keel.storage.ReplicaListener;
+import keel.storage.StorageException;
+import keel.storage.TestRuntime;
+import keel.storage.directory.DataDirectory;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileNames;
+import keel.storage.file.RepairRequest;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final MemoryDisk disk = new MemoryDisk();
+  private final Replica replica = createAndOpen(runtime, disk);
+
+  @Test
+  void repairsAnyFileAloneAlsoIfEachStepCrashes() throws IOException {
+    save(runtime, replica, new Operation.Delete(getChapter(replica, 1)));
+    runtime.await(submitInsert(replica, "a", "key"));
+    runtime.await(replica.writeCheckpoint());
+    saveInserts(runtime, replica, 2);
+    for (String name : disk.listFiles()) {
+      if (name.endsWith(".mirror")) {
+        continue; // Each start rewrites it without a note; see LogMirrorTest.
+      }
+      int size = DiskFiles.readFile(disk, name).length;
+      for (int offset : name.endsWith(".wal") ? List.of(1) : List.of(1, 14, size - 1)) {
+        boolean hasCrashed = true;
+        for (int stepCount = 0; hasCrashed; stepCount++) {
+          MemoryDisk damaged = disk.copyAfterKill();
+          damaged.flipBit(name, offset * 8L);
+          RepairRequest.create(damaged);
+          damaged.crashAfterSteps(stepCount);
+          try {
+            openOrRepair(damaged);
+            runtime.runAllTasks();
+          } catch (StorageException e) {
+            assertThat(damaged.hasCrashed()).as("%s", e).isTrue();
+          }
+          hasCrashed = damaged.hasCrashed();
+          MemoryDisk restarted = damaged.copyAfterPowerLoss(runtime.random);
+          Replica repaired = openOrRepair(restarted);
+          assertThat(dump(repaired.getDocument())).isEqualTo(dump(replica.getDocument()));
+          assertThat(repaired.getRepairStatus().notes()).anyMatch(note -> note.contains(name));
+          assertThat(restarted.listFiles()).contains("damaged-1-" + name);
+          runtime.runAllTasks();
+          assertVerifies(restarted);
+        }
+      }
+    }
+  }
+
+  @Test
+  void damagedArchiveFileIsFetchedAgain() throws IOException {
+    saveInserts(runtime, replica, 3);
+    runtime.await(replica.writeCheckpoint());
+    for (boolean isMissing : List.of(false, true)) {
+      MemoryDisk damaged = disk.copyAfterKill();
+      damaged.flipBit("00000001-0.edits", 20 * 8);
+      if (isMissing) {
+        damaged.deleteFile("00000001-0.edits");
+      }
+      RepairRequest.create(damaged);
+      Replica repaired = openOrRepair(damaged);
+      HistoryGap gap = repaired.getHistoryGap();
+      runtime.await(
+          repaired.appendHistory(readAll(runtime, replica.readEdits(gap.from(), gap.to()))));
+      assertThat(repaired.hasHistory()).isTrue();
+      assertVerifies(damaged);
+    }
+  }
+
+  @Test
+  void salvagedEditWaitsForTheDamagedEditBeforeIt() throws IOException {
+    Replica colleague = join(runtime, replica, new MemoryDisk());
+    saveInserts(runtime, replica, 1);
+    List<String> beforeDamage = dump(replica.getDocument());
+    EditReceipt damagedEdit =
+        save(runtime, colleague, new Operation.Relabel(getChapter(colleague, 2), "remote label"));
+    sendEdits(runtime, colleague, replica);
+    EditReceipt receipt = runtime.await(submitInsert(replica, "unsent", "key"));
+    MemoryDisk damaged = disk.copyAfterKill();
+    flipBitInText(damaged, ".wal", "remote label");
+    flipBitInText(damaged, ".mirror", "remote label");
+
+    Replica repaired = openOrRepair(damaged);
+    assertThat(dump(repaired.getDocument())).isEqualTo(beforeDamage);
+    assertThat(repaired.getRepairStatus().waitingEditCount()).isEqualTo(1);
+    assertThat(repaired.getRepairStatus().notes().getLast())
+        .contains("salvage-1 wait for the edits", " to " + damagedEdit.edit());
+
+    sendEdits(runtime, colleague, repaired);
+    repaired.runMaintenance();
+    runtime.runAllTasks();
+    assertThat(runtime.await(submitInsert(repaired, "unsent", "key"))).isEqualTo(receipt);
+    assertThat(dump(repaired.getDocument())).isEqualTo(dump(replica.getDocument()));
+    assertThat(SalvageFile.listNames(damaged)).isEmpty();
+  }
+
+  @Test
+  void joinerWithDamagedTableJoinsAgainAndKeepsItsEdits() throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, replica, joinerDisk);
+    saveInserts(runtime, joiner, 2);
+    runtime.await(joiner.writeCheckpoint());
+    saveInserts(runtime, joiner, 2);
+    MemoryDisk damaged = joinerDisk.copyAfterKill();
+    flipBitInText(damaged, ".live", "Inspect valve");
+
+    OpenedManual opened = new DataDirectory(damaged).openOrRepair(runtime.createEnvironment());
+    assertThat(opened.replica()).isNull();
+    assertThat(opened.manifest().secret()).isEqualTo(replica.getManifest().secret());
+    Replica rejoined = join(runtime, replica, damaged);
+    assertThat(dump(rejoined.getDocument())).isEqualTo(dump(joiner.getDocument()));
+  }
+
+  @Test
+  void secondJoinReappliesAnArchiveOfSeveralSalvageFilesInOrder() throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, replica, joinerDisk);
+    for (int index = 0; index < 5; index++) {
+      runtime.await(submitInsert(joiner, "x".repeat(SalvageWriter.FILE_BYTES / 2), null));
+    }
+    runtime.await(joiner.writeCheckpoint());
+    MemoryDisk damaged = joinerDisk.copyAfterKill();
+    damaged.deleteFile(FileNames.listNumbered(damaged, FileNames.Kind.LIVE).getFirst().toString());
+
+    assertThat(openOrRepair(damaged)).isNull();
+    assertThat(SalvageFile.listNames(damaged)).hasSize(3);
+    Replica rejoined = join(runtime, replica, damaged);
+    runtime.runAllTasks();
+    assertThat(dump(rejoined.getDocument()).equals(dump(joiner.getDocument()))).isTrue();
+    assertThat(SalvageFile.listNames(damaged)).isEmpty();
+  }
+
+  @Test
+  void blockThatDecaysAfterItsCheckIsNotServed() throws IOException {
+    List<StorageException> reports = new ArrayList<>();
+    replica.addListener(
+        new ReplicaListener() {
+          @Override
+          public void onDamageFound(StorageException cause) {
+            reports.add(cause);
+          }
+        });
+    List<String> expected = dump(replica.getDocument());
+    flipBitInText(disk, ".live", "Inspect valve");
+    replica.runMaintenance();
+    assertThatThrownBy(() -> dump(replica.getDocument())).hasMessageContaining(".live is corrupt");
+    runtime.runAllTasks();
+    assertThat(reports).hasSize(1);
+    runtime.await(replica.close());
+    assertThat(dump(openOrRepair(disk).getDocument())).isEqualTo(expected);
+  }
+
+  @Test
+  void sourceSendsNoSegmentWithADamagedHeaderOrFooter() throws IOException {
+    save(runtime, replica, new Operation.Delete(getChapter(replica, 1)));
+    runtime.await(replica.writeCheckpoint());
+    String name = FileNames.listNumbered(disk, FileNames.Kind.MEMORY).getFirst().toString();
+    for (long offset : List.of(0L, DiskFiles.readFile(disk, name).length - 10L)) {
+      disk.flipBit(name, offset * 8);
+      assertThatThrownBy(() -> Fixtures.readChunks(runtime, replica)).hasMessageContaining(name);
+      disk.flipBit(name, offset * 8);
+    }
+    assertThat(RepairRequest.exists(disk)).isTrue();
+  }
+
+  @Test
+  void scrubChecksAnArchiveFileThatAFailedJobLeft() throws IOException {
+    runtime.await(replica.scrubFiles());
+    DiskFiles.writeFile(disk, "00000001-0.edits", new byte[100]);
+    assertThatThrownBy(() -> runtime.await(replica.scrubFiles()))
+        .hasMessageContaining("00000001-0.edits");
+  }
+
+  private Replica openOrRepair(MemoryDisk target) {
+    return new DataDirectory(target).openOrRepair(runtime.createEnvironment()).replica();
+  }
+
+  private static void flipBitInText(MemoryDisk target, String suffix, String text)
+      throws IOException {
+    for (String name : target.listFiles()) {
+      int offset =
+          new String(DiskFiles.readFile(target, name), StandardCharsets.ISO_8859_1).indexOf(text);
+      if (name.endsWith(suffix) && offset >= 0) {
+        target.flipBit(name, offset * 8L);
+        return;
+      }
+    }
+    throw new AssertionError("no " + suffix + " file holds " + text);
+  }
+}

@@ -1,0 +1,358 @@
+package keel.storage.transfer;
+
+import static keel.storage.Fixtures.assertFails;
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.beginJoin;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.createManual;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.getChapter;
+import static keel.storage.Fixtures.join;
+import static keel.storage.Fixtures.open;
+import static keel.storage.Fixtures.readAll;
+import static keel.storage.Fixtures.readChunks;
+import static keel.storage.Fixtures.readMissing;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.sendChunks;
+import static keel.storage.Fixtures.sendEdits;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keel.core.ArchiveUnavailableException;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.NodeState;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.CheckpointReceiver;
+import keel.storage.CheckpointSource;
+import keel.storage.EditReceipt;
+import keel.storage.Fixtures;
+import keel.storage.HistoryGap;
+import keel.storage.Replica;
+import keel.storage.ReplicaListener;
+import keel.storage.StorageException.Code;
+import keel.storage.TestRuntime;
+import keel.storage.directory.DataDirectory;
+import org.junit.jupiter.api.Test;
+
+class TransferTest {
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final MemoryDisk disk = new MemoryDisk();
+  private final Replica origin;
+
+  TransferTest() {
+    Fixtures.create(runtime, disk, createManual(10, 4000));
+    origin = open(runtime, disk);
+  }
+
+  @Test
+  void recentCheckpointOmitsTheLoggedEditsWhichFollowAsEdits() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = Fixtures.join(runtime, origin, laptopDisk);
+    saveInserts(runtime, laptop, 3);
+    saveInserts(runtime, origin, 5);
+    runtime.await(origin.writeCheckpoint());
+    saveInserts(runtime, origin, 2);
+
+    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, true));
+    runtime.await(origin.writeCheckpoint()); // The image outlives its checkpoint.
+    installCheckpoint(source, laptop);
+
+    assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).hasSize(2);
+    sendEdits(runtime, origin, laptop);
+    sendEdits(runtime, laptop, origin);
+    runtime.await(laptop.close());
+    assertVerifies(laptopDisk);
+    assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
+  }
+
+  @Test
+  void catchUpCopiesEveryTableAndResumesItsOwnImage() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = Fixtures.join(runtime, origin, laptopDisk);
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    runtime.await(origin.writeCheckpoint());
+    saveInserts(runtime, origin, 2);
+
+    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
+    assertThat(runtime.await(origin.openCheckpointSource(0)).getId()).isNotEqualTo(source.getId());
+    assertThat(runtime.await(origin.openCatchUpSource(source.getId(), false))).isSameAs(source);
+    installCheckpoint(source, laptop);
+
+    assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).isEmpty();
+    runtime.await(laptop.close());
+    assertVerifies(laptopDisk);
+    assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
+  }
+
+  @Test
+  void editsBeforeMemoryAreaArrivesAndRestoresAfter() {
+    Id chapter = getChapter(origin, 3);
+    Id paragraph = origin.getDocument().getChildren(chapter).get(700);
+    save(runtime, origin, new Operation.Delete(chapter));
+    List<byte[]> chunks = readChunks(runtime, origin);
+    int liveChunkCount = runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount();
+    assertThat(liveChunkCount).isGreaterThan(2);
+
+    MemoryDisk joinedDisk = new MemoryDisk();
+    CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
+    sendChunks(runtime, chunks.subList(0, liveChunkCount), receiver);
+    Replica joined = runtime.await(receiver.getReplica());
+    assertThat(receiver.getProgress()).isEqualTo(1);
+    saveInserts(runtime, joined, 2);
+    runtime.await(joined.writeCheckpoint());
+    assertThat(joined.hasMemoryArea()).isFalse();
+    assertThatThrownBy(() -> joined.getDocument().getNode(paragraph))
+        .isInstanceOf(ArchiveUnavailableException.class);
+
+    sendChunks(runtime, chunks.subList(liveChunkCount, chunks.size()), receiver);
+    receiver.close();
+    save(runtime, joined, new Operation.Restore(chapter));
+    assertThat(joined.getDocument().getNode(paragraph).state()).isEqualTo(NodeState.LIVE);
+    sendEdits(runtime, joined, origin);
+    runtime.await(joined.close());
+    assertVerifies(joinedDisk);
+    assertThat(dump(open(runtime, joinedDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
+  }
+
+  @Test
+  void reportsBlockedJoinAndKeepsItsEditsUntilTheSourceReturns() {
+    Replica outdated = join(runtime, origin, new MemoryDisk());
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    int liveChunkCount = runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount();
+    MemoryDisk joinedDisk = new MemoryDisk();
+    CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
+    sendChunks(runtime, readChunks(runtime, origin).subList(0, liveChunkCount), receiver);
+    Replica joined = runtime.await(receiver.getReplica());
+    Id created = runtime.await(Fixtures.submitInsert(joined, "own", null)).created().getFirst();
+    List<String> expectedFiles = joinedDisk.listFiles();
+
+    assertFails(
+        Code.HISTORY_UNAVAILABLE,
+        "the join is blocked",
+        () -> sendChunks(runtime, readChunks(runtime, outdated), joined.receiveCheckpoint()));
+    runtime.runAllTasks();
+    assertThat(joined.getRepairStatus().notes()).singleElement().asString().contains("is blocked");
+    assertThat(joinedDisk.listFiles()).isEqualTo(expectedFiles);
+
+    sendChunks(runtime, readChunks(runtime, origin), joined.receiveCheckpoint());
+    assertThat(joined.getRepairStatus().notes()).isEmpty();
+    sendEdits(runtime, joined, origin);
+    assertThat(origin.getDocument().getNode(created).text()).isEqualTo("own");
+  }
+
+  @Test
+  void reappliesOfflineEditsOnInstalledCheckpoint() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = join(runtime, origin, laptopDisk);
+    Id chapter = getChapter(origin, 3);
+    Id paragraph = origin.getDocument().getChildren(chapter).get(5);
+    save(runtime, laptop, new Operation.Splice(paragraph, 0, 0, "offline ", null));
+    runtime.await(laptop.writeCheckpoint());
+    save(runtime, laptop, new Operation.Move(getChapter(laptop, 5), chapter, Position.FIRST));
+    save(runtime, origin, new Operation.Delete(chapter));
+    saveInserts(runtime, origin, 20);
+
+    sendChunks(runtime, readChunks(runtime, origin), laptop.receiveCheckpoint());
+    saveInserts(runtime, laptop, 1);
+    sendEdits(runtime, laptop, origin);
+
+    assertThat(origin.getDocument().getNode(paragraph).text()).startsWith("offline ");
+    assertThat(dump(laptop.getDocument())).isEqualTo(dump(origin.getDocument()));
+    for (int gapCount = 2; gapCount > 0; gapCount--) {
+      HistoryGap gap = laptop.getHistoryGap();
+      runtime.await(laptop.appendHistory(readAll(runtime, origin.readEdits(gap.from(), gap.to()))));
+    }
+    assertThat(laptop.getHistoryGap()).isNull();
+    assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void installationLeavesTheMergeOfTablesToTheNextCheckpoint() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = join(runtime, origin, laptopDisk);
+    saveInserts(runtime, laptop, 1);
+    saveInserts(runtime, origin, 1);
+    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
+
+    installCheckpoint(source, laptop);
+    assertThat(laptopDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(3);
+
+    saveInserts(runtime, laptop, 1);
+    runtime.await(laptop.writeCheckpoint());
+    assertThat(laptopDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(2);
+  }
+
+  @Test
+  void undoesAnEditFromBeforeAnInstalledCheckpoint() {
+    Replica laptop = join(runtime, origin, new MemoryDisk());
+    Id paragraph = origin.getDocument().getChildren(getChapter(origin, 3)).get(5);
+    String text = origin.getDocument().getNode(paragraph).text();
+    Id edit = save(runtime, laptop, new Operation.Splice(paragraph, 0, 2, "offline", null)).edit();
+    save(runtime, origin, new Operation.Splice(paragraph, text.length(), 0, " online", null));
+
+    sendChunks(runtime, readChunks(runtime, origin), laptop.receiveCheckpoint());
+    save(runtime, laptop, new Operation.Undo(edit));
+
+    assertThat(laptop.getDocument().getNode(paragraph).text()).isEqualTo(text + " online");
+  }
+
+  @Test
+  void keepsLocalEditsAndDefersRemoteEditsDuringInstall() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = join(runtime, origin, laptopDisk);
+    saveInserts(runtime, origin, 3);
+    List<Edit> remoteEdits = readMissing(runtime, origin, laptop.getSendableVersion());
+    List<byte[]> chunks = readChunks(runtime, origin);
+    CheckpointReceiver receiver = laptop.receiveCheckpoint();
+    sendChunks(runtime, chunks.subList(0, chunks.size() - 1), receiver);
+    runtime.runAllTasks();
+    CompletableFuture<Boolean> installed = receiver.acceptChunk(chunks.getLast());
+    // Workers decode and then store the chunk, and the owner begins the installation.
+    for (int step = 0; step < 2; step++) {
+      runtime.workerTasks.removeFirst().run();
+      runtime.ownerTasks.remove().run();
+    }
+
+    assertThatThrownBy(() -> laptop.appendRemoteEdits(remoteEdits))
+        .isInstanceOf(ArchiveUnavailableException.class);
+    CompletableFuture<EditReceipt> saved = Fixtures.submitInsert(laptop, "meanwhile", null);
+    assertThat(runtime.await(installed)).isTrue();
+    laptop.appendRemoteEdits(remoteEdits);
+
+    Id created = runtime.await(saved).created().getFirst();
+    assertThat(laptop.getDocument().getNode(created).text()).isEqualTo("meanwhile");
+    sendEdits(runtime, laptop, origin);
+    assertThat(dump(laptop.getDocument())).isEqualTo(dump(origin.getDocument()));
+    assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void mergesStatesWhenNeitherPeerStoresTheEditsBetweenThem() {
+    Replica other = join(runtime, origin, new MemoryDisk());
+    Id chapter = getChapter(origin, 3);
+    Id paragraph = origin.getDocument().getChildren(chapter).get(5);
+    save(runtime, origin, new Operation.Delete(chapter));
+    saveInserts(runtime, origin, 2);
+    save(runtime, other, new Operation.Splice(paragraph, 0, 0, "offline ", null));
+    save(runtime, other, new Operation.Move(getChapter(other, 5), chapter, Position.FIRST));
+    List<MemoryDisk> disks = List.of(new MemoryDisk(), new MemoryDisk());
+    Replica first = join(runtime, origin, disks.get(0));
+    Replica second = join(runtime, other, disks.get(1));
+    sendEdits(runtime, other, origin);
+
+    List<byte[]> firstChunks = readChunks(runtime, first);
+    sendChunks(runtime, readChunks(runtime, second), first.receiveCheckpoint());
+    sendChunks(runtime, firstChunks, second.receiveCheckpoint());
+
+    for (Replica replica : List.of(first, second)) {
+      assertThat(dump(replica.getDocument())).isEqualTo(dump(origin.getDocument()));
+      assertThat(replica.getDocument().getTreeHash()).isEqualTo(origin.getDocument().getTreeHash());
+      for (HistoryGap gap = replica.getHistoryGap(); gap != null; gap = replica.getHistoryGap()) {
+        runtime.await(
+            replica.appendHistory(readAll(runtime, origin.readEdits(gap.from(), gap.to()))));
+      }
+    }
+    disks.forEach(Fixtures::assertVerifies);
+  }
+
+  @Test
+  void refusesOlderCheckpointWithoutMemoryArea() {
+    List<byte[]> oldChunks = readChunks(runtime, origin);
+    saveInserts(runtime, origin, 1);
+    int liveChunkCount = runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount();
+    MemoryDisk joinedDisk = new MemoryDisk();
+    CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
+    sendChunks(runtime, readChunks(runtime, origin).subList(0, liveChunkCount), receiver);
+    Replica joined = runtime.await(receiver.getReplica());
+    assertFails(
+        Code.HISTORY_UNAVAILABLE,
+        "lacks",
+        () -> sendChunks(runtime, oldChunks, joined.receiveCheckpoint()));
+    runtime.runAllTasks();
+    assertThat(joinedDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(1);
+    sendChunks(runtime, readChunks(runtime, origin), joined.receiveCheckpoint());
+    assertThat(dump(joined.getDocument())).isEqualTo(dump(origin.getDocument()));
+  }
+
+  @Test
+  void keepsInstalledTablesIfListenerThrows() {
+    MemoryDisk laptopDisk = new MemoryDisk();
+    Replica laptop = join(runtime, origin, laptopDisk);
+    saveInserts(runtime, origin, 1);
+    laptop.addListener(
+        new ReplicaListener() {
+          @Override
+          public void onRemoteEditsUnblocked() {
+            throw new IllegalStateException("listener");
+          }
+        });
+    CheckpointReceiver receiver = laptop.receiveCheckpoint();
+    for (byte[] chunk : readChunks(runtime, origin)) {
+      var _ = receiver.acceptChunk(chunk);
+    }
+    assertThatThrownBy(runtime::runAllTasks).hasMessage("listener");
+    receiver.close();
+    runtime.runAllTasks();
+    assertThat(receiver.getReplica()).isCompleted();
+    assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void resumesSourceAfterLaterCheckpointsAndAfterRestart() {
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    long id = runtime.await(origin.openCheckpointSource(0)).getId();
+    List<byte[]> chunks = readChunks(runtime, origin);
+    runtime.await(origin.close());
+    Replica reopened = open(runtime, disk);
+    assertThat(runtime.await(reopened.openCheckpointSource(id)).getId()).isEqualTo(id);
+    for (int index = 0; index < 4; index++) {
+      save(runtime, reopened, new Operation.Delete(getChapter(reopened, 1)));
+    }
+    assertThat(runtime.await(reopened.openCheckpointSource(0)).getId()).isNotEqualTo(id);
+
+    CheckpointSource resumed = runtime.await(reopened.openCheckpointSource(id));
+    for (int index = 0; index < chunks.size(); index++) {
+      assertThat(runtime.await(resumed.readChunk(index))).isEqualTo(chunks.get(index));
+    }
+    runtime.nowMillis += 3_600_000;
+    reopened.runMaintenance();
+    assertThat(runtime.await(reopened.openCheckpointSource(id)).getId()).isNotEqualTo(id);
+  }
+
+  @Test
+  void rejectsBadChunksAndAllowsAnotherJoin() {
+    List<byte[]> chunks = readChunks(runtime, origin);
+    byte[] flipped = chunks.get(1).clone();
+    flipped[100] ^= 1;
+    List<byte[]> foreign = readChunks(runtime, createAndOpen(runtime, new MemoryDisk()));
+    MemoryDisk joinedDisk = new MemoryDisk();
+    for (List<byte[]> sequence :
+        List.of(
+            List.of(chunks.get(0), flipped),
+            List.of(chunks.get(0), chunks.get(2)),
+            List.of(chunks.get(0), foreign.get(1)),
+            List.of(foreign.get(0)),
+            List.of(new byte[3]))) {
+      CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
+      assertFails(Code.CORRUPT, "chunk", () -> sendChunks(runtime, sequence, receiver));
+      assertThat(receiver.getReplica()).isCompletedExceptionally();
+      assertThat(new DataDirectory(joinedDisk).readManifest()).isNull();
+    }
+    assertThat(dump(join(runtime, origin, joinedDisk).getDocument()))
+        .isEqualTo(dump(origin.getDocument()));
+  }
+
+  private void installCheckpoint(CheckpointSource source, Replica laptop) {
+    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
+      for (int index = 0; index < source.getChunkCount(); index++) {
+        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
+      }
+    }
+  }
+}
