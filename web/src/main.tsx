@@ -6,7 +6,7 @@ import { render } from "preact";
 import { ApiClient, ApiError } from "./api/client";
 import { App, StartScreen } from "./shell/app";
 import { retryUntilAnswered } from "./scheduling";
-import { consumeFragmentParameter, preferences } from "./shell/preferences";
+import { consumeFragmentParameter, preferences, TOKEN_KEY } from "./shell/preferences";
 import { Workspace } from "./shell/workspace";
 
 const container = document.getElementById("app")!;
@@ -22,6 +22,10 @@ async function startEditor(): Promise<void> {
   storeLinkParameters();
   addEventListener("hashchange", () => storeLinkParameters() && location.reload());
   const api = new ApiClient(preferences.token.value);
+  // Another tab has opened a new editor link, as after a restore. This one's queue needs its token.
+  addEventListener("storage", ({ key, newValue }) => {
+    if (key === TOKEN_KEY && newValue !== null && newValue !== api.token) location.reload();
+  });
   try {
     const status = await retryUntilAnswered(
       () => api.getStatus(),

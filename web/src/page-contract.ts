@@ -1,7 +1,7 @@
 /** The interface between the shell (src/shell) and the section editor (src/page). */
 import type { ApiClient } from "./api/client";
 import type { EventStream } from "./api/events";
-import type { NodeId } from "./api/types";
+import type { NodeId, PeerStatus } from "./api/types";
 
 /** The peer keeps what an undo needs for two days, in its data directory. */
 export const LOST_UNDO_MESSAGE =
@@ -53,8 +53,7 @@ export interface Confirmation {
 export interface PageHost {
   readonly api: ApiClient;
   readonly events: EventStream;
-  /** Identifies this copy of the manual; a prefix for keys in the browser's storage. */
-  readonly storagePrefix: string;
+  readonly device: Pick<PeerStatus, "manualId" | "deviceId">;
   getAuthor(): string;
   /** Opens the section that holds `node`, as a click on a link does. */
   navigateTo(node: NodeId): void;
@@ -81,6 +80,13 @@ export interface Page {
   openSection(section: NodeId): Promise<void>;
   /** Scrolls to `node` in the open section; with `takeFocus`, puts the caret there. */
   revealNode(node: NodeId, takeFocus: boolean): void;
+  /**
+   * Saves a title through the page's queue, which survives a reload. Resolves with the edit, or
+   * with undefined if the peer refused it.
+   */
+  renameNode(node: NodeId, label: string): Promise<string | undefined>;
+  /** Returns what the user has typed that the peer has not confirmed. */
+  getUnsavedText(): string;
   /** Moves keyboard focus to the caret. */
   focusEditor(): void;
   /** The automatic number of the open section, such as "2.4"; called again when it changes. */

@@ -11,6 +11,11 @@ export function sleep(millis: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, millis));
 }
 
+/** Web Locks need a secure context, which every loopback address is. */
+export function getLocks(): LockManager | undefined {
+  return navigator.locks;
+}
+
 /** Repeats `request` while it fails with a retryable error, such as during a peer's restart. */
 export async function retryUntilAnswered<Value>(
   request: () => Promise<Value>,

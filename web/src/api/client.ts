@@ -50,7 +50,7 @@ export function createRandomKey(): string {
 /** The typed client of one peer. It never retries; every failure but an abort is an ApiError. */
 export class ApiClient {
   constructor(
-    private readonly token: string,
+    readonly token: string,
     private readonly origin = "",
   ) {}
 

@@ -1,3 +1,4 @@
+import { getLocks, sleep } from "../scheduling";
 import { ApiError, type ApiClient } from "./client";
 import type { EditEvent } from "./types";
 
@@ -18,18 +19,34 @@ const RECONNECT_DELAY_MILLIS = 300;
 const BATCH_INTERVAL_MILLIS = 30;
 const DATA_PREFIX = "data: ";
 
-/** The tab's one subscription to GET /events. It reconnects until it is closed. */
+type StreamEvent = EditEvent | { reset: true };
+
+type Message =
+  | { kind: "stateRequest" }
+  | { kind: "state"; state: ConnectionState }
+  | { kind: "events"; events: StreamEvent[] };
+
+/**
+ * The tab's subscription to GET /events. A browser opens at most six connections to a peer for all
+ * its tabs, so only the tab that holds a lock connects, and relays to the others.
+ */
 export class EventStream {
   private readonly subscribers = new Set<EventSubscriber>();
-  private readonly closing = new AbortController();
+  private readonly channel: BroadcastChannel | undefined;
   private connectionState: ConnectionState = "connecting";
+  private isLeader = false;
 
   constructor(private readonly api: ApiClient) {
-    void this.maintainConnection();
-  }
-
-  get state(): ConnectionState {
-    return this.connectionState;
+    const locks = getLocks();
+    if (!locks) {
+      void this.maintainConnection();
+      return;
+    }
+    const name = `keel.events.${api.token}`;
+    this.channel = new BroadcastChannel(name);
+    this.channel.onmessage = ({ data }: MessageEvent<Message>) => this.handleMessage(data);
+    this.publishMessage({ kind: "stateRequest" });
+    void locks.request(name, () => this.maintainConnection());
   }
 
   /** Returns the function that unsubscribes. */
@@ -38,44 +55,60 @@ export class EventStream {
     return () => this.subscribers.delete(subscriber);
   }
 
-  close(): void {
-    this.closing.abort();
-  }
-
-  private async maintainConnection(): Promise<void> {
-    while (!this.closing.signal.aborted) {
-      let nextState: ConnectionState = "disconnected";
+  private async maintainConnection(): Promise<never> {
+    this.isLeader = true;
+    this.publishMessage({ kind: "state", state: "connecting" });
+    for (;;) {
+      let state: ConnectionState = "disconnected";
       try {
         await this.readEvents();
       } catch (error) {
-        if (error instanceof ApiError && error.status === 401) nextState = "unauthorized";
+        if (error instanceof ApiError && error.status === 401) state = "unauthorized";
       }
-      this.setState(nextState);
-      await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MILLIS));
+      this.publishMessage({ kind: "state", state });
+      await sleep(RECONNECT_DELAY_MILLIS);
     }
   }
 
   /** Uses fetch, because EventSource cannot send the Authorization header. */
   private async readEvents(): Promise<void> {
-    const options = {
-      query: { intervalMillis: BATCH_INTERVAL_MILLIS },
-      signal: this.closing.signal,
-    };
+    const controller = new AbortController();
+    if (!this.channel) {
+      // Tabs that cannot share a connection keep one only while they are visible.
+      if (document.hidden) return;
+      document.onvisibilitychange = () => controller.abort();
+    }
+    const options = { query: { intervalMillis: BATCH_INTERVAL_MILLIS }, signal: controller.signal };
     const response = await this.api.sendRequest("GET", "/events", options);
     const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-    this.setState("connected");
-    this.notifySubscribers((subscriber) => subscriber.onReset?.());
+    this.publishMessage({ kind: "state", state: "connected" });
     let partialLine = "";
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
       const lines = (partialLine + chunk.value).split("\n");
       partialLine = lines.pop()!;
-      for (const line of lines) {
-        if (!line.startsWith(DATA_PREFIX)) continue;
-        const event = JSON.parse(line.slice(DATA_PREFIX.length)) as EditEvent | { reset: true };
+      const events = lines
+        .filter((line) => line.startsWith(DATA_PREFIX))
+        .map((line) => JSON.parse(line.slice(DATA_PREFIX.length)) as StreamEvent);
+      this.publishMessage({ kind: "events", events });
+    }
+  }
+
+  private publishMessage(message: Message): void {
+    this.channel?.postMessage(message);
+    this.handleMessage(message);
+  }
+
+  private handleMessage(message: Message): void {
+    if (message.kind === "state") {
+      this.setState(message.state);
+    } else if (message.kind === "events") {
+      for (const event of message.events) {
         this.notifySubscribers((subscriber) =>
           "reset" in event ? subscriber.onReset?.() : subscriber.onEdit?.(event),
         );
       }
+    } else if (this.isLeader) {
+      this.publishMessage({ kind: "state", state: this.connectionState });
     }
   }
 
@@ -83,6 +116,7 @@ export class EventStream {
     if (state === this.connectionState) return;
     this.connectionState = state;
     this.notifySubscribers((subscriber) => subscriber.onConnectionChange?.(state));
+    if (state === "connected") this.notifySubscribers((subscriber) => subscriber.onReset?.());
   }
 
   private notifySubscribers(notify: (subscriber: EventSubscriber) => void): void {

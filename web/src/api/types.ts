@@ -112,6 +112,8 @@ export interface PeerStatus {
   catchingUp: boolean;
   pendingEditCount: number;
   unsentEditCount: number;
+  exclusion: "revoked" | "needs_invitation" | null;
+  startMillis: number;
   hasMemoryArea: boolean;
   divergence: string | null;
   transfer: { part: "live" | "memoryArea"; receivedBytes: number; totalBytes: number } | null;

@@ -12,7 +12,7 @@ import { isSameField } from "./model/anchors";
 import { getStoredId, listPath } from "./model/page-model";
 import { describeType, getRole } from "./model/vocabulary";
 import { createTabQueue } from "./sync/durable-queue";
-import { applyAliases, isLocalId, type Aliases, type Intent } from "./sync/intents";
+import { applyAliases, createLocalId, isLocalId, type Aliases, type Intent } from "./sync/intents";
 import { SaveReporter } from "./sync/saving";
 import { PageSession } from "./sync/session";
 import { createKeyHandler, type ActionContext } from "./view/actions";
@@ -31,6 +31,7 @@ export class SectionPage implements Page {
   private readonly header = createBlock("page-header");
   private readonly scroller = createBlock("page-scroller");
   private readonly session: PageSession;
+  private readonly reporter: SaveReporter;
   private readonly editor: Editor;
   private readonly references: References;
   /** Who deleted a node of the page, if this tab saw it happen. */
@@ -50,8 +51,8 @@ export class SectionPage implements Page {
     const root = container.appendChild(createBlock("page"));
     const sheet = this.scroller.appendChild(createBlock("page-sheet"));
     root.append(this.header, this.scroller);
-    const reporter = new SaveReporter(host);
-    const queue = createTabQueue(host.storagePrefix);
+    const reporter = (this.reporter = new SaveReporter(host));
+    const queue = createTabQueue(host.device);
     this.session = new PageSession(host.api, queue, {
       listSelectedNodes: () => {
         const { selection } = this.editor;
@@ -107,6 +108,24 @@ export class SectionPage implements Page {
     const { model } = this.session;
     if (this.findField(node) || node === model.section) return this.showNode(node, takeFocus);
     void this.session.openNode(node, model.section).then(() => this.showNode(node, takeFocus));
+  }
+
+  async renameNode(node: NodeId, label: string): Promise<string | undefined> {
+    const { session } = this;
+    const group = createLocalId();
+    session.addIntent({ kind: "operation", operation: { op: "relabel", node, label }, group });
+    void session.commitIntents();
+    this.refreshView();
+    while (session.queue.intents.some((intent) => intent.group === group)) {
+      await session.waitForRead();
+    }
+    const [edit] = session.savedEdits.getLastPart(group);
+    session.savedEdits.forgetGroup(group);
+    return edit;
+  }
+
+  getUnsavedText(): string {
+    return this.reporter.getUnsavedText();
   }
 
   focusEditor(): void {

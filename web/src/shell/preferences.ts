@@ -1,5 +1,7 @@
 import { effect, signal, type Signal } from "@preact/signals";
 
+export const TOKEN_KEY = "keel.token";
+
 function createStoredSignal(key: string): Signal<string> {
   const value = signal(localStorage.getItem(key) ?? "");
   effect(() => {
@@ -11,7 +13,7 @@ function createStoredSignal(key: string): Signal<string> {
 
 /** What the browser remembers for this peer's origin. The empty string stands for no value. */
 export const preferences = {
-  token: createStoredSignal("keel.token"),
+  token: createStoredSignal(TOKEN_KEY),
   name: createStoredSignal("keel.name"),
   guideStep: createStoredSignal("keel.guideStep"),
   outlineWidth: createStoredSignal("keel.outlineWidth"),

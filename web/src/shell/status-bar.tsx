@@ -31,7 +31,7 @@ function SaveIndicator({ workspace }: { workspace: Workspace }) {
       </Indicator>
     );
   }
-  const isDisconnected = workspace.connection.value !== "connected";
+  const isDisconnected = workspace.monitor.connection.value !== "connected";
   if (error === undefined && !isDisconnected) {
     return (
       <Indicator id="save-state" icon="sync" tone="neutral" state="saving">
@@ -39,9 +39,13 @@ function SaveIndicator({ workspace }: { workspace: Workspace }) {
       </Indicator>
     );
   }
+  const copyText = () => navigator.clipboard.writeText(workspace.page!.getUnsavedText());
   return (
     <Indicator id="save-state" icon="warning" tone="danger" state="stalled">
       <span role="alert">Not saved yet. {isDisconnected ? "Keep this tab open." : error}</span>
+      <button class="link" onClick={() => workspace.feedback.runAction(copyText)}>
+        Copy the unsaved text
+      </button>
     </Indicator>
   );
 }
@@ -93,7 +97,14 @@ function CatchUpIndicator({
   );
 }
 
-function describeReachability({ online, connectedPeerCount }: PeerStatus): string {
+const EXCLUSION_MESSAGES = {
+  revoked: "This computer's access was revoked: its edits reach nobody. Ask your administrator.",
+  needs_invitation:
+    "This computer needs a new invitation: its edits reach nobody. Ask your administrator.",
+};
+
+function describeReachability({ online, connectedPeerCount, exclusion }: PeerStatus): string {
+  if (exclusion) return EXCLUSION_MESSAGES[exclusion];
   if (!online) return "Working offline";
   if (connectedPeerCount === 0) return "No other computer is reachable";
   return `Connected to ${formatCount(connectedPeerCount, "computer")}`;
@@ -102,8 +113,9 @@ function describeReachability({ online, connectedPeerCount }: PeerStatus): strin
 /** Always visible: what is saved, what has been shared, and who can be reached. */
 export function StatusBar({ workspace }: { workspace: Workspace }) {
   const status = workspace.status.value;
-  const connection = workspace.connection.value;
+  const connection = workspace.monitor.connection.value;
   const isIsolated = !status.online || status.connectedPeerCount === 0;
+  const tone = status.exclusion ? "danger" : isIsolated ? "warning" : "neutral";
   return (
     <footer class="status-bar" aria-label="Status">
       <SaveIndicator workspace={workspace} />
@@ -119,7 +131,7 @@ export function StatusBar({ workspace }: { workspace: Workspace }) {
         <>
           <SharingIndicator status={status} />
           <button class="plain" onClick={() => (workspace.panel.value = "people")}>
-            <Indicator id="reachability" icon="computer" tone={isIsolated ? "warning" : "neutral"}>
+            <Indicator id="reachability" icon="computer" tone={tone}>
               <span role="status">{describeReachability(status)}</span>
             </Indicator>
           </button>

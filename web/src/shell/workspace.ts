@@ -1,24 +1,17 @@
 import { computed, effect, signal } from "@preact/signals";
 import { createRandomKey, type ApiClient } from "../api/client";
-import { EventStream, type ConnectionState } from "../api/events";
-import type {
-  Conflict,
-  EditReply,
-  NodeId,
-  OfflineChanges,
-  Operation,
-  PeerStatus,
-} from "../api/types";
+import { EventStream } from "../api/events";
+import type { Conflict, EditReply, NodeId, Operation, PeerStatus } from "../api/types";
 import { mountPage } from "../page";
 import type { Page, PageHost, SaveState } from "../page-contract";
 import { Feedback } from "./feedback";
 import { formatLink, Navigation } from "./navigation";
+import { PeerMonitor } from "./peer-monitor";
 import { preferences } from "./preferences";
 import { PresenceTracker } from "./presence";
 import { RefreshLoop, retryUntilAnswered } from "../scheduling";
-import { describeError } from "./wording";
+import { describeError, formatTitle } from "./wording";
 
-const STATUS_INTERVAL_MILLIS = 500;
 const CONFLICT_INTERVAL_MILLIS = 1500;
 
 export type PanelName = "conflicts" | "changes" | "memory" | "history" | "people";
@@ -29,16 +22,14 @@ export class Workspace {
   readonly feedback = new Feedback();
   readonly navigation: Navigation;
   readonly presence: PresenceTracker;
+  readonly monitor: PeerMonitor;
   readonly status;
-  readonly connection = signal<ConnectionState>("connecting");
   readonly panel = signal<PanelName | null>(null);
   readonly conflictCount = signal(0);
   readonly sectionConflicts = signal<readonly Conflict[]>([]);
   readonly selectedConflict = signal<string | null>(null);
   /** The node whose history is shown; null stands for the open section. */
   readonly historyNode = signal<NodeId | null>(null);
-  /** The end of the latest offline period in which others edited. */
-  readonly offlineEndMillis = signal<number | null>(null);
   /** Increases after each edit that the shell has saved. */
   readonly savedEditCount = signal(0);
   page?: Page;
@@ -50,10 +41,6 @@ export class Workspace {
     error: this.pageSaveState.value.error ?? this.shellSaveState.value.error,
   }));
 
-  private readonly statusLoop = new RefreshLoop(
-    () => this.readStatus(),
-    STATUS_INTERVAL_MILLIS / 2,
-  );
   private readonly conflictLoop = new RefreshLoop(
     () => this.readConflicts(),
     CONFLICT_INTERVAL_MILLIS,
@@ -63,12 +50,15 @@ export class Workspace {
     readonly api: ApiClient,
     status: PeerStatus,
   ) {
-    this.status = signal(status);
     this.events = new EventStream(api);
+    this.monitor = new PeerMonitor(api, this.events, status, {
+      onNewLink: () => this.presence.announce(),
+      showNotice: (notice) => this.feedback.showNotice(notice),
+    });
+    this.status = this.monitor.status;
     this.navigation = new Navigation(api, this.events, this.feedback);
     this.presence = new PresenceTracker(api, this.navigation.section);
     this.events.subscribe({
-      onConnectionChange: (state) => (this.connection.value = state),
       onEdit: () => this.conflictLoop.requestRefresh(),
       onReset: () => {
         this.conflictLoop.requestRefresh();
@@ -80,10 +70,12 @@ export class Workspace {
       this.conflictLoop.requestUrgentRefresh();
     });
     this.savedEditCount.subscribe(() => this.conflictLoop.requestUrgentRefresh());
-    this.saveState.subscribe(() => this.statusLoop.requestRefresh());
-    setInterval(() => this.statusLoop.requestRefresh(), STATUS_INTERVAL_MILLIS);
+    this.saveState.subscribe(() => this.monitor.loop.requestRefresh());
     addEventListener("beforeunload", (event) => {
-      if (this.saveState.value.unsavedCount > 0) event.preventDefault();
+      // A tab whose token has expired can save its page's queue only after a reload.
+      const isExpired = this.monitor.connection.value === "unauthorized";
+      const { unsavedCount } = (isExpired ? this.shellSaveState : this.saveState).value;
+      if (unsavedCount > 0) event.preventDefault();
     });
     if (preferences.name.value === "") this.feedback.openDialog({ kind: "name" });
   }
@@ -118,7 +110,18 @@ export class Workspace {
 
   async setOnline(isOnline: boolean): Promise<void> {
     await this.api.setOnline(isOnline);
-    this.statusLoop.requestUrgentRefresh();
+    this.monitor.loop.requestUrgentRefresh();
+  }
+
+  /** Returns whether content may go into `node`. If that was deleted, asks the user. */
+  async confirmDestination(node: NodeId): Promise<boolean> {
+    const [location] = await retryUntilAnswered(() => this.api.getLocations([node]));
+    if (location?.state !== "deleted") return true;
+    return this.feedback.requestConfirmation({
+      title: "Move into a deleted section?",
+      message: `“${formatTitle(location)}” was deleted. It would return marked as incomplete, without its own content.`,
+      confirmLabel: "Move it there",
+    });
   }
 
   showHistory(node: NodeId): void {
@@ -135,11 +138,10 @@ export class Workspace {
   }
 
   private createPageHost(): PageHost {
-    const { manualId, deviceId } = this.status.value;
     return {
       api: this.api,
       events: this.events,
-      storagePrefix: `keel.${manualId}.${deviceId}`,
+      device: this.status.value,
       getAuthor: () => preferences.name.value,
       navigateTo: (node) => this.navigation.navigateTo(node),
       reportSaveState: (state) => (this.pageSaveState.value = state),
@@ -157,16 +159,6 @@ export class Workspace {
       showHistory: (node) => this.showHistory(node),
       pickNode: (title) => this.feedback.pickNode(title, false),
     };
-  }
-
-  private async readStatus(): Promise<void> {
-    const [status, changes] = await Promise.all([
-      this.api.getStatus(),
-      this.api.requestJson<OfflineChanges>("GET", "/offline-changes", { query: { limit: 0 } }),
-    ]);
-    if (status.connectedPeerCount > this.status.value.connectedPeerCount) this.presence.announce();
-    this.status.value = status;
-    this.offlineEndMillis.value = changes.endMillis;
   }
 
   private async readConflicts(): Promise<void> {

@@ -73,7 +73,8 @@ export const test = base.extend<Fixtures>({
       };
       const file = typeof manual === "string" ? manual : join(directory, "manual.jsonl");
       if (typeof manual !== "string") await writeFile(file, formatJsonLines(manual));
-      await runKeel("init", "--data", join(directory, "peer-0"), "--import", file);
+      const keyArguments = ["--admin-key", join(directory, "admin.key")];
+      await runKeel("init", "--data", join(directory, "peer-0"), "--import", file, ...keyArguments);
       const first = await startPeer(0);
       const { invitation } = await first.api.requestJson<{ invitation: string }>(
         "GET",

@@ -39,9 +39,13 @@ export class TestPeer {
   private child?: ChildProcess;
 
   constructor(
-    readonly dataDirectory: string,
+    public dataDirectory: string,
     private readonly extraArguments: string[] = [],
   ) {}
+
+  get adminKeyFile(): string {
+    return join(this.dataDirectory, "../admin.key");
+  }
 
   /** Starts the process, on the ports of its previous run if there was one. */
   async start(): Promise<void> {

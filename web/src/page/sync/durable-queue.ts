@@ -3,6 +3,8 @@
  * queue while it is open, so exactly one other tab can take over a queue that was left behind.
  */
 import { createRandomKey } from "../../api/client";
+import type { PeerStatus } from "../../api/types";
+import { getLocks } from "../../scheduling";
 import type { Batch } from "./batch";
 import type { Intent } from "./intents";
 
@@ -26,7 +28,7 @@ export class DurableQueue {
   isStored = true;
 
   constructor(
-    private readonly storage: Storage,
+    private readonly storage: Pick<Storage, "getItem" | "setItem" | "removeItem">,
     private readonly key: string,
   ) {}
 
@@ -62,24 +64,26 @@ export class DurableQueue {
   }
 }
 
-const getKeyPrefix = (storagePrefix: string) => `${storagePrefix}.page-queue.`;
+/** A copy of a manual. A restored backup is a new device, which the browser knows by the old address. */
+type Device = Pick<PeerStatus, "manualId" | "deviceId">;
 
-/** Web Locks need a secure context, which every loopback address is. */
-const getLocks = () => navigator.locks as LockManager | undefined;
-
-export function createTabQueue(storagePrefix: string): DurableQueue {
-  const key = getKeyPrefix(storagePrefix) + createRandomKey();
+export function createTabQueue({ manualId, deviceId }: Device): DurableQueue {
+  const key = `keel.${manualId}.${deviceId}.page-queue.${createRandomKey()}`;
   void getLocks()?.request(key, () => new Promise(() => {}));
   return new DurableQueue(localStorage, key);
 }
 
-/** Calls `drain` with each queue that is stored now, as soon as its tab is closed. */
-export function adoptQueues(storagePrefix: string, drain: (queue: DurableQueue) => Promise<void>) {
+/** Calls `drain` with each queue of the manual that is stored now, as soon as its tab is closed. */
+export function adoptQueues(
+  device: Device,
+  drain: (queue: DurableQueue, isFromOtherDevice: boolean) => Promise<void>,
+): void {
   for (const key of Object.keys(localStorage)) {
-    if (!key.startsWith(getKeyPrefix(storagePrefix))) continue;
+    const [, manualId, deviceId] = /^keel\.([^.]+)\.(.+)\.page-queue\./.exec(key) ?? [];
+    if (manualId !== device.manualId) continue;
     void getLocks()?.request(key, async () => {
       const queue = new DurableQueue(localStorage, key);
-      if (queue.load()) await drain(queue);
+      if (queue.load()) await drain(queue, deviceId !== String(device.deviceId));
     });
   }
 }

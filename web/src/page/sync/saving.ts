@@ -1,10 +1,14 @@
 /** Tells the shell what is unsaved or was refused, and sends the queues of closed tabs. */
 import type { ApiError } from "../../api/client";
 import { LOST_UNDO_MESSAGE, type PageHost } from "../../page-contract";
+import { retryUntilAnswered, sleep } from "../../scheduling";
 import { waitForTypingPause } from "../../typing";
 import { adoptQueues } from "./durable-queue";
 import { getTypedText, type Intent } from "./intents";
 import { PageSession } from "./session";
+
+const LINK_TIMEOUT_MILLIS = 5000;
+const STATUS_INTERVAL_MILLIS = 400;
 
 export class SaveReporter {
   readonly sessions = new Set<PageSession>();
@@ -16,7 +20,7 @@ export class SaveReporter {
   }
 
   sendAbandonedQueues(): void {
-    adoptQueues(this.host.storagePrefix, async (queue) => {
+    adoptQueues(this.host.device, async (queue, isFromOtherDevice) => {
       const session = new PageSession(this.host.api, queue, {
         listSelectedNodes: () => [],
         onQueueChange: () => this.reportState(),
@@ -29,15 +33,33 @@ export class SaveReporter {
         this.host.showNotice({ message, tone: "warning", isPersistent: true });
       }
       this.sessions.add(session);
+      this.reportState();
+      if (isFromOtherDevice) await this.waitForCatchUp();
       await session.commitIntents();
       this.sessions.delete(session);
     });
+  }
+
+  /** A restored backup lacks the latest text that a queue refers to, until another peer sends it. */
+  private async waitForCatchUp(): Promise<void> {
+    const endMillis = performance.now() + LINK_TIMEOUT_MILLIS;
+    // A new link reports its backlog a moment after it opens, so one idle status proves nothing.
+    for (let idleCount = 0; idleCount < 2; await sleep(STATUS_INTERVAL_MILLIS)) {
+      const status = await retryUntilAnswered(() => this.host.api.getStatus());
+      const isIdle =
+        status.connectedPeerCount > 0 ? !status.catchingUp : performance.now() > endMillis;
+      idleCount = isIdle ? idleCount + 1 : 0;
+    }
   }
 
   /** "Saved" is shown only when typing pauses, so that the indicator does not flicker. */
   reportState(): void {
     if (this.listBusySessions().length > 0) this.showState();
     else void waitForTypingPause().then(() => this.showState());
+  }
+
+  getUnsavedText(): string {
+    return joinTypedText([...this.sessions].flatMap(({ queue }) => queue.intents));
   }
 
   private listBusySessions(): PageSession[] {
@@ -54,7 +76,7 @@ export class SaveReporter {
 
   /** Refused text stays in a notice until the user closes it. */
   reportRefusal(intents: Intent[], error: ApiError): void {
-    const text = intents.map(getTypedText).filter(Boolean).join("\n");
+    const text = joinTypedText(intents);
     const reason = describeRefusal(intents[0]!, error);
     if (!text) {
       const isPersistent = reason === LOST_UNDO_MESSAGE;
@@ -70,6 +92,10 @@ export class SaveReporter {
   }
 }
 
+function joinTypedText(intents: Intent[]): string {
+  return intents.map(getTypedText).filter(Boolean).join("\n");
+}
+
 function describeRefusal(intent: Intent, { code, message }: ApiError): string {
   if (code === "expired") {
     return "A change from over a day ago was never confirmed. Check whether the page has it.";
@@ -78,6 +104,13 @@ function describeRefusal(intent: Intent, { code, message }: ApiError): string {
   if (intent.kind === "table" && code === "unknown_node") return "That row or column is gone.";
   if (intent.kind === "table" && intent.command.command === "setSpans") {
     return "A cell can only be merged with empty cells that are not merged themselves.";
+  }
+  if (
+    intent.kind === "table" &&
+    intent.command.command === "moveColumn" &&
+    code === "bad_request"
+  ) {
+    return "That move would change a merged cell. Move the merged cell itself, or split it first.";
   }
   if (intent.kind === "table" && code === "bad_range") {
     return "The table has changed meanwhile, so that command was not applied.";

@@ -1,13 +1,20 @@
-import type { OutlineRow } from "../../api/types";
-import { isMovable, type OutlineEditor } from "./editor";
+import type { NodeId, OutlineRow } from "../../api/types";
+import { isMovable, NEW_SECTION_LABEL, type OutlineEditor } from "./editor";
 
-export interface OutlineCommand {
+export type OutlineCommand = {
   label: string;
   shortcut?: string;
   startsGroup?: boolean;
+  /** Whether a held key repeats it. A command that selects another row must not. */
+  isRepeatable?: boolean;
   isEnabled?: (row: OutlineRow) => boolean;
-  run: (editor: OutlineEditor, row: OutlineRow) => unknown;
-}
+  /** Present if the user then types a title, for the node that `run` returns. */
+  guessTitle?: (row: OutlineRow | undefined) => string;
+} & (
+  | { run: (editor: OutlineEditor, row: OutlineRow) => NodeId | void | Promise<NodeId | void> }
+  /** Needs no row. */
+  | { runAlone: (editor: OutlineEditor) => Promise<void> }
+);
 
 const LABELLED_TYPES = new Set(["table", "procedure", "figure", "example"]);
 
@@ -16,6 +23,7 @@ const isSection = (row: OutlineRow) => row.isSection;
 export const INSERT_SECTION: OutlineCommand = {
   label: "New section",
   shortcut: "Ctrl+Enter",
+  guessTitle: () => NEW_SECTION_LABEL,
   isEnabled: isSection,
   run: (editor, row) => editor.insertSection(row, false),
 };
@@ -24,7 +32,8 @@ export const RENAME: OutlineCommand = {
   label: "Rename",
   shortcut: "F2",
   isEnabled: (row) => row.isSection || LABELLED_TYPES.has(row.type),
-  run: ({ model }, row) => (model.renamedId.value = row.id),
+  guessTitle: (row) => row?.title ?? "",
+  run: (_editor, row) => row.id,
 };
 
 /** The one source of the outline's menu, its key bindings and its part of the help. */
@@ -33,6 +42,7 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
   {
     label: "New subsection",
     shortcut: "Ctrl+Shift+Enter",
+    guessTitle: () => NEW_SECTION_LABEL,
     isEnabled: isSection,
     run: (editor, row) => editor.insertSection(row, true),
   },
@@ -40,12 +50,14 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
   {
     label: "Split the parent here",
     shortcut: "Alt+Enter",
+    guessTitle: () => NEW_SECTION_LABEL,
     isEnabled: (row) => isMovable(row) && row.depth > 1,
     run: (editor, row) => editor.splitParent(row),
   },
   {
     label: "Move up",
     shortcut: "Alt+Shift+Up",
+    isRepeatable: true,
     startsGroup: true,
     isEnabled: (row) => isMovable(row) && row.siblingIndex > 0,
     run: (editor, row) => editor.swapWithSibling(row, -1),
@@ -53,6 +65,7 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
   {
     label: "Move down",
     shortcut: "Alt+Shift+Down",
+    isRepeatable: true,
     isEnabled: (row) => isMovable(row) && row.siblingIndex < row.siblingCount - 1,
     run: (editor, row) => editor.swapWithSibling(row, 1),
   },
@@ -81,8 +94,19 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     run: ({ model }, row) => model.workspace.copyLink(row.id),
   },
   { label: "Show history", run: ({ model }, row) => model.workspace.showHistory(row.id) },
-  { label: "Undo", shortcut: "Ctrl+Z", startsGroup: true, run: (editor) => editor.undoEdit() },
-  { label: "Redo", shortcut: "Ctrl+Y", run: (editor) => editor.redoEdit() },
+  {
+    label: "Undo",
+    shortcut: "Ctrl+Z",
+    startsGroup: true,
+    isRepeatable: true,
+    runAlone: (editor) => editor.undoEdit(),
+  },
+  {
+    label: "Redo",
+    shortcut: "Ctrl+Y",
+    isRepeatable: true,
+    runAlone: (editor) => editor.redoEdit(),
+  },
   {
     label: "Delete",
     shortcut: "Delete",
@@ -92,10 +116,19 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
   },
 ];
 
-/** Runs `command` on the row that is selected once the earlier commands have ended. */
-export function submitCommand(editor: OutlineEditor, command: OutlineCommand): void {
-  editor.model.runCommand(async () => {
-    const row = await editor.model.loadSelectedRow();
-    if (command.isEnabled?.(row) ?? true) await command.run(editor, row);
+/** Runs `command` on `node`, or else on the row that is selected once earlier commands have ended. */
+export function submitCommand(editor: OutlineEditor, command: OutlineCommand, node?: NodeId): void {
+  const { model, titleField } = editor;
+  const selected = model.findRow(node ?? model.selectedId.value);
+  const naming = command.guessTitle && titleField.open(command.guessTitle(selected));
+  model.runCommand(async () => {
+    let namedNode: NodeId | void = undefined;
+    try {
+      if ("runAlone" in command) return await command.runAlone(editor);
+      const row = await model.requireRow(node);
+      if (row && (command.isEnabled?.(row) ?? true)) namedNode = await command.run(editor, row);
+    } finally {
+      naming?.setNode(namedNode ?? null);
+    }
   });
 }

@@ -4,10 +4,11 @@ import { LOST_UNDO_MESSAGE } from "../../page-contract";
 import { retryUntilAnswered } from "../../scheduling";
 import { formatTitle } from "../wording";
 import type { OutlineModel } from "./model";
+import { TitleField } from "./title-field";
 
 export type DropPosition = "before" | "after" | "inside";
 
-const NEW_SECTION_LABEL = "New section";
+export const NEW_SECTION_LABEL = "New section";
 
 /** Only the page's table commands keep the rows and columns of a table aligned. */
 const TABLE_PART_TYPES = new Set(["tgroup", "colspec", "thead", "tbody", "tfoot", "row", "entry"]);
@@ -29,37 +30,36 @@ export function isMovable(row: OutlineRow): boolean {
 
 /** Turns the outline's commands into edits. Each reads the siblings anew, just before it acts. */
 export class OutlineEditor {
+  readonly titleField: TitleField;
   private readonly undoStack: string[] = [];
   private readonly redoStack: string[] = [];
 
-  constructor(readonly model: OutlineModel) {}
+  constructor(readonly model: OutlineModel) {
+    this.titleField = new TitleField(model, (node, label) => this.renameNode(node, label));
+  }
 
-  async insertSection(row: OutlineRow, isSubsection: boolean): Promise<void> {
+  async insertSection(row: OutlineRow, isSubsection: boolean): Promise<NodeId> {
     const isInside = isSubsection || row.parent === null;
     const type = isInside ? (SUBSECTION_TYPES.get(row.type) ?? "section") : row.type;
     const node = { type, label: NEW_SECTION_LABEL, children: [{ type: "para" }] };
-    const position = isInside ? { parent: row.id } : { parent: row.parent!, after: row.id };
-    await this.beginNaming(await this.saveEdit({ op: "insert", ...position, node }));
+    const position = isInside
+      ? { parent: row.id }
+      : { parent: (await this.readParent(row)).id, after: row.id };
+    return this.createSection({ op: "insert", ...position, node });
   }
 
-  async renameNode(node: NodeId, label: string): Promise<void> {
-    await this.saveEdit({ op: "relabel", node, label });
-    await this.model.reloadViewport();
-  }
-
-  /** Starts a new section at `row`, which takes along its later siblings. */
-  async splitParent(row: OutlineRow): Promise<void> {
-    const label = NEW_SECTION_LABEL;
-    await this.beginNaming(
-      await this.saveEdit({ op: "split", node: row.parent!, at: row.id, label }),
-    );
+  /** Starts a new section at `row`, which takes along its later siblings. Returns that section. */
+  async splitParent(row: OutlineRow): Promise<NodeId> {
+    const { id } = await this.readParent(row);
+    return this.createSection({ op: "split", node: id, at: row.id, label: NEW_SECTION_LABEL });
   }
 
   async deleteNode(row: OutlineRow): Promise<void> {
     const { feedback } = this.model.workspace;
+    await this.readParent(row);
     await this.saveEdit({ op: "delete", node: row.id });
     await this.model.reloadViewport();
-    await this.model.loadSelectedRow();
+    await this.model.moveSelection(0);
     const restore = async () => {
       await this.saveEdit({ op: "restore", node: row.id });
       await this.model.selectNode(row.id);
@@ -137,29 +137,49 @@ export class OutlineEditor {
         message: `“${formatTitle(row)}” was deleted. Moving it brings back all of its deleted content.`,
         confirmLabel: "Restore and move",
       }));
-    if (!isConfirmed) return;
+    if (!isConfirmed || !(await this.model.workspace.confirmDestination(parent))) return;
     await this.saveEdit({ op: "move", node: row.id, parent, after });
     await this.model.selectNode(row.id);
   }
 
-  private async beginNaming([node]: NodeId[]): Promise<void> {
+  private async createSection(operation: Operation): Promise<NodeId> {
+    const [node] = await this.saveEdit(operation);
     await this.model.selectNode(node!);
-    this.model.renamedId.value = node!;
+    return node!;
+  }
+
+  /** Queues the title at once: the commands before it may be waiting for the peer. */
+  private renameNode(node: Promise<NodeId | null>, label: string): void {
+    const { model } = this;
+    const saved = node.then((id) => (id ? model.workspace.page!.renameNode(id, label) : undefined));
+    model.runCommand(async () => {
+      const edit = await saved;
+      if (edit) this.recordEdit(edit);
+      await model.reloadViewport();
+    });
   }
 
   private readNode(node: NodeId): Promise<ManualNode> {
     return retryUntilAnswered(() => this.model.workspace.api.getNode(node));
   }
 
+  /** Throws if `row` has left the parent that the user saw, so that it has other neighbours. */
   private async readParent(row: OutlineRow): Promise<ManualNode> {
-    return this.readNode((await this.readNode(row.id)).parent!);
+    const parent = await this.readNode(row.parent!);
+    if (parent.state !== "deleted" && parent.children.includes(row.id)) return parent;
+    const message = `Nothing was changed: someone has moved or deleted “${formatTitle(row)}”.`;
+    throw new ApiError(409, "moved", message);
   }
 
   /** Returns the created nodes. */
   private async saveEdit(operation: Operation): Promise<NodeId[]> {
     const { edit, created } = await this.model.workspace.submitEdit(operation);
+    this.recordEdit(edit);
+    return created;
+  }
+
+  private recordEdit(edit: string): void {
     this.undoStack.push(edit);
     this.redoStack.length = 0;
-    return created;
   }
 }

@@ -1,3 +1,5 @@
+import type { OutlineRow } from "../../api/types";
+import { formatShortcut } from "../widgets/shortcut";
 import { OUTLINE_COMMANDS, submitCommand } from "./commands";
 import type { OutlineEditor } from "./editor";
 import { ROW_HEIGHT, type OutlineModel } from "./model";
@@ -14,30 +16,36 @@ const NAVIGATION_KEYS = new Map<string, (model: OutlineModel) => Promise<unknown
   ["End", (model) => model.selectIndex(Infinity)],
   [
     "Right",
-    async (model) => {
-      const row = await model.loadSelectedRow();
+    bindToRow(async (model, row) => {
       if (row.childCount === 0) return;
       await (model.isExpanded(row) ? model.moveSelection(1) : model.setExpanded(row.id, true));
-    },
+    }),
   ],
   [
     "Left",
-    async (model) => {
-      const row = await model.loadSelectedRow();
+    bindToRow(async (model, row) => {
       if (row.parent === null) return;
       const isOpen = model.isExpanded(row) && row.childCount > 0;
       await (isOpen ? model.setExpanded(row.id, false) : model.selectNode(row.parent));
-    },
+    }),
   ],
-  [" ", async (model) => model.openNode((await model.loadSelectedRow()).id, false)],
-  ["Enter", async (model) => model.openNode((await model.loadSelectedRow()).id, true)],
+  [" ", bindToRow((model, row) => model.openNode(row.id, false))],
+  ["Enter", bindToRow((model, row) => model.openNode(row.id, true))],
 ]);
 
-/** Returns whether the outline has a binding for `shortcut`. */
-export function handleShortcut(editor: OutlineEditor, shortcut: string): boolean {
+function bindToRow(action: (model: OutlineModel, row: OutlineRow) => unknown) {
+  return async (model: OutlineModel) => {
+    const row = await model.requireRow();
+    if (row) await action(model, row);
+  };
+}
+
+/** Returns whether the outline has a binding for the key. */
+export function handleShortcut(editor: OutlineEditor, event: KeyboardEvent): boolean {
+  const shortcut = formatShortcut(event);
   const navigate = NAVIGATION_KEYS.get(shortcut);
   const command = OUTLINE_COMMANDS.find((candidate) => candidate.shortcut === shortcut);
   if (navigate) editor.model.runCommand(() => navigate(editor.model));
-  else if (command) submitCommand(editor, command);
+  else if (command && (command.isRepeatable || !event.repeat)) submitCommand(editor, command);
   return navigate !== undefined || command !== undefined;
 }

@@ -2,6 +2,7 @@ import { computed, signal } from "@preact/signals";
 import type { NodeId, NodeLocation, OutlineRow, OutlineWindow } from "../../api/types";
 import { isStructural } from "../navigation";
 import { RefreshLoop, retryUntilAnswered, TaskQueue } from "../../scheduling";
+import { formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
 
 export const ROW_HEIGHT = 28;
@@ -26,7 +27,6 @@ export class OutlineModel {
   readonly window = signal<OutlineWindow>({ start: 0, totalCount: 0, rows: [] });
   readonly expanded = signal<ReadonlySet<NodeId>>(new Set());
   readonly selectedId = signal<NodeId | null>(null);
-  readonly renamedId = signal<NodeId | null>(null);
   readonly viewport = signal({ top: 0, height: 0 });
   /** A scroll position for the view to apply. */
   readonly scrollRequest = signal({ top: 0 });
@@ -71,6 +71,7 @@ export class OutlineModel {
   /** Selects at once, and again after the pending commands, which may select another row. */
   selectByPointer(node: NodeId): void {
     this.selectedId.value = node;
+    this.selectedIndex = this.findRowIndex(node) ?? this.selectedIndex;
     this.runCommand(() => Promise.resolve((this.selectedId.value = node)));
   }
 
@@ -83,6 +84,10 @@ export class OutlineModel {
     return this.window.value.rows.find(({ id }) => id === node);
   }
 
+  findRowIndex(node: NodeId | null): number | null {
+    return findIndex(this.window.value, node);
+  }
+
   isExpanded(row: OutlineRow): boolean {
     return row.depth === 0 || this.expanded.value.has(row.id);
   }
@@ -92,17 +97,30 @@ export class OutlineModel {
     this.refreshIfUncovered();
   }
 
-  /** Returns the selected row. If it has left the tree, selects the one now at its index. */
-  async loadSelectedRow(): Promise<OutlineRow> {
-    const node = this.selectedId.value;
-    if (node !== null && !this.findRow(node)) await this.loadWindow({ anchor: node });
-    const index = findIndex(this.window.value, node);
-    return this.selectIndex(index ?? this.selectedIndex);
+  /**
+   * Returns the row of `node`, or of the root for null. If the outline does not show `node`, tells
+   * the user why and returns undefined: a command never acts on another row, or on an unseen one.
+   */
+  async requireRow(node = this.selectedId.value): Promise<OutlineRow | undefined> {
+    if (node === null) return this.selectIndex(0);
+    if (!this.findRow(node)) await this.loadWindow({ anchor: node });
+    const index = this.findRowIndex(node);
+    if (index !== null) return this.selectIndex(index);
+    const location = await this.selectNode(node);
+    const name = location ? `“${formatTitle(location)}”` : "The selected row";
+    const reason = this.findRow(node)
+      ? "was hidden in a collapsed section. It is shown now."
+      : "has been deleted.";
+    const message = `Nothing was changed: ${name} ${reason}`;
+    this.workspace.feedback.showNotice({ message, tone: "warning", key: "outline-refusal" });
+    this.refreshIfUncovered();
   }
 
+  /** From a row that has left the outline, moves as from the index that it had. */
   async moveSelection(rowCount: number): Promise<void> {
-    await this.loadSelectedRow();
-    await this.selectIndex(this.selectedIndex + rowCount);
+    const node = this.selectedId.value;
+    if (node !== null && !this.findRow(node)) await this.loadWindow({ anchor: node });
+    await this.selectIndex((this.findRowIndex(node) ?? this.selectedIndex) + rowCount);
   }
 
   async selectIndex(index: number): Promise<OutlineRow> {
@@ -122,9 +140,10 @@ export class OutlineModel {
   }
 
   /** Expands the ancestors of `node` and selects it. A node that is not visible is ignored. */
-  async selectNode(node: NodeId): Promise<void> {
+  async selectNode(node: NodeId): Promise<NodeLocation | null> {
     const [location] = await retryUntilAnswered(() => this.workspace.api.getLocations([node]));
     if (location) await this.revealNode(location);
+    return location ?? null;
   }
 
   async setExpanded(node: NodeId, isExpanded: boolean): Promise<void> {

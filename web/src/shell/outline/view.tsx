@@ -9,6 +9,7 @@ import { OutlineEditor } from "./editor";
 import { handleShortcut } from "./keyboard";
 import { OutlineModel, ROW_HEIGHT } from "./model";
 import { Row } from "./row";
+import { TitleInput } from "./title-field";
 import { findEventRow, useDrag } from "./use-drag";
 
 const OVERSCAN_ROW_COUNT = 10;
@@ -28,7 +29,7 @@ export function Outline({ workspace }: { workspace: Workspace }) {
   const editor = useMemo(() => new OutlineEditor(new OutlineModel(workspace)), [workspace]);
   const { model } = editor;
   const tree = useRef<HTMLDivElement>(null);
-  const [menuPosition, setMenuPosition] = useState<{ x: number; y: number } | null>(null);
+  const [menu, setMenu] = useState<{ x: number; y: number; node?: NodeId } | null>(null);
   const { handlers, destination } = useDrag(editor);
   const measureViewport = () =>
     model.setViewport(tree.current!.scrollTop, tree.current!.clientHeight);
@@ -45,14 +46,14 @@ export function Outline({ workspace }: { workspace: Workspace }) {
 
   function openMenuBelow(element: Element | null) {
     const bounds = (element ?? tree.current!).getBoundingClientRect();
-    setMenuPosition({ x: bounds.left, y: bounds.bottom + 2 });
+    setMenu({ x: bounds.left, y: bounds.bottom + 2 });
   }
 
   function handleKey(event: KeyboardEvent) {
     const shortcut = formatShortcut(event);
     if (shortcut === "Shift+F10" || shortcut === "ContextMenu") {
       openMenuBelow(tree.current!.querySelector("[aria-selected=true]"));
-    } else if (!handleShortcut(editor, shortcut)) {
+    } else if (!handleShortcut(editor, event)) {
       return;
     }
     event.preventDefault();
@@ -60,11 +61,11 @@ export function Outline({ workspace }: { workspace: Workspace }) {
 
   function handleContextMenu(event: MouseEvent) {
     const row = findEventRow(model, event);
-    if (row && model.renamedId.value === row.id) return;
+    if (event.target instanceof HTMLInputElement) return;
     event.preventDefault();
     if (!row) return;
     model.selectByPointer(row.id);
-    setMenuPosition({ x: event.clientX, y: event.clientY });
+    setMenu({ x: event.clientX, y: event.clientY, node: row.id });
   }
 
   const { start, totalCount, rows } = model.window.value;
@@ -118,20 +119,21 @@ export function Outline({ workspace }: { workspace: Workspace }) {
                 dropPosition={destination?.node === row.id ? destination.position : undefined}
               />
             ))}
+          <TitleInput field={editor.titleField} />
         </div>
       </div>
-      {menuPosition && (
+      {menu && (
         <Menu
           label="Outline commands"
-          position={menuPosition}
+          position={menu}
           onClose={() => {
-            setMenuPosition(null);
-            tree.current!.focus();
+            setMenu(null);
+            if (!editor.titleField.isOpen) tree.current!.focus();
           }}
           items={OUTLINE_COMMANDS.map((command) => ({
             ...command,
             isDisabled: selectedRow !== undefined && command.isEnabled?.(selectedRow) === false,
-            run: () => submitCommand(editor, command),
+            run: () => submitCommand(editor, command, menu.node),
           }))}
         />
       )}

@@ -20,7 +20,9 @@ function MemoryCard({ workspace, item }: { workspace: Workspace; item: MemoryIte
 
   async function restoreElsewhere() {
     const target = await workspace.feedback.pickNode(`Restore “${title}” into`, true);
-    if (target) await restoreNode({ op: "move", node, parent: target.id });
+    if (target && (await workspace.confirmDestination(target.id))) {
+      await restoreNode({ op: "move", node, parent: target.id });
+    }
   }
 
   return (

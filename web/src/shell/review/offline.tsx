@@ -19,7 +19,7 @@ export function OfflineSummary({ workspace }: { workspace: Workspace }) {
   const result = useQuery(
     workspace,
     () => workspace.api.requestJson<OfflineChanges>("GET", "/offline-changes", { query }),
-    [workspace.offlineEndMillis.value],
+    [workspace.monitor.offlineEndMillis.value],
     false,
   );
   if (!result.value) return <QueryStatus result={result} />;

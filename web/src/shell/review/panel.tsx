@@ -42,7 +42,8 @@ export const PANELS = [
 ] as const;
 
 export function PanelButtons({ workspace }: { workspace: Workspace }) {
-  const { panel, offlineEndMillis, feedback } = workspace;
+  const { panel, feedback } = workspace;
+  const { offlineEndMillis } = workspace.monitor;
   useSignalEffect(() => {
     const period = String(offlineEndMillis.value ?? "");
     if (period === "" || period === preferences.seenOfflinePeriod.value) return;
