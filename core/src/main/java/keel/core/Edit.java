@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
  * One atomic edit in its encoded form, which is the same in the log, in the archive and on the
  * wire. The edits of a site take consecutive counter ranges that start at 1.
  *
- * <p>Layout: site (8 bytes), then varints {@code firstCounter}, {@code lastCounter - firstCounter},
- * {@code timestamp} and {@code timestamp / 1000 - wallClockMillis} (signed), the device id (a
- * varint; in the first edit of a site only), the author (a string), and the body.
+ * <p>Layout: site (8 bytes); if its top bit is set, the {@link #getRequestHash request hash} (8
+ * bytes); then varints {@code firstCounter}, {@code lastCounter - firstCounter}, {@code timestamp}
+ * and {@code timestamp / 1000 - wallClockMillis} (signed), the device id (a varint; in the first
+ * edit of a site only), the author (a string), and the body.
  *
  * @param bytes the encoding; never modified
  * @param timestamp the hybrid logical time in microseconds, above that of every causal predecessor
@@ -28,6 +29,14 @@ public record Edit(
   public static final int MAX_COUNTER = (1 << 30) - 1;
 
   /**
+   * The version of the encoding and of the merge rules. Peers exchange edits only if theirs are
+   * equal. Every edit of version 1 is also one of version 2, with the same bytes.
+   */
+  public static final int FORMAT_VERSION = 2;
+
+  private static final long HAS_REQUEST_HASH = Long.MIN_VALUE;
+
+  /**
    * Decodes the header and keeps {@code bytes} without a copy.
    *
    * @throws MalformedDataException if the header is invalid
@@ -35,6 +44,10 @@ public record Edit(
   public static Edit parse(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     long site = reader.readLong();
+    if ((site & HAS_REQUEST_HASH) != 0) {
+      site &= ~HAS_REQUEST_HASH;
+      reader.advance(Long.BYTES);
+    }
     int firstCounter = reader.readInt(MAX_COUNTER);
     int lastCounter = firstCounter + reader.readInt(MAX_COUNTER - firstCounter);
     long timestamp = reader.readVarint();
@@ -69,6 +82,22 @@ public record Edit(
   /** Returns the name that the client gave, or the empty string. */
   public String getAuthor() {
     return new ByteReader(bytes, authorOffset, bytes.length).readString();
+  }
+
+  /** Returns the hash of the device and the idempotency key that made this edit, or 0. */
+  public long getRequestHash() {
+    return (LittleEndian.getLong(bytes, 0) & HAS_REQUEST_HASH) == 0
+        ? 0
+        : LittleEndian.getLong(bytes, Long.BYTES);
+  }
+
+  /** Returns this edit, which must have no request hash, with {@code requestHash}. */
+  public Edit withRequestHash(long requestHash) {
+    byte[] extended = new byte[bytes.length + Long.BYTES];
+    System.arraycopy(bytes, 0, extended, Long.BYTES, bytes.length);
+    LittleEndian.setLong(extended, 0, site | HAS_REQUEST_HASH);
+    LittleEndian.setLong(extended, Long.BYTES, requestHash);
+    return parse(extended);
   }
 
   @Override

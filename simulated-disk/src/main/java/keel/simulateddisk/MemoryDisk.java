@@ -274,13 +274,14 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) throws IOException {
+    public void readFully(long position, ByteBuffer target) throws IOException {
+      int length = target.remaining();
       synchronized (MemoryDisk.this) {
         checkUsable(false);
         if (position + length > inode.size) {
           throw new EOFException("file ends before offset " + (position + length));
         }
-        return Arrays.copyOfRange(inode.bytes, (int) position, (int) position + length);
+        target.put(inode.bytes, (int) position, length);
       }
     }
 

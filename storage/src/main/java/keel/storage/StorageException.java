@@ -22,6 +22,8 @@ public final class StorageException extends RuntimeException {
     CORRUPT,
     /** A newer version of Keel wrote the data. */
     TOO_NEW,
+    /** An older version of Keel wrote the data, and it has not been migrated. */
+    TOO_OLD,
     /** This peer has not fetched the old edits or the memory area that the call needs. */
     HISTORY_UNAVAILABLE,
     /** The replica, checkpoint source or checkpoint receiver is closed. */

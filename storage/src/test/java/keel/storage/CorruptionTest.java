@@ -13,7 +13,6 @@ import static keel.storage.Fixtures.submitInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import keel.core.Operation;
 import keel.simulateddisk.MemoryDisk;
@@ -171,11 +170,10 @@ class CorruptionTest {
   @Test
   void distinguishesNewerVersionFromCorruption() throws IOException {
     MemoryDisk newer = disk.copyAfterKill();
-    ByteBuffer header = ByteBuffer.wrap(FileFormat.CHECKPOINT.encodeHeader()).putInt(4, 2);
-    header.putInt(8, FileFormat.computeChecksum(header.array(), 8));
+
     try (DiskFile file = newer.openFile("checkpoint", true)) {
-      file.write(0, header.array(), FileFormat.HEADER_BYTES);
+      file.write(0, FileFormat.CHECKPOINT.encodeHeader(3), FileFormat.HEADER_BYTES);
     }
-    assertFails(Code.TOO_NEW, "version 2", () -> open(runtime, newer));
+    assertFails(Code.TOO_NEW, "version 3", () -> open(runtime, newer));
   }
 }

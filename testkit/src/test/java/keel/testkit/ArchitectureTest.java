@@ -98,6 +98,7 @@ class ArchitectureTest {
         "transfer",
         "recovery",
         "repair",
+        "migration",
         "replica",
         "directory");
   }

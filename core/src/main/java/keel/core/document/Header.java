@@ -17,7 +17,6 @@ import keel.core.tree.TreeSummary;
  * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes.
  */
 final class Header {
-  private static final int FORMAT_VERSION = 1;
 
   final SiteTable sites;
   final SymbolTable symbols;
@@ -48,7 +47,7 @@ final class Header {
 
   byte[] encode() {
     ByteWriter output = new ByteWriter(256);
-    output.writeVarint(FORMAT_VERSION);
+    output.writeVarint(Edit.FORMAT_VERSION);
     output.writeVarint(sites.size() - 1);
     for (int index = 1; index < sites.size(); index++) {
       output.writeLong(sites.getSite(index));
@@ -78,12 +77,12 @@ final class Header {
     }
     ByteReader input = new ByteReader(bytes);
     long formatVersion = input.readVarint();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != Edit.FORMAT_VERSION) {
       throw new MalformedDataException(
           "the checkpoint's records have format version "
               + formatVersion
               + ", but this release reads version "
-              + FORMAT_VERSION);
+              + Edit.FORMAT_VERSION);
     }
     long startTimestamp = header.sites.getStartTimestamp(SiteTable.INITIAL_SITE);
     int siteCount = input.readCount();

@@ -9,12 +9,14 @@ public interface DiskFile extends Closeable {
   long getSize() throws IOException;
 
   /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
-  byte[] read(long position, int length) throws IOException;
+  default byte[] read(long position, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    readFully(position, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
 
   /** Fills the remainder of {@code target}, or throws {@link java.io.EOFException}. */
-  default void readFully(long position, ByteBuffer target) throws IOException {
-    target.put(read(position, target.remaining()));
-  }
+  void readFully(long position, ByteBuffer target) throws IOException;
 
   /** Writes the first {@code length} bytes; after a failure, any prefix may have been written. */
   void write(long position, byte[] bytes, int length) throws IOException;

@@ -204,22 +204,14 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) throws IOException {
-      byte[] bytes = new byte[length];
-      for (int done = 0; done < length; done += MAX_TRANSFER_BYTES) {
-        readFully(
-            position + done,
-            ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER_BYTES)));
-      }
-      return bytes;
-    }
-
-    @Override
     public void readFully(long position, ByteBuffer target) throws IOException {
       for (long end = position + target.remaining(); target.hasRemaining(); ) {
-        if (channel.read(target, end - target.remaining()) < 0) {
+        ByteBuffer part =
+            target.slice(target.position(), Math.min(target.remaining(), MAX_TRANSFER_BYTES));
+        if (channel.read(part, end - target.remaining()) < 0) {
           throw new EOFException("file ends before offset " + end);
         }
+        target.position(target.position() + part.position());
       }
     }
 

@@ -41,6 +41,8 @@ import keel.storage.file.FileNames;
 import keel.storage.file.MonitoredDisk;
 import keel.storage.file.Quarantine;
 import keel.storage.file.RepairRequest;
+import keel.storage.migration.MigratedView;
+import keel.storage.migration.Migration;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.LogTail;
 import keel.storage.recovery.Recovery;
@@ -63,18 +65,22 @@ public final class DataDirectory {
 
   private final Disk disk;
 
+  /** The same directory for a reader, which must not migrate it. */
+  private final Disk view;
+
   public DataDirectory(Path path) {
     this(new LocalDisk(path));
   }
 
   public DataDirectory(Disk disk) {
     this.disk = disk;
+    view = new MigratedView(disk);
   }
 
   /** Returns the manifest, or null if the directory holds no manual. Needs no lock. */
   public @Nullable Manifest readManifest() {
     try {
-      return ManifestFile.read(disk);
+      return ManifestFile.read(view);
     } catch (IOException e) {
       throw Failures.translate(e);
     }
@@ -177,6 +183,7 @@ public final class DataDirectory {
     Manifest manifest = requireManifest();
     Closeable lock = acquireLock(false);
     try {
+      Migration.migrateFiles(disk);
       MonitoredDisk monitored = new MonitoredDisk(disk);
       new LogRestorer(monitored, manifest.deviceId())
           .restoreLogs(() -> Checkpoint.read(monitored, _ -> List.of()).firstLog());
@@ -212,6 +219,7 @@ public final class DataDirectory {
     }
     Closeable lock = acquireLock(false);
     try {
+      Failures.run(() -> Migration.migrateFiles(disk));
       Failures.run(new Repair(disk)::repairFiles);
     } finally {
       DiskFiles.closeQuietly(lock);
@@ -230,7 +238,7 @@ public final class DataDirectory {
       return new OpenedManual(manifest, open(environment));
     }
     try {
-      Manifest pending = Repair.findManifestToRejoin(disk);
+      Manifest pending = Repair.findManifestToRejoin(view);
       return pending == null ? null : new OpenedManual(pending, null);
     } catch (IOException e) {
       throw Failures.translate(e);
@@ -249,6 +257,7 @@ public final class DataDirectory {
     boolean hasSalvagedEdits;
     try {
       ManifestFile.begin(disk, manifest);
+      Migration.migrateFiles(disk);
       hasSalvagedEdits = !SalvageFile.listNames(disk).isEmpty();
     } catch (IOException | RuntimeException e) {
       DiskFiles.closeQuietly(lock);
@@ -272,7 +281,7 @@ public final class DataDirectory {
     return callLocked(
         true,
         () -> {
-          Recovery recovery = Recovery.read(disk, manifest, new SplittableRandom());
+          Recovery recovery = Recovery.read(view, manifest, new SplittableRandom());
           return new StoredManual(
               manifest,
               recovery.document(),
@@ -287,7 +296,7 @@ public final class DataDirectory {
   public VerificationReport verify() {
     Manifest manifest = requireManifest();
     // A running peer can delete or extend a file between two reads; real damage repeats.
-    VerificationReport report = new Verifier(disk).verify(manifest);
+    VerificationReport report = new Verifier(view).verify(manifest);
     List<String> previousProblems = List.of();
     for (int attempt = 1;
         attempt < MAX_VERIFY_ATTEMPTS
@@ -295,7 +304,7 @@ public final class DataDirectory {
             && !report.problems().equals(previousProblems);
         attempt++) {
       previousProblems = report.problems();
-      report = new Verifier(disk).verify(manifest);
+      report = new Verifier(view).verify(manifest);
     }
     return report;
   }
@@ -313,7 +322,7 @@ public final class DataDirectory {
         false,
         () -> {
           Backup.checkEmpty(target.disk);
-          return new Backup(disk, manifest, target.disk, deviceId, sideFileNames).copyManual();
+          return new Backup(view, manifest, target.disk, deviceId, sideFileNames).copyManual();
         });
   }
 

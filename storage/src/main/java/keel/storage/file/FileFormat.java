@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The formats that storage writes. Each starts with a header of three big-endian 32-bit fields: the
- * magic number, the version, and the CRC-32C of both. The checksum tells a newer version from a
+ * magic number, the version, and the CRC-32C of both. The checksum tells another version from a
  * flipped bit. An envelope is a header, a payload, and the CRC-32C of everything before it.
  */
 public enum FileFormat {
@@ -24,7 +24,7 @@ public enum FileFormat {
   TRANSFER_CHUNK("KLCH");
 
   public static final int HEADER_BYTES = 12;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private final int magic;
 
@@ -39,11 +39,15 @@ public enum FileFormat {
   }
 
   public byte[] encodeHeader() {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(magic).putInt(VERSION);
+    return encodeHeader(VERSION);
+  }
+
+  public byte[] encodeHeader(int version) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(magic).putInt(version);
     return header.putInt(computeChecksum(header.array(), 8)).array();
   }
 
-  /** Returns whether {@code bytes} starts with an intact header; throws if it is too new. */
+  /** Returns whether {@code bytes} starts with an intact header; throws if its version differs. */
   public boolean hasHeader(String name, byte[] bytes) {
     ByteBuffer header = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES
@@ -57,7 +61,17 @@ public enum FileFormat {
           StorageException.Code.TOO_NEW,
           name + " has format version " + version + ", expected " + VERSION + "; upgrade Keel");
     }
-    return version == VERSION;
+    if (version < VERSION) {
+      throw new StorageException(
+          StorageException.Code.TOO_OLD,
+          name
+              + " has format version "
+              + version
+              + ", expected "
+              + VERSION
+              + "; start the peer that wrote it with this release, which migrates it");
+    }
+    return true;
   }
 
   public void checkHeader(String name, byte[] bytes) {

@@ -36,10 +36,14 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
   /** An intact edit. */
   public record Salvaged(Edit edit) implements Step {}
 
+  public static boolean isSalvageName(String name) {
+    return name.startsWith(PREFIX) && !name.endsWith(FileNames.TEMPORARY_SUFFIX);
+  }
+
   /** Returns the names in ascending order of number. */
   public static List<String> listNames(Disk disk) throws IOException {
     List<String> names = new ArrayList<>(disk.listFiles());
-    names.removeIf(name -> !name.startsWith(PREFIX) || name.endsWith(FileNames.TEMPORARY_SUFFIX));
+    names.removeIf(name -> !isSalvageName(name));
     names.sort(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
     return names;
   }

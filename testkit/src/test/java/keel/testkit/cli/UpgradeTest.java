@@ -1,0 +1,196 @@
+package keel.testkit.cli;
+
+import static keel.testkit.cli.Workspace.KEEL;
+import static keel.testkit.cli.Workspace.createInsert;
+import static keel.testkit.cli.Workspace.queryPeer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import keel.testkit.process.Directories;
+import keel.testkit.process.Json;
+import keel.testkit.process.Launcher;
+import keel.testkit.process.PeerClient;
+import keel.testkit.process.PeerProcess;
+import keel.testkit.process.Polling;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs this build on the data that the first release wrote; see testkit/fixtures/README.md. */
+class UpgradeTest {
+  private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures/format-1");
+
+  @TempDir Path directory;
+  private Workspace workspace;
+
+  @BeforeEach
+  void createWorkspace() {
+    workspace = new Workspace(directory);
+  }
+
+  @AfterEach
+  void killPeers() {
+    workspace.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"workstation", "laptop", "tablet"})
+  void directoryOpensWhole(String name) throws Exception {
+    Path data = copyFixture(name);
+    assertExport(
+        name, KEEL.runCommand("export", "--data", data, "--scope", "all").requireSuccess());
+    assertUnchanged(name);
+
+    PeerClient client = workspace.startPeer(data).createClient();
+
+    assertShowsExpectedValues(name, client);
+    for (JsonNode receipt : readExpected(name, "receipts")) {
+      Object body = Map.of("operations", List.of(createInsert("root", "retried")));
+      assertFields(
+          receipt.get("reply"),
+          client
+              .sendRequest("POST", "/edits", body, "Idempotency-Key", receipt.get("key").asText())
+              .parseJson());
+    }
+    assertThat(queryPeer("verify", data)).contains("is valid");
+  }
+
+  @Test
+  void backupIsRestoredWholeAndOnlyRead() throws Exception {
+    Path restored = directory.resolve("restored");
+
+    KEEL.runCommand("restore", "--data", restored, "--from", copyFixture("backup"))
+        .requireSuccess();
+
+    assertUnchanged("backup");
+    assertShowsExpectedValues("backup", workspace.startPeer(restored).createClient());
+  }
+
+  @Test
+  void unsentEditsOfTheReleaseCanBeUndone() throws Exception {
+    Path data = copyFixture("workstation");
+    PeerClient client = workspace.startPeer(data).createClient();
+    List<JsonNode> receipts = readExpected("workstation", "receipts");
+    int unsentCount = client.getStatus().get("unsentEditCount").asInt();
+
+    for (JsonNode receipt : receipts.reversed().subList(0, unsentCount)) {
+      client.postEdit(Map.of("op", "undo", "edit", receipt.at("/reply/edit")));
+    }
+
+    assertThat(listUnsentPart(Json.parseLines(client.getExport("all"))))
+        .hasSizeGreaterThan(100)
+        .isEqualTo(listUnsentPart(readExpected("backup", "export")));
+  }
+
+  @Test
+  void peersThatMigratedAtDifferentVersionsConvergeWithTheirUnsentEdits() throws Exception {
+    List<String> names = List.of("workstation", "laptop", "tablet");
+    PeerProcess workstation = workspace.startPeer(copyFixture(names.getFirst()));
+    String address = workstation.awaitEndpoint().listen();
+    List<PeerClient> clients = new ArrayList<>(List.of(workstation.createClient()));
+    for (String name : names.subList(1, names.size())) {
+      clients.add(workspace.startPeer(copyFixture(name), "--peer", address).createClient());
+    }
+    String invitation = FIXTURES.resolve("invitation.txt").toString();
+    clients.add(
+        workspace
+            .startPeer(directory.resolve("joiner"), "--join-file", invitation, "--peer", address)
+            .createClient());
+
+    PeerClient.awaitSameVersion(clients);
+
+    PeerClient first = clients.getFirst();
+    for (PeerClient client : clients) {
+      Polling.waitUntil(
+          "the peer has the history", () -> client.getStatus().get("hasHistory").asBoolean());
+      assertThat(client.getExport("all")).isEqualTo(first.getExport("all"));
+      assertThat(client.getJson("/conflicts")).isEqualTo(first.getJson("/conflicts"));
+      assertThat(client.getStatus().get("treeHash")).isEqualTo(first.getStatus().get("treeHash"));
+    }
+    for (String name : names) {
+      for (JsonNode receipt : readExpected(name, "receipts")) {
+        assertThat(first.hasEdit(receipt.at("/reply/edit").asText(), 0)).as("%s", receipt).isTrue();
+      }
+      assertThat(queryPeer("verify", directory.resolve(name))).contains("is valid");
+    }
+  }
+
+  private Path copyFixture(String name) throws IOException {
+    Directories.copyRecursively(FIXTURES.resolve(name), directory.resolve(name));
+    return directory.resolve(name);
+  }
+
+  private void assertUnchanged(String name) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve(name))) {
+      assertThat(files)
+          .allSatisfy(
+              file ->
+                  assertThat(file)
+                      .hasSameBinaryContentAs(FIXTURES.resolve(directory.relativize(file))));
+    }
+  }
+
+  private static void assertShowsExpectedValues(String name, PeerClient client) throws Exception {
+    assertThat(FIXTURES.resolve("expected", name, "version.txt"))
+        .hasContent(client.getStatus().get("version").asText());
+    assertExport(name, client.getExport("all"));
+    assertFields(
+        Json.MAPPER.valueToTree(readExpected(name, "conflicts")),
+        client.getJson("/conflicts").get("items"));
+    List<JsonNode> memory = readExpected(name, "memory");
+    // The release itself counted a deletion within a deletion differently after a restart.
+    memory.forEach(item -> ((ObjectNode) item).remove("nodeCount"));
+    assertFields(Json.MAPPER.valueToTree(memory), client.getJson("/memory").get("items"));
+    for (JsonNode history : readExpected(name, "history")) {
+      assertFields(
+          history.get("items"),
+          client.getJson("/nodes/" + history.get("node").asText() + "/history").get("items"));
+    }
+  }
+
+  private static void assertExport(String name, String export) throws IOException {
+    assertFields(
+        Json.MAPPER.valueToTree(readExpected(name, "export")),
+        Json.MAPPER.valueToTree(Json.parseLines(export)));
+  }
+
+  /** Asserts equality, except that an item of {@code actual} may have fields of a later release. */
+  private static void assertFields(JsonNode expected, JsonNode actual) {
+    if (expected.isArray()) {
+      for (int index = 0; index < Math.min(expected.size(), actual.size()); index++) {
+        assertFields(expected.get(index), actual.get(index));
+      }
+      assertThat(actual).hasSameSizeAs(expected);
+    } else {
+      ObjectNode known = actual.deepCopy();
+      known.properties().removeIf(field -> !expected.has(field.getKey()));
+      assertThat((Object) known).isEqualTo(expected);
+    }
+  }
+
+  /**
+   * Returns the content of the visible nodes in the part of the manual that has the unsent edits.
+   */
+  private static List<String> listUnsentPart(List<JsonNode> export) {
+    return export.stream()
+        .dropWhile(node -> !node.get("label").asText().equals("Unsent"))
+        .takeWhile(node -> !node.get("type").asText().equals("table"))
+        .map(node -> "%s %s %s".formatted(node.get("parent"), node.get("label"), node.get("text")))
+        .toList();
+  }
+
+  private static List<JsonNode> readExpected(String name, String list) throws IOException {
+    return Json.parseLines(Files.readString(FIXTURES.resolve("expected", name, list + ".jsonl")));
+  }
+}
