@@ -1,5 +1,7 @@
 # shellcheck shell=sh
-# Defines find_jdk. Sourced by the scripts in bin/ and .ci/.
+# Defines find_jdk and require_maven. Expects $checkout, or the checkout as working directory.
+# shellcheck source=bin/lib/install-tool.sh
+. "${checkout:-.}/bin/lib/install-tool.sh"
 
 required_java_version=25
 
@@ -33,21 +35,27 @@ select_jdk() {
   [ -n "$later_jdk" ] && export JAVA_HOME="$later_jdk"
 }
 
-# Exports JAVA_HOME, or explains how to install a JDK and fails. KEEL_JAVA_HOME disables the search.
+# Exports JAVA_HOME if this machine has a suitable JDK.
+search_jdk() {
+  [ -n "${JAVA_HOME:-}" ] && select_jdk "$JAVA_HOME" && return
+  path_javac=$(command -v javac) && path_javac=$(readlink -f "$path_javac") || path_javac=
+  select_jdk "${path_javac%/bin/javac}" "$tool_directory/jdk/lib/jvm" \
+    /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    /usr/local/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    "${HOME:-}"/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    "${SDKMAN_DIR:-${HOME:-}/.sdkman}"/candidates/java/* "${HOME:-}"/.jdks/*
+}
+
+# Exports JAVA_HOME, after installing a JDK if necessary, or fails with advice. KEEL_JAVA_HOME
+# disables the search and the installation.
 find_jdk() {
   if [ -n "${KEEL_JAVA_HOME:-}" ]; then
     select_jdk "$KEEL_JAVA_HOME" && return
     searched="KEEL_JAVA_HOME=$KEEL_JAVA_HOME"
   else
-    [ -n "${JAVA_HOME:-}" ] && select_jdk "$JAVA_HOME" && return
-    path_javac=$(command -v javac) && path_javac=$(readlink -f "$path_javac") || path_javac=
-    select_jdk "${path_javac%/bin/javac}" \
-      /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
-      /Library/Java/JavaVirtualMachines/*/Contents/Home \
-      /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
-      /usr/local/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
-      "${HOME:-}"/Library/Java/JavaVirtualMachines/*/Contents/Home \
-      "${SDKMAN_DIR:-${HOME:-}/.sdkman}"/candidates/java/* "${HOME:-}"/.jdks/* && return
+    search_jdk || install_tool jdk "JDK $required_java_version" search_jdk && return
     searched="JAVA_HOME, PATH or the usual installation directories"
   fi
   cat >&2 <<MESSAGE
@@ -61,9 +69,13 @@ MESSAGE
   return 1
 }
 
-# Fails with installation advice unless Maven is on the PATH.
+find_maven() {
+  command -v mvn >/dev/null || { use_installed_tool maven && command -v mvn >/dev/null; }
+}
+
+# Puts Maven on PATH, after installing it if necessary, or fails with advice.
 require_maven() {
-  command -v mvn >/dev/null && return
+  find_maven || install_tool maven "Apache Maven" find_maven && return
   echo 'keel: the build needs Apache Maven 3.8 or later, and PATH has no mvn.' >&2
   echo 'Install it with "sudo apt install maven" or "brew install maven".' >&2
   return 1

@@ -11,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import keel.testkit.process.CommandResult;
 import keel.testkit.process.Launcher;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,32 @@ class LauncherScriptTest {
     Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"17.0.15\"\n");
 
     assertFailure(launcher.runCommand(), 1, "no JDK 25", "apt install", "adoptium.net");
+  }
+
+  @Test
+  void missingToolIsInstalledOnceAndOnlyIfAllowed() throws Exception {
+    writeFile(jdk.resolve("bin/node"), "#!/bin/sh\nexit 1\n");
+    writeFile(
+        jdk.resolve("bin/micromamba"),
+        """
+        #!/bin/sh
+        mkdir -p "$5/bin" && cd "$5/bin" && echo '#!/bin/sh' | tee node >npm && chmod +x node npm
+        """);
+    Launcher script =
+        new Launcher(
+                List.of("sh", "-c", "cd \"$0\" && . bin/lib/find-node.sh && require_node"),
+                launcher.environment())
+            .withEnvironment("KEEL_TOOL_DIRECTORY", directory.resolve("tools").toString());
+
+    CommandResult forbidden = script.withEnvironment("KEEL_INSTALL", "0").runCommand(checkout);
+    CommandResult first = script.withEnvironment("KEEL_INSTALL", "1").runCommand(checkout);
+    CommandResult second = script.runCommand(checkout);
+
+    assertFailure(forbidden, 1, "needs npm and Node.js");
+    first.requireSuccess();
+    assertThat(first.errorOutput()).contains("installing \"nodejs=22\" with micromamba");
+    second.requireSuccess();
+    assertThat(second.errorOutput()).isEmpty();
   }
 
   private int countBuilds() throws IOException {
