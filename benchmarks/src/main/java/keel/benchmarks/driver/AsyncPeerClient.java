@@ -53,6 +53,7 @@ final class AsyncPeerClient {
   private static final int QUERY_CONNECTION_LIMIT = 8;
   private static final int BURST_CONNECTION_LIMIT = 8;
   private static final int CHECK_CONNECTION_LIMIT = 2;
+  private static final int EDITOR_CONNECTION_LIMIT = 2;
   private static final int RETRY_DELAY_MILLIS = 50;
 
   record Response(int statusCode, byte[] body) {
@@ -80,7 +81,8 @@ final class AsyncPeerClient {
     EDIT,
     BURST,
     QUERY,
-    CHECK
+    CHECK,
+    EDITOR
   }
 
   private record Target(Endpoint endpoint, Map<Kind, ChannelPool> pools) {}
@@ -116,6 +118,16 @@ final class AsyncPeerClient {
 
   CompletableFuture<JsonNode> getJson(String path) {
     return new Exchange(Kind.QUERY, path, null).start().thenApply(Response::requireJson);
+  }
+
+  /** Gets {@code path} on an open editor's own connections. */
+  CompletableFuture<Response> getAsEditor(String path) {
+    return new Exchange(Kind.EDITOR, path, null).start();
+  }
+
+  /** Gets the status on a connection that waits behind no long poll. */
+  CompletableFuture<JsonNode> getStatus() {
+    return new Exchange(Kind.CHECK, "/status", null).start().thenApply(Response::requireJson);
   }
 
   /** Posts a request that changes nothing. */
@@ -173,6 +185,8 @@ final class AsyncPeerClient {
             new FixedChannelPool(bootstrap, initializer, BURST_CONNECTION_LIMIT),
             Kind.QUERY,
             new FixedChannelPool(bootstrap, initializer, QUERY_CONNECTION_LIMIT),
+            Kind.EDITOR,
+            new FixedChannelPool(bootstrap, initializer, EDITOR_CONNECTION_LIMIT),
             Kind.CHECK,
             new FixedChannelPool(bootstrap, initializer, CHECK_CONNECTION_LIMIT)));
   }

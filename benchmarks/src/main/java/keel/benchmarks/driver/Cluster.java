@@ -97,7 +97,7 @@ final class Cluster implements AutoCloseable {
   }
 
   JsonNode getStatus(int peer) throws Exception {
-    return Tasks.awaitResult(getClient(peer).getJson("/status"));
+    return Tasks.awaitResult(getClient(peer).getStatus());
   }
 
   /** Waits until the boolean {@code field} of the peer's status is true. */
@@ -125,13 +125,16 @@ final class Cluster implements AutoCloseable {
 
   /** Opens the JSON Lines export; waits while a peer that has just joined lacks the memory area. */
   InputStream openExport(int peer, String scope) throws IOException, InterruptedException {
+    return openStream(peer, "/export?format=jsonl&scope=" + scope);
+  }
+
+  /** Opens the body of {@code GET path}; repeats the request while its status is 503. */
+  InputStream openStream(int peer, String path) throws IOException, InterruptedException {
     PeerClient client = new PeerClient(getClient(peer).getEndpoint());
     long startNanos = System.nanoTime();
     while (true) {
       HttpResponse<InputStream> response =
-          exportClient.send(
-              client.createRequest("/export?format=jsonl&scope=" + scope).build(),
-              BodyHandlers.ofInputStream());
+          exportClient.send(client.createRequest(path).build(), BodyHandlers.ofInputStream());
       if (response.statusCode() == 200) {
         return response.body();
       }
@@ -140,8 +143,8 @@ final class Cluster implements AutoCloseable {
         if (response.statusCode() != 503
             || System.nanoTime() - startNanos > Polling.DEFAULT_TIMEOUT.toNanos()) {
           throw new IOException(
-              "export of peer %d: HTTP status %d: %s"
-                  .formatted(peer, response.statusCode(), message));
+              "%s of peer %d: HTTP status %d: %s"
+                  .formatted(path, peer, response.statusCode(), message));
         }
       }
       Thread.sleep(100);

@@ -1,21 +1,29 @@
 package keel.benchmarks.driver;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.testkit.process.Polling;
 
 /**
- * Finds when each peer shows every edit acknowledged so far. Each peer gets one long poll for the
- * {@linkplain EditLedger frontier} of all peers, so the clock neither polls repeatedly nor saves an
- * edit. It is late by the time that a reply takes to reach the driver.
+ * Finds when each peer shows every edit acknowledged so far and has no postponed merge work. Each
+ * peer gets one long poll for the {@linkplain EditLedger frontier} of all peers, and is then asked
+ * for its tree hash, which needs all merges to be complete. The clock is late by one and a half
+ * round trips to the driver.
  */
 final class HealClock {
   /**
    * When {@code peer} showed all edits, as a {@link System#nanoTime}.
    *
    * @param wasDisconnected whether the peer lost its connections meanwhile, as by a crash
+   * @param receivedBytes the peer's count of bytes from other peers at that moment
    */
-  record Completion(int peer, long nanos, boolean wasDisconnected) {}
+  record Completion(int peer, long nanos, boolean wasDisconnected, long receivedBytes) {}
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration TREE_HASH_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration HISTORY_POLL_INTERVAL = Duration.ofMillis(200);
 
   private HealClock() {}
 
@@ -31,10 +39,44 @@ final class HealClock {
               AsyncPeerClient client = cluster.getClient(peer);
               long disconnectCount = client.getDisconnectCount();
               query.requireEdits(cluster, peer, Polling.DEFAULT_TIMEOUT);
+              JsonNode status =
+                  pollStatus(
+                      cluster, peer, TREE_HASH_POLL_INTERVAL, each -> each.hasNonNull("treeHash"));
               return new Completion(
-                  peer, System.nanoTime(), client.getDisconnectCount() != disconnectCount);
+                  peer,
+                  System.nanoTime(),
+                  client.getDisconnectCount() != disconnectCount,
+                  status.path("receivedBytes").asLong());
             });
     return completions.stream().sorted((a, b) -> Long.signum(a.nanos() - b.nanos())).toList();
+  }
+
+  /** Returns the {@link System#nanoTime} by which each observer has had its whole history. */
+  static long awaitHistory(Cluster cluster, List<Integer> observers) throws Exception {
+    Tasks.mapConcurrently(
+        observers,
+        observers.size(),
+        peer ->
+            pollStatus(
+                cluster,
+                peer,
+                HISTORY_POLL_INTERVAL,
+                each -> each.path("hasHistory").asBoolean(true)));
+    return System.nanoTime();
+  }
+
+  private static JsonNode pollStatus(
+      Cluster cluster, int peer, Duration interval, Predicate<JsonNode> condition)
+      throws Exception {
+    for (long startNanos = System.nanoTime(); ; Thread.sleep(interval)) {
+      JsonNode status = cluster.getStatus(peer);
+      if (condition.test(status)) {
+        return status;
+      } else if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new IllegalStateException(
+            "peer %d has not caught up after %s: %s".formatted(peer, TIMEOUT, status));
+      }
+    }
   }
 
   /** Throws unless {@code peer} shows each of {@code editIds} within {@code timeout}. */

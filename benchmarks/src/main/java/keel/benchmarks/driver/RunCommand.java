@@ -47,6 +47,9 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin ScenarioOptions options = new ScenarioOptions();
 
+  @Option(names = "--network", description = "The laptops' links: ${COMPLETION-CANDIDATES}.")
+  NetworkProfile networkProfile = NetworkProfile.LAN;
+
   @Option(names = "--loss-percent", description = "Packets dropped in each direction.")
   double lossPercent;
 
@@ -105,6 +108,9 @@ final class RunCommand implements Callable<Integer> {
         .put("seed", options.seed)
         .put("driverCores", Runtime.getRuntime().availableProcessors())
         .put("partitions", !endpoints.isEmpty() ? "scheduled" : inNamespace ? "nftables" : "proxy")
+        .put("network", networkProfile.name())
+        .put("mix", options.mix.name())
+        .put("editors", !options.omitsEditors)
         .put("lossPercent", lossPercent)
         .put("roundTripMs", roundTripMillis)
         .put("mbit", megabitsPerSecond)
@@ -158,6 +164,9 @@ final class RunCommand implements Callable<Integer> {
     require(
         lossPercent >= 0 && lossPercent < 100,
         "--loss-percent=" + lossPercent + " is not in [0, 100)");
+    require(
+        networkProfile == NetworkProfile.LAN || inNamespace,
+        "--network=" + networkProfile + " requires a network namespace and nft");
     require(lossPercent == 0 || inNamespace, "--loss-percent requires a network namespace and nft");
     require(
         !remote || (roundTripMillis == 0 && megabitsPerSecond == 0),
@@ -210,12 +219,22 @@ final class RunCommand implements Callable<Integer> {
                 Launcher.ofScript(keelScript), peerJavaOptions, directory, addresses, usesProxy)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
       peers.pinPeers(coreCountPerPeer);
-      Network network = inNamespace ? new KernelNetwork(lossPercent) : proxy;
+      KernelNetwork kernel = inNamespace ? new KernelNetwork(lossPercent) : null;
+      if (kernel != null && networkProfile != NetworkProfile.LAN) {
+        kernel.useLaptopTcp();
+      }
       System.err.println("starting " + peerCount + " peers in " + directory);
       long startNanos = System.nanoTime();
       List<Endpoint> endpoints = peers.startPeers(manual, peerCount);
       System.err.printf("  started in %.0f ms%n", Tasks.measureMillisSince(startNanos));
-      runScenarios(endpoints, network, peers);
+      if (kernel == null) {
+        runScenarios(endpoints, proxy, peers);
+      } else {
+        try (var _ =
+            networkProfile.applyLimits(kernel, peerCount, options.getLaptopCount(peerCount))) {
+          runScenarios(endpoints, kernel, peers);
+        }
+      }
       peers.listCrashedPeers().forEach(peer -> failures.add("peer " + peer + " exited"));
     }
     if (!failures.isEmpty()) {
@@ -226,12 +245,17 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private void runScenarios(List<Endpoint> endpoints, Network network, @Nullable LocalPeers peers) {
-    try (Cluster cluster = new Cluster(endpoints)) {
+    try (Cluster cluster = new Cluster(endpoints);
+        OpenEditors editors = new OpenEditors(cluster)) {
       Testbed testbed = new Testbed(cluster, network, peers, options);
       ScenarioRunner runner = new ScenarioRunner(testbed);
+      if (!options.omitsEditors) {
+        editors.openAll(testbed.generator::pickSectionId);
+      }
       if (scenarios.getFirst() != Scenario.TRACE) {
         runner.warmUp();
       }
+      editors.drainFigures(testbed.getReport());
       for (Scenario scenario : scenarios) {
         System.err.println("running " + scenario);
         Report report = testbed.startReport();
@@ -247,6 +271,7 @@ final class RunCommand implements Callable<Integer> {
         try {
           runner.runScenario(scenario, publishReport);
         } finally {
+          editors.drainFigures(report);
           report.awaitUsage();
           publishReport.run();
         }

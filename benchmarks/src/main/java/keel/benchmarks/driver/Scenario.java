@@ -12,10 +12,12 @@ enum Scenario {
   LAPTOPS,
   CREW,
   SPLIT,
+  SHIFT,
   HEAVY_SHIFT,
   INTERRUPTED,
   RELAY,
   BURST,
+  LARGE_EDIT,
   MOVE_STORM,
   MOVE_STORM_500,
   CRASHES,
@@ -50,6 +52,7 @@ enum Scenario {
         && this != USUAL
         && this != EXPORT
         && this != BURST
+        && this != LARGE_EDIT
         && this != DEATHS
         && this != JOIN
         && this != RESTART

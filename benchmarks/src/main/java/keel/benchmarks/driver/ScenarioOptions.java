@@ -77,6 +77,14 @@ final class ScenarioOptions {
   @Option(names = "--plot", description = "Writes the figures of long-history to this SVG file.")
   @Nullable Path plotFile;
 
+  @Option(names = "--no-editors", description = "Opens no editor on the peers.")
+  boolean omitsEditors;
+
+  /** Returns how many of the last peers are the laptops of a shift. */
+  int getLaptopCount(int peerCount) {
+    return offlinePeerCount != null ? offlinePeerCount : Math.clamp(peerCount * 3L / 10, 1, 45);
+  }
+
   long scaleCount(long editCount) {
     return Math.max(1, Math.round(editCount * scale));
   }

@@ -24,6 +24,7 @@ import keel.testkit.network.ScheduledNetwork;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.Polling;
 import keel.testkit.workload.EditGenerator.Mix;
+import keel.testkit.workload.Operations;
 
 /** Runs scenarios on a {@link Testbed}. Separated peers are the last ones. Single-threaded. */
 final class ScenarioRunner {
@@ -129,11 +130,13 @@ final class ScenarioRunner {
       case LAPTOPS -> runShift(isolateLastPeers(Math.min(30, peerCount / 5)), 20_000, 60_000);
       case CREW -> runShift(separateGroup(Math.min(8, peerCount / 3)), 20_000, 60_000);
       case SPLIT -> runShift(separateGroup(peerCount / 2), 40_000, 40_000);
+      case SHIFT -> runShift(isolateLastPeers(options.getLaptopCount(peerCount)), 20_000, 60_000);
       case HEAVY_SHIFT ->
-          runShift(isolateLastPeers(Math.min(45, peerCount * 3 / 10)), 300_000, 1_000_000);
+          runShift(isolateLastPeers(options.getLaptopCount(peerCount)), 300_000, 1_000_000);
       case INTERRUPTED -> runInterruptedHeal();
       case RELAY -> runRelay();
       case BURST -> runBurst();
+      case LARGE_EDIT -> runLargeEdit();
       case MOVE_STORM -> runMoveStorm(50);
       case MOVE_STORM_500 -> runMoveStorm(500);
       case CRASHES -> runCrashes();
@@ -292,6 +295,21 @@ final class ScenarioRunner {
     report.addSample("burstVisibleEverywhereMs", (completeNanos - startNanos) / 1e6);
     liveLoad.stopAndDrain();
     report.endPhase();
+  }
+
+  /** The last peer saves one edit of about 5 MB, on an otherwise idle cluster. */
+  private void runLargeEdit() throws Exception {
+    String chapter = testbed.generator.generateChapter((int) options.scaleCount(250), 100);
+    long startNanos = System.nanoTime();
+    testbed.saveEdit(peerCount - 1, Operations.formatAppend("root", chapter));
+    testbed.getReport().beginPhase("sending");
+    long completeNanos =
+        HealClock.awaitAcknowledgedEdits(cluster, testbed.ledger, cluster.listPeers())
+            .getLast()
+            .nanos();
+    testbed.getReport().addSample("visibleEverywhereMs", (completeNanos - startNanos) / 1e6);
+    testbed.getReport().addDetail("requestMB", chapter.length() / 1e6);
+    testbed.getReport().endPhase();
   }
 
   /** Moves run before, during and after a partition that differs from one heal to the next. */

@@ -1,11 +1,17 @@
 package keel.benchmarks.driver;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.ToDoubleFunction;
 import keel.benchmarks.driver.HealClock.Completion;
 import keel.benchmarks.driver.LoadDriver.EditStream;
@@ -220,6 +226,12 @@ final class Testbed {
    */
   long measureHeal(String name, Callable<?> fault) throws Exception {
     Thread.sleep(network.getTimeUntilChange().orElse(Duration.ZERO).minus(ISOLATION_CHECK_LEAD));
+    Map<Integer, CompletableFuture<JsonNode>> statuses = new HashMap<>();
+    for (int peer : partition.listSeparatedPeers()) {
+      if (!stoppedPeers.contains(peer)) {
+        statuses.put(peer, cluster.getClient(peer).getStatus());
+      }
+    }
     checkIsolation();
     // Reading the peers' resource use is done before the heal, so that it cannot slow it.
     report.beginMetering("healing");
@@ -232,6 +244,7 @@ final class Testbed {
     List<Completion> completions = HealClock.awaitAcknowledgedEdits(cluster, ledger, observers);
     faultTask.get();
     recordCompletions(name, healNanos, completions);
+    recordReceivedBytes(statuses, completions);
     if (network.getTimeUntilChange().filter(Duration::isNegative).isPresent()) {
       report.countEvent("interruptedHeals", "the next partition began before the heal ended");
     }
@@ -261,6 +274,23 @@ final class Testbed {
     }
   }
 
+  /** Records the mean bytes that a separated peer received between its status and completion. */
+  private void recordReceivedBytes(
+      Map<Integer, CompletableFuture<JsonNode>> statuses, List<Completion> completions)
+      throws Exception {
+    DoubleSummaryStatistics megabytes = new DoubleSummaryStatistics();
+    for (Completion completion : completions) {
+      CompletableFuture<JsonNode> status = statuses.get(completion.peer());
+      if (status != null && !completion.wasDisconnected()) {
+        long startBytes = Tasks.awaitResult(status).path("receivedBytes").asLong();
+        megabytes.accept((completion.receivedBytes() - startBytes) / 1e6);
+      }
+    }
+    if (megabytes.getCount() > 0) {
+      report.addDetail("separatedReceivedMB", megabytes.getAverage());
+    }
+  }
+
   /**
    * Ends {@code liveLoad} after a heal: at once to check the exports, if the options ask for it.
    */
@@ -271,8 +301,21 @@ final class Testbed {
       recordHealTime("healToSameVersionMs", Tasks.measureMillisSince(healNanos));
       verifyCluster();
     } else {
-      report.beginPhase("connected");
+      FutureTask<Long> history =
+          new FutureTask<>(() -> HealClock.awaitHistory(cluster, cluster.listPeers()));
+      Thread.startVirtualThread(history);
+      // The phase "healing" goes on, since a peer may still be writing what it has merged.
       sleepWithinSlot(options.holdSeconds);
+      report.beginPhase("fetchingHistory");
+      Duration timeout = network.getTimeUntilChange().orElse(Duration.ofDays(1));
+      try {
+        long nanos =
+            history.get(timeout.minus(ISOLATION_CHECK_LEAD).toNanos(), TimeUnit.NANOSECONDS);
+        report.addSample("healToHistoryMs", (nanos - healNanos) / 1e6);
+      } catch (TimeoutException e) {
+        history.cancel(true);
+        report.countEvent("incompleteHistories", "the next partition began first");
+      }
       liveLoad.stopAndDrain();
       report.endPhase();
     }

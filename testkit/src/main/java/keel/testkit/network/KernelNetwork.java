@@ -42,13 +42,29 @@ public final class KernelNetwork implements Network {
     setLossPercent(lossPercent);
   }
 
+  /** Limits all traffic from and to {@code peers}, together, to {@code megabitsPerSecond}. */
+  public SharedMedium addSharedMedium(List<Integer> peers, double megabitsPerSecond)
+      throws IOException, InterruptedException {
+    return new SharedMedium(peers, megabitsPerSecond);
+  }
+
+  /** Gives new connections between peers the packet size and congestion control of laptops. */
+  public void useLaptopTcp() throws IOException, InterruptedException {
+    // Without the segment limit, one dropped packet would be 64 KB instead of an Ethernet frame.
+    Nftables.runCommand(
+        List.of("ip", "-batch", "-"),
+        """
+        link set lo gso_max_segs 1
+        route replace local %s dev lo table local mtu 1500 congctl cubic
+        """
+            .formatted(PeerAddresses.SUBNET));
+  }
+
   /** Drops {@code lossPercent} of the packets in each direction from now on. */
   public void setLossPercent(double lossPercent) throws IOException, InterruptedException {
     String script = "flush chain ip keel loss\n";
     if (lossPercent > 0) {
-      // Without this, one dropped packet would be a 64 KB segment instead of an Ethernet frame.
-      Nftables.runCommand(
-          List.of("ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"), "");
+      useLaptopTcp();
       long threshold = Math.round(lossPercent * 1000);
       script += "add rule ip keel loss numgen random mod 100000 < " + threshold + " drop\n";
     }

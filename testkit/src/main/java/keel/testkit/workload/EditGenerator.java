@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +24,8 @@ public final class EditGenerator {
   public enum Mix {
     /** 74% typing, 15% inserts and deletes, 5% moves, 5% relabels, 1% splits and large deletes. */
     USUAL,
+    /** As {@link #USUAL}, but typing is one character an edit, with backspaces. */
+    KEYSTROKES,
     /** Moves of a few hot sections; about one in five belongs to a forced cycle. */
     MOVE_STORM,
     /** Word replacements all over the manual, as from a search and replace. */
@@ -48,6 +51,8 @@ public final class EditGenerator {
   private static final class User {
     @Nullable Node cursorNode;
     int cursorOffset;
+    int pendingBackspaceCount;
+    String pendingKeys = "";
     @Nullable String pendingMerge;
     @Nullable String pendingRestore;
   }
@@ -73,7 +78,7 @@ public final class EditGenerator {
       Chapter chapter = pickChapter();
       edit =
           switch (mix) {
-            case USUAL -> generateUsualEdit(peer, user, chapter);
+            case USUAL, KEYSTROKES -> generateUsualEdit(mix, peer, user, chapter);
             case MOVE_STORM -> moveSection(peer, pickHotSection(chapter), pickHotParent(chapter));
             case REPLACEMENTS -> replaceWord(peer, pickElement(pickElement(chapters).blocks));
             case ONE_PARAGRAPH -> typeText(peer, user, chapters.getFirst().blocks.getLast());
@@ -97,6 +102,11 @@ public final class EditGenerator {
     return Operations.formatContent("chapter", text.generateTitle(), "", sections.toString());
   }
 
+  /** Returns the id of a section, with the skew of the edits. */
+  public synchronized String pickSectionId() {
+    return pickElement(pickChapter().sections).id;
+  }
+
   /** Returns the number of acknowledged inserts, for {@link #setReplicatedInsertCount}. */
   public synchronized long getInsertCount() {
     return insertCount;
@@ -116,7 +126,7 @@ public final class EditGenerator {
 
   // The methods below return null if the sampled nodes do not suit the edit.
 
-  private @Nullable PlannedEdit generateUsualEdit(int peer, User user, Chapter chapter) {
+  private @Nullable PlannedEdit generateUsualEdit(Mix mix, int peer, User user, Chapter chapter) {
     int sample = random.nextInt(1000);
     Node section = pickElement(chapter.sections);
     int blockIndex = random.nextInt(chapter.blocks.size());
@@ -125,7 +135,8 @@ public final class EditGenerator {
       return null;
     } else if (sample < 740) {
       boolean continues = user.cursorNode != null && random.nextInt(5) > 0;
-      return typeText(peer, user, continues && user.cursorNode != null ? user.cursorNode : block);
+      Node target = continues && user.cursorNode != null ? user.cursorNode : block;
+      return mix == Mix.KEYSTROKES ? typeKey(peer, user, target) : typeText(peer, user, target);
     } else if (sample < 890) {
       boolean inserts = chapter.blocks.size() < 4 || random.nextInt(-8, 8) >= chapter.blockSurplus;
       return inserts ? insertBlock(peer, chapter, block) : deleteBlock(peer, chapter, blockIndex);
@@ -142,6 +153,22 @@ public final class EditGenerator {
   }
 
   private PlannedEdit typeText(int peer, User user, Node block) {
+    planWord(user, block);
+    return sendKeys(peer, user, block, user.pendingBackspaceCount, user.pendingKeys.length());
+  }
+
+  /** Types the next key of the user's current word, or else the first of one in {@code block}. */
+  private PlannedEdit typeKey(int peer, User user, Node block) {
+    if (user.pendingBackspaceCount == 0 && user.pendingKeys.isEmpty()) {
+      planWord(user, block);
+    }
+    int deleteCount = Math.min(1, user.pendingBackspaceCount);
+    return sendKeys(
+        peer, user, Objects.requireNonNull(user.cursorNode), deleteCount, 1 - deleteCount);
+  }
+
+  /** Puts the user's cursor in {@code block}, and chooses what to erase and type there. */
+  private void planWord(User user, Node block) {
     Node node = getTextNode(block);
     // The last quarter is a margin for deletes that the model has and this peer's text has not.
     int limit = Math.min(node.length, node.initialLength) * 3 / 4;
@@ -153,7 +180,15 @@ public final class EditGenerator {
     if (random.nextInt(node.initialLength / 4 + 1) < node.length - node.initialLength) {
       deleteCount = Math.min(user.cursorOffset, random.nextInt(4, 24));
     }
-    String insert = deleteCount > 0 && random.nextInt(3) > 0 ? "" : " " + text.generateWord();
+    user.pendingBackspaceCount = deleteCount;
+    user.pendingKeys = deleteCount > 0 && random.nextInt(3) > 0 ? "" : " " + text.generateWord();
+  }
+
+  private PlannedEdit sendKeys(int peer, User user, Node block, int deleteCount, int keyCount) {
+    Node node = getTextNode(block);
+    String insert = user.pendingKeys.substring(0, keyCount);
+    user.pendingKeys = user.pendingKeys.substring(keyCount);
+    user.pendingBackspaceCount -= deleteCount;
     int offset = user.cursorOffset - deleteCount;
     user.cursorOffset = offset + insert.length();
     node.length += insert.length() - deleteCount;

@@ -1,0 +1,37 @@
+package keel.benchmarks.driver;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import keel.testkit.network.KernelNetwork;
+import keel.testkit.network.Partition;
+import keel.testkit.network.SharedMedium;
+
+/** How the last local peers, the laptops, reach each other and the rest. */
+enum NetworkProfile {
+  /** No rate limit. */
+  LAN,
+  /** The laptops share one channel of 10 Mbit/s for each of them. */
+  WIFI,
+  /** One laptop has 1 Mbit/s, and its connections are reset every 8 s. */
+  WEAK_LINK;
+
+  private static final int WIFI_MEGABITS_PER_LAPTOP = 10;
+
+  /** Limits the links of the last {@code laptopCount} of {@code peerCount} peers. */
+  AutoCloseable applyLimits(KernelNetwork network, int peerCount, int laptopCount)
+      throws IOException, InterruptedException {
+    return switch (this) {
+      case LAN -> () -> {};
+      case WIFI ->
+          network.addSharedMedium(
+              Partition.listRange(peerCount - laptopCount, peerCount),
+              WIFI_MEGABITS_PER_LAPTOP * laptopCount);
+      case WEAK_LINK -> {
+        SharedMedium medium = network.addSharedMedium(List.of(peerCount - 1), 1);
+        medium.startResets(Duration.ofSeconds(8));
+        yield medium;
+      }
+    };
+  }
+}
