@@ -146,12 +146,7 @@ public final class Manuals {
     try (JsonGenerator json = Json.createGenerator(output)) {
       json.writeStartObject();
       StatusJson.writeManual(
-          json,
-          manual.manifest(),
-          manual.document(),
-          manual.hasMemoryArea(),
-          manual.hasHistory(),
-          true);
+          json, manual.manifest(), manual.document(), manual.hasMemoryArea(), manual.hasHistory());
       json.writeNumberField("connectedPeerCount", 0);
       json.writeBooleanField("online", false);
       StatusJson.writeSizes(json, manual.sizes());

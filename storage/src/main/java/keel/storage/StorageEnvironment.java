@@ -3,7 +3,6 @@ package keel.storage;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
-import keel.core.document.Document;
 
 /**
  * What a replica needs from its process. All three executors may be one queue, since no task waits
@@ -13,8 +12,6 @@ import keel.core.document.Document;
  * @param sync runs the log's fsync and nothing slower
  * @param worker runs checkpoints, compression and archive reads; two threads are enough
  * @param random used on the owner thread; must differ between processes, as it yields site ids
- * @param minDeferredBatchSize the number of remote edits from which a batch defers its content
- *     edits
  */
 public record StorageEnvironment(
     Executor owner,
@@ -22,17 +19,9 @@ public record StorageEnvironment(
     Executor worker,
     InstantSource clock,
     RandomGenerator random,
-    CheckpointPolicy checkpointPolicy,
-    int minDeferredBatchSize) {
+    CheckpointPolicy checkpointPolicy) {
   public StorageEnvironment(
       Executor owner, Executor sync, Executor worker, InstantSource clock, RandomGenerator random) {
-    this(
-        owner,
-        sync,
-        worker,
-        clock,
-        random,
-        CheckpointPolicy.DEFAULT,
-        Document.MIN_DEFERRED_BATCH_SIZE);
+    this(owner, sync, worker, clock, random, CheckpointPolicy.DEFAULT);
   }
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
@@ -21,7 +22,6 @@ import keel.core.codec.EditEncoder;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.simulateddisk.MemoryDisk;
-import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 /** What a join transfers and a save writes must not follow the length of the history. */

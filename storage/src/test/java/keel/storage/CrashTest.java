@@ -23,11 +23,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.directory.DataDirectory;
-import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 /** Crashes at every storage step of a workload, by kill and by power loss, also in recovery. */

@@ -15,13 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
 import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException.Code;
-import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 class LocalEditTest {

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Version;
@@ -25,7 +26,6 @@ import keel.storage.disk.DiskFile;
 import keel.storage.disk.LocalDisk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
-import keel.storage.segment.FixedVersion;
 import keel.storage.table.TableStore;
 import keel.storage.table.TableWriter;
 

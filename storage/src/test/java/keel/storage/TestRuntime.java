@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import keel.core.document.Document;
 
 /** Three task queues and a manual clock, run by the test's thread in a seeded order. */
 public final class TestRuntime {
@@ -34,8 +33,7 @@ public final class TestRuntime {
         workerTasks::add,
         () -> Instant.ofEpochMilli(nowMillis),
         random.split(),
-        policy,
-        Document.MIN_DEFERRED_BATCH_SIZE);
+        policy);
   }
 
   /** Runs one task; returns false if there is none. */

@@ -23,7 +23,6 @@ import keel.core.state.SiteTable;
  * prepare TRACE DIR    encodes a trace into DIR
  * heavy AGE DIR        generates a heavy shift into DIR, on a manual with AGE earlier edits
  * indexed DIR [BATCH]  merges with the integrator that peers run, BATCH edits a call
- * control DIR          alternates that merge with {@link MergeControl}, and prints each round
  * pairwise DIR         transforms the same edits with the classic pairwise integrator
  * </pre>
  */
@@ -48,12 +47,12 @@ public final class MergeBenchmark {
           timeIndexed(
               new MergeFixture(Path.of(arguments[1])),
               arguments.length > 2 ? Integer.parseInt(arguments[2]) : DEFAULT_BATCH_SIZE);
-      case "control" -> timeControl(new MergeFixture(Path.of(arguments[1])));
+
       case "pairwise" -> timePairwise(new MergeFixture(Path.of(arguments[1])));
       default ->
           throw new IllegalArgumentException(
               "expected: prepare TRACE DIR | heavy AGE DIR | indexed DIR [BATCH]"
-                  + " | control DIR | pairwise DIR");
+                  + "  | pairwise DIR");
     }
   }
 
@@ -87,22 +86,6 @@ public final class MergeBenchmark {
         summarizeRounds(millis),
         summarizeRounds(totalMillis),
         other.listConflicts().size());
-  }
-
-  private static void timeControl(MergeFixture fixture) throws IOException {
-    List<byte[]> remote = fixture.readEdits("remote");
-    MergeControl control = new MergeControl(remote);
-    for (int round = 0; round < Integer.getInteger("rounds", ROUND_COUNT); round++) {
-      Document document = fixture.openDocument();
-      long startNanos = System.nanoTime();
-      integrateEdits(document, remote, DEFAULT_BATCH_SIZE);
-      System.out.printf(
-          Locale.ROOT,
-          "merge %.1f ms; control %.1f ms; one load %.0f ns%n",
-          (System.nanoTime() - startNanos) / 1e6,
-          control.timeAccesses(),
-          control.timeLoad());
-    }
   }
 
   /** Gives the first round, and the median and the worst of the later half. */

@@ -3,11 +3,8 @@ package keel.core.codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import keel.core.ByteReader;
-import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
-import keel.core.state.ContentSink;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
@@ -23,26 +20,16 @@ import org.jspecify.annotations.Nullable;
  * reads one edit at a time: {@link #open} it, then read its steps once.
  */
 public final class EditDecoder extends EntryDecoder {
-  private static final int END = -1;
-  private static final int MAX_POOLED_KEY_LENGTH = 16 * OrderKeys.SEGMENT_LENGTH;
 
   private final SiteTable sites;
   private final @Nullable VersionVector version;
   private final List<String> symbols = new ArrayList<>();
-
-  /** By length, the arrays that take the keys during {@link #validateSteps}. */
-  private final int[] @Nullable [] pooledKeys = new int[MAX_POOLED_KEY_LENGTH + 1][];
 
   private int[] siteIndexes = new int[8];
   private int siteCount;
   private long firstId;
   private long lastId;
   private long timestamp;
-  private int bodyStart;
-  private int bodyEnd;
-  private long contentNode;
-  private int firstTag;
-  private boolean isValidating;
 
   /** New entries have ascending ids, so none is used twice. */
   private long lastEntryId;
@@ -74,73 +61,18 @@ public final class EditDecoder extends EntryDecoder {
     timestamp = edit.timestamp();
     reset(edit.bytes(), edit.authorOffset(), edit.bytes().length, firstId);
     input.advance(input.readCount()); // The author.
-    openBody(edit.bytes().length);
-  }
-
-  /**
-   * Writes the open edit for {@link #openCompact}: what decoding needs of its header, in terms of
-   * the site table, and its body. This form is never stored or sent.
-   */
-  public void writeCompact(ByteWriter output) {
-    int siteIndex = PackedIds.getSiteIndex(firstId);
-    output.writeVarint(siteIndex);
-    output.writeVarint(PackedIds.getCounter(firstId));
-    output.writeVarint(lastId - firstId);
-    output.writeSignedVarint(timestamp - sites.getStartTimestamp(siteIndex));
-    output.writeVarint(bodyEnd - bodyStart);
-    output.writeBytes(input.getArray(), bodyStart, bodyEnd - bodyStart);
-  }
-
-  /** Starts to decode what {@link #writeCompact} wrote, at the position of {@code source}. */
-  public void openCompact(ByteReader source) {
-    int siteIndex = (int) source.readVarint();
-    firstId = PackedIds.pack(siteIndex, (int) source.readVarint());
-    lastId = firstId + source.readVarint();
-    timestamp = sites.getStartTimestamp(siteIndex) + source.readSignedVarint();
-    int start = source.advance(source.readCount());
-    reset(source.getArray(), start, source.getPosition(), firstId);
-    openBody(source.getPosition());
-  }
-
-  private void openBody(int end) {
-    bodyStart = input.getPosition();
-    bodyEnd = end;
     lastEntryId = firstId - 1;
     lastTypedId = lastEntryId;
-    siteIndexes[1] = PackedIds.getSiteIndex(firstId);
+    siteIndexes[1] = siteIndex;
     siteCount = 2;
     symbols.clear();
-    isValidating = false;
-    int tag = readTag();
-    int contentFlags = EditEncoder.IS_CONTENT_EDIT | EditEncoder.NAMES_NODE;
-    boolean isContentEdit = tag != END && (tag & contentFlags) == contentFlags;
-    contentNode = isContentEdit ? readSeenId() : PackedIds.NONE;
-    firstTag = contentNode == PackedIds.NONE ? tag : tag & ~contentFlags;
-  }
-
-  public int getBodySize() {
-    return bodyEnd - bodyStart;
-  }
-
-  /** Returns the node of a content edit, or {@link PackedIds#NONE} for any other edit. */
-  public long getContentNode() {
-    return contentNode;
-  }
-
-  /** Checks the steps of a content edit as {@link #readSteps} does, with few allocations. */
-  public void validateSteps() {
-    isValidating = true;
-    readSteps(ContentSink.DISCARD);
   }
 
   /** Passes the steps to {@code sink}. */
   public void readSteps(StepSink sink) {
-    long node = contentNode;
-    for (int tag = firstTag; tag != END; tag = readTag()) {
-      if (contentNode != PackedIds.NONE
-          && (tag < EditEncoder.INSERT_ENTRY || tag > EditEncoder.REMOVE_TEXT)) {
-        throw createError("is a content edit with a step of tag " + tag);
-      }
+    long node = PackedIds.NONE;
+    while (input.hasRemaining()) {
+      int tag = input.readByte() & ~EditEncoder.UNUSED_FLAG;
       if ((tag & EditEncoder.NAMES_NODE) != 0) {
         node = readSeenId();
       }
@@ -162,9 +94,7 @@ public final class EditDecoder extends EntryDecoder {
           } else {
             checkNewId(entry.id());
           }
-          if (contentNode != PackedIds.NONE && !entry.kind().isContent()) {
-            throw createError("is a content edit with an entry of kind " + entry.kind());
-          }
+
           sink.insertEntry(node, entry);
         }
         case EditEncoder.REMOVE_ENTRY -> sink.removeEntry(node, readSeenId());
@@ -179,10 +109,6 @@ public final class EditDecoder extends EntryDecoder {
         default -> throw createError("has a step with unknown tag " + tag);
       }
     }
-  }
-
-  private int readTag() {
-    return input.hasRemaining() ? input.readByte() : END;
   }
 
   private Entry.Placement readInitialPlacement(long node) {
@@ -259,28 +185,6 @@ public final class EditDecoder extends EntryDecoder {
   @Override
   long getTimeBase(long id) {
     return timestamp;
-  }
-
-  @Override
-  int[] allocateKey(int length) {
-    if (!isValidating || length > MAX_POOLED_KEY_LENGTH) {
-      return new int[length];
-    }
-    int[] key = pooledKeys[length];
-    if (key == null) {
-      key = new int[length];
-      pooledKeys[length] = key;
-    }
-    return key;
-  }
-
-  @Override
-  String readContent() {
-    if (isValidating) {
-      input.advance(input.readCount());
-      return "";
-    }
-    return input.readString();
   }
 
   private MalformedDataException createError(String problem) {

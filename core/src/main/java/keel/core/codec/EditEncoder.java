@@ -14,10 +14,6 @@ import keel.core.state.SymbolTable;
  * and the arguments of its {@link StepSink} method. A step names its node only if the tag has
  * {@link #NAMES_NODE}; otherwise it has the node of the previous step. Sites and symbols are
  * numbered in the order of their first use in the edit, where they are spelled out.
- *
- * <p>The first tag of a content edit (see {@link keel.core.state.ContentSink}) has {@link
- * #IS_CONTENT_EDIT}. A receiver can validate such an edit without reading its node, because a step
- * that names no node, or removes an entry of another kind, is a no-op.
  */
 public final class EditEncoder extends EntryEncoder implements StepSink {
   static final int CREATE_NODE = 0;
@@ -27,7 +23,9 @@ public final class EditEncoder extends EntryEncoder implements StepSink {
   static final int INSERT_TEXT = 4;
   static final int REMOVE_TEXT = 5;
   static final int NAMES_NODE = 8;
-  static final int IS_CONTENT_EDIT = 16;
+
+  /** A hint that edits of format 1 may have. */
+  static final int UNUSED_FLAG = 16;
 
   private final SiteTable sites;
   private final long firstId;
@@ -35,7 +33,6 @@ public final class EditEncoder extends EntryEncoder implements StepSink {
   private final Int2IntOpenHashMap siteCodes = new Int2IntOpenHashMap();
   private final SymbolTable symbols = new SymbolTable();
   private long currentNode;
-  private boolean isContentEdit = true;
 
   /** Starts the edit whose counter range begins at {@code firstId}. */
   public EditEncoder(SiteTable sites, long firstId, long timestamp) {
@@ -66,11 +63,7 @@ public final class EditEncoder extends EntryEncoder implements StepSink {
       edit.writeVarint(sites.getDeviceId(siteIndex));
     }
     edit.writeString(author);
-    byte[] body = output.toByteArray();
-    if (isContentEdit && body.length > 0) {
-      body[0] |= IS_CONTENT_EDIT;
-    }
-    edit.writeBytes(body);
+    edit.writeBytes(output.toByteArray());
     return Edit.parse(edit.toByteArray());
   }
 
@@ -78,7 +71,7 @@ public final class EditEncoder extends EntryEncoder implements StepSink {
   public void createNode(
       Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
     boolean isMember = childFamily != initial.id() || textFamily != initial.id();
-    isContentEdit = false;
+
     writeTag(isMember ? CREATE_MEMBER : CREATE_NODE, initial.id());
     writeId(initial.family());
     writeKey(initial.key());
@@ -92,21 +85,14 @@ public final class EditEncoder extends EntryEncoder implements StepSink {
 
   @Override
   public void insertEntry(long node, Entry entry) {
-    isContentEdit &= entry.kind().isContent();
+
     writeTag(INSERT_ENTRY, node);
     writeEntry(entry);
   }
 
   @Override
   public void removeEntry(long node, long entryId) {
-    isContentEdit = false;
-    removeContentEntry(node, entryId);
-  }
 
-  /**
-   * As {@link #removeEntry}, for an entry whose kind {@link keel.core.state.EntryKind#isContent}.
-   */
-  public void removeContentEntry(long node, long entryId) {
     writeTag(REMOVE_ENTRY, node);
     writeId(entryId);
   }
@@ -157,7 +143,7 @@ public final class EditEncoder extends EntryEncoder implements StepSink {
   private void writeTag(int tag, long node) {
     output.writeByte(node == currentNode ? tag : tag | NAMES_NODE);
     if (node != currentNode) {
-      isContentEdit &= currentNode == PackedIds.NONE;
+
       writeId(node);
       currentNode = node;
     }

@@ -38,12 +38,7 @@ abstract class EntryDecoder {
     previousKey = NO_KEY;
   }
 
-  /** Returns an array for a key of {@code length} ints. It may be that of the previous key. */
-  int[] allocateKey(int length) {
-    return new int[length];
-  }
-
-  /** Reads a string whose content no check depends on. */
+  /** Reads a string that a user wrote. */
   String readContent() {
     return input.readString();
   }
@@ -127,7 +122,7 @@ abstract class EntryDecoder {
     if (at == length && at == previousKey.length && offsetDelta == 0) {
       return previousKey;
     }
-    int[] key = allocateKey(length);
+    int[] key = new int[length];
     System.arraycopy(previousKey, 0, key, 0, at);
     if (offsetDelta != 0) {
       key[at - 1] += offsetDelta;

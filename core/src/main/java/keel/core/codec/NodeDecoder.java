@@ -249,17 +249,11 @@ public final class NodeDecoder extends EntryDecoder {
   @Override
   void readSegment(int[] key, int at) {
     long tag = input.readVarint();
-    key[at] = (int) decodeZigzag(tag >>> NodeEncoder.DIGIT_SHIFT);
-    if ((tag & NodeEncoder.IS_INITIAL_SEGMENT) != 0) {
-      key[at + 1] = SiteTable.INITIAL_SITE;
-      key[at + 2] = (int) input.readSignedVarint();
-      return;
-    }
-    long id = decodeId(input.readVarint());
-    int magnitude =
-        2 * PackedIds.getCounter(id) + ((tag & NodeEncoder.HAS_ODD_OFFSET) != 0 ? 1 : 0);
-    key[at + 1] = PackedIds.getSiteIndex(id);
-    key[at + 2] = (tag & NodeEncoder.HAS_NEGATIVE_OFFSET) != 0 ? -magnitude : magnitude;
+    KeySegments.setSegment(
+        key,
+        at,
+        tag,
+        KeySegments.isInitial(tag) ? input.readSignedVarint() : decodeId(input.readVarint()));
   }
 
   /** The counter of a key's segment may be outside the range of ids. */

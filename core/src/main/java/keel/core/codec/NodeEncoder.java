@@ -1,6 +1,5 @@
 package keel.core.codec;
 
-import java.util.function.IntUnaryOperator;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -47,7 +46,6 @@ public final class NodeEncoder extends EntryEncoder {
   private final SiteTable sites;
   private final SymbolTable symbols;
 
-  private final IntUnaryOperator siteTranslation;
   private final RunEncoder runEncoder;
 
   /** The latest id or key segment in the record, and the latest with another site. */
@@ -56,12 +54,7 @@ public final class NodeEncoder extends EntryEncoder {
   private long otherId;
 
   public NodeEncoder(SiteTable sites, SymbolTable symbols) {
-    this(sites, symbols, index -> index);
-  }
 
-  /** Writes records for another site table, into which {@code siteTranslation} maps the indexes. */
-  public NodeEncoder(SiteTable sites, SymbolTable symbols, IntUnaryOperator siteTranslation) {
-    this.siteTranslation = siteTranslation;
     this.sites = sites;
     this.symbols = symbols;
     runEncoder = new RunEncoder(this, sites);
@@ -148,7 +141,7 @@ public final class NodeEncoder extends EntryEncoder {
       if (siteIndex == PackedIds.getSiteIndex(otherId)) {
         output.writeVarint(encodeZigzag(id - otherId) << 2 | 2);
       } else {
-        output.writeVarint((long) siteTranslation.applyAsInt(siteIndex) << 2);
+        output.writeVarint((long) siteIndex << 2);
         output.writeVarint(PackedIds.getCounter(id));
       }
       otherId = latestId;
@@ -159,18 +152,12 @@ public final class NodeEncoder extends EntryEncoder {
   /** Writes a tag, then the initial offset or the id that the offset was made from. */
   @Override
   void writeSegment(int[] key, int at) {
-    long tag = encodeZigzag(key[at]) << DIGIT_SHIFT;
+    output.writeVarint(KeySegments.getTag(key, at));
     if (key[at + 1] == SiteTable.INITIAL_SITE) {
-      output.writeVarint(tag | IS_INITIAL_SEGMENT);
       output.writeSignedVarint(key[at + 2]);
-      return;
+    } else {
+      writeId(KeySegments.getId(key, at));
     }
-    int magnitude = Math.abs(key[at + 2]); // Unsigned.
-    output.writeVarint(
-        tag
-            | (key[at + 2] < 0 ? HAS_NEGATIVE_OFFSET : 0)
-            | ((magnitude & 1) != 0 ? HAS_ODD_OFFSET : 0));
-    writeId(PackedIds.pack(key[at + 1], magnitude >>> 1));
   }
 
   static long encodeZigzag(long value) {
@@ -179,7 +166,7 @@ public final class NodeEncoder extends EntryEncoder {
 
   @Override
   void writeSite(int siteIndex) {
-    output.writeVarint(siteTranslation.applyAsInt(siteIndex));
+    output.writeVarint(siteIndex);
   }
 
   @Override

@@ -1,8 +1,11 @@
 package keel.core.document;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import keel.core.Completeness;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
@@ -11,6 +14,7 @@ import keel.core.NodeStore;
 import keel.core.Operation;
 import keel.core.TreeChange;
 import keel.core.Version;
+import keel.core.codec.EncodedComposition;
 import keel.core.edit.EditBuilder;
 import keel.core.edit.RevisionCache;
 import keel.core.edit.UndoHistory;
@@ -20,7 +24,6 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.SiteTable;
-import keel.core.state.VersionVector;
 import keel.core.tree.ExecutedForm;
 import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
@@ -34,28 +37,25 @@ import org.jspecify.annotations.Nullable;
  * {@link ExecutedForm} states the outcome as plain tree operations. The stages run in a {@link
  * Transaction}, so a failure changes nothing.
  *
- * <p>In a batch, a content edit of a node that is not cached is only validated and added to that
- * node's {@link DeferredEdits}. Every read applies those, so they are visible at once, and {@link
- * #applyDeferredEdits} later rewrites each record once for all its edits.
+ * <p>Remote edits are first composed to their net steps by node, if their sender has not done so.
+ * Long work runs on a <i>fork</i> of the state, on other threads: see {@link BulkMerge} and {@link
+ * BulkEdit}. At most one fork is open, and no checkpoint may start or be installed meanwhile.
  */
 public final class Document extends StateView {
-  /** Smaller batches are live traffic, whose edits would not share a record's rewrite. */
-  public static final int MIN_DEFERRED_BATCH_SIZE = 48;
 
-  /** Above this size, about 800,000 typed words, each batch first applies deferred edits. */
-  private static final int MAX_DEFERRED_BYTES = 64 << 20;
-
-  private final DeferringBacking backing;
+  private final NodeRecords records;
   private final NodeTable nodes;
   private final NodeSource uncachedNodes;
-  private final TreeResolver tree;
-  private final IndexedIntegrator integrator;
+
   private final Transaction transaction;
-  private final RemoteEditApplier remoteEdits;
+  private final RemoteEdits remoteEdits;
   private final LocalSite localSite;
   private final EditBuilder.Workspace workspace;
   private @Nullable ChangeListener listener;
   private boolean isEditPending;
+
+  /** The edits since the open fork, which it lacks; null if there is none. */
+  private @Nullable List<Edit> editsSinceFork;
 
   private Document(
       Header header,
@@ -65,23 +65,23 @@ public final class Document extends StateView {
       @Nullable Consumer<Step> observer) {
     super(header);
     localSite = new LocalSite(header, deviceId, random);
-    backing = new DeferringBacking(header, store);
-    nodes = new NodeTable(header.sites, backing);
+    records = new NodeRecords(header, store);
+    transaction = new Transaction(header, records, observer);
+    nodes = transaction.nodes;
     uncachedNodes = nodes.createUncachedSource();
-    tree = new TreeResolver(nodes, header.summary);
-    integrator = new IndexedIntegrator(nodes, tree, observer);
-    transaction = new Transaction(header, nodes, tree, backing);
-    remoteEdits =
-        new RemoteEditApplier(header, nodes, transaction, integrator, backing.deferred, observer);
-    workspace =
-        new EditBuilder.Workspace(
-            nodes,
-            header.version,
-            header.summary,
-            tree,
-            integrator,
-            new RevisionCache(header.sites),
-            new UndoHistory());
+    remoteEdits = new RemoteEdits(transaction);
+    workspace = createWorkspace(transaction);
+  }
+
+  private static EditBuilder.Workspace createWorkspace(Transaction state) {
+    return new EditBuilder.Workspace(
+        state.nodes,
+        state.header.version,
+        state.header.summary,
+        state.tree,
+        state.steps,
+        new RevisionCache(state.header.sites),
+        new UndoHistory());
   }
 
   /**
@@ -127,7 +127,7 @@ public final class Document extends StateView {
   public PendingEdit prepareEdit(
       LocalSite site, String author, List<Operation> operations, long wallClockMillis) {
     checkNoPendingEdit();
-    long timestamp = Math.max(header.clock + 1, Math.multiplyExact(wallClockMillis, 1000));
+    long timestamp = computeTimestamp(wallClockMillis);
     int siteIndex = site.prepareSite(timestamp);
     boolean isPrepared = false;
     try {
@@ -149,80 +149,77 @@ public final class Document extends StateView {
   }
 
   /**
-   * Transforms and applies remote edits, which are in causal order and not yet held. The call is
-   * atomic; with a change listener, each edit is.
+   * Composes, transforms and applies remote edits, which are in causal order and not yet held. The
+   * call is atomic; with a change listener, each edit is.
    *
    * @throws MalformedDataException if an edit is invalid or a predecessor is missing
    * @throws ArchiveUnavailableException if an edit needs an archived node that is not fetched
    */
   public void integrate(List<Edit> edits) {
-    integrate(edits, MIN_DEFERRED_BATCH_SIZE);
-  }
-
-  /**
-   * As {@link #integrate(List)}, which defers content edits if there are at least {@code
-   * minDeferredBatchSize} edits. The state does not depend on that.
-   */
-  public void integrate(List<Edit> edits, int minDeferredBatchSize) {
     checkNoPendingEdit();
     if (listener != null) {
-      edits.forEach(edit -> integrateBatch(List.of(edit), false));
+      edits.forEach(edit -> integrateBatch(List.of(edit)));
     } else if (!edits.isEmpty()) {
-      if (backing.deferred.getByteCount() > MAX_DEFERRED_BYTES) {
-        backing.applyDeferredEdits(2 * edits.size());
-      }
-      integrateBatch(edits, edits.size() >= minDeferredBatchSize && backing.hasMemoryArea());
+      integrateBatch(edits);
     }
   }
 
-  /** Returns how many nodes have edits that their records lack. */
-  public int getDeferredNodeCount() {
-    return backing.deferred.getNodeCount();
-  }
-
   /**
-   * Writes the deferred edits of up to {@code nodeCount} nodes into their backing. No read gives
-   * another result afterwards, but reads get faster and memory is freed.
-   */
-  public void applyDeferredEdits(int nodeCount) {
-    checkNoPendingEdit();
-    nodes.shrinkCache(nodeCount); // The next snapshot would otherwise encode them in one pause.
-    backing.applyDeferredEdits(nodeCount);
-  }
-
-  /** Applies all deferred edits first. */
-  @Override
-  public long getTreeHash() {
-    backing.completeRecords();
-    transaction.addDeferredHashChange();
-    return super.getTreeHash();
-  }
-
-  /**
-   * Adds the edits that {@code other}, a state of the same manual, holds, without needing them. It
-   * is atomic, reads every node of both states, and does not call the change listener.
+   * Transforms and applies a composition, of which the document may hold any part. It is atomic,
+   * and does not call the change listener.
    *
-   * @throws ArchiveUnavailableException if either state lacks its memory area
+   * @throws MalformedDataException if it is invalid or a predecessor is missing
+   * @throws ArchiveUnavailableException if it needs an archived node that is not fetched
    */
+  public void merge(EncodedComposition composition) {
+    checkNoFork();
+    CompositionMerge.declareSites(header, composition);
+    transaction.commit(
+        transaction.callOrRollBack(() -> new CompositionMerge(transaction, composition).finish()));
+  }
+
+  /** As {@link #merge}, but other threads do the work. */
+  public BulkMerge startBulkMerge(EncodedComposition composition) {
+    checkNoFork();
+    CompositionMerge.declareSites(header, composition);
+    return new BulkMerge(this, openFork(), composition);
+  }
+
+  /** Starts a local edit that another thread builds. It has a site of its own. */
+  public BulkEdit startBulkEdit(long wallClockMillis) {
+    checkNoFork();
+    long timestamp = computeTimestamp(wallClockMillis);
+    int siteIndex = localSite.takeSingleUseSite(timestamp);
+    header.clock = timestamp;
+    Transaction fork = openFork();
+    return new BulkEdit(
+        this, fork, new EditBuilder(createWorkspace(fork), siteIndex, timestamp), wallClockMillis);
+  }
+
+  /** As {@link #merge}, with the composition of all edits of {@code other}. */
   public void mergeState(DocumentSnapshot other) {
-    checkNoPendingEdit();
-    boolean isMerged = false;
-    try {
-      VersionVector otherVersion =
-          new StateMerger(uncachedNodes, header.version, integrator, other).emitSteps();
-      for (int index = 1; index < header.sites.size(); index++) {
-        transaction.rememberCounter(index);
-        header.version.setCounterAt(
-            index, Math.max(header.version.getCounterAt(index), otherVersion.getCounterAt(index)));
-      }
-      tree.resolve();
-      isMerged = true;
-    } finally {
-      if (!isMerged) {
-        transaction.rollBack();
-      }
+    merge(other.composeState(other.getVersion()));
+  }
+
+  /** Returns how much of the state at its version this document holds. */
+  public Completeness getCompleteness() {
+    if (!records.hasMemoryArea()) {
+      return Completeness.LIVE_PART;
     }
-    transaction.commit(other.header.clock);
+    return header.isProvisional() ? Completeness.PROVISIONAL : Completeness.COMPLETE;
+  }
+
+  /** Returns the edits that make this document {@link Completeness#PROVISIONAL}. */
+  public Version getPartialEdits() {
+    return header.getPartialEdits();
+  }
+
+  /**
+   * Returns whether steps on nodes that are not fetched were skipped. No checkpoint may then hold
+   * this state: the edits since the last one are merged again when those nodes arrive.
+   */
+  public boolean hasPendingSteps() {
+    return header.hasPendingSteps;
   }
 
   public UndoHistory getUndoHistory() {
@@ -249,16 +246,16 @@ public final class Document extends StateView {
    * deleted or restored with its parent counts as a fraction, as it is cheap to hold and to replay.
    */
   public int getChangedNodeCount() {
-    return backing.getChangeCount() + nodes.getUnsavedCount();
+    return records.getChangeCount() + nodes.getUnsavedCount();
   }
 
   /** Takes time in proportion to {@link #getChangedNodeCount} and the number of sites. */
   public DocumentSnapshot createSnapshot() {
     checkNoPendingEdit();
     nodes.saveNodes();
-    transaction.addDeferredHashChange();
+
     Header copy = header.copy();
-    return new DocumentSnapshot(copy, backing.copy(copy));
+    return new DocumentSnapshot(copy, records.copy(copy));
   }
 
   /**
@@ -266,9 +263,9 @@ public final class Document extends StateView {
    * that have not changed since. {@code source} must have been created after the previous switch.
    */
   public void installCheckpoint(DocumentSnapshot source, NodeStore newStore) {
-    checkNoPendingEdit();
+    checkNoFork();
     nodes.evictAllNodes(); // What was hot before the checkpoint would otherwise stay for good.
-    backing.installCheckpoint(source.backing, newStore);
+    records.installCheckpoint(source.records, newStore);
   }
 
   @Override
@@ -280,28 +277,69 @@ public final class Document extends StateView {
   void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
     checkNoPendingEdit();
     nodes.saveNodes();
-    backing.forEachIndexed(mask, family, consumer);
+    records.forEachIndexed(mask, family, consumer);
   }
 
-  private void integrateBatch(List<Edit> edits, boolean mayDefer) {
+  private void integrateBatch(List<Edit> edits) {
+    List<TreeChange> changes =
+        transaction.<@Nullable List<TreeChange>>callOrRollBack(
+            () -> {
+              transaction.applySteps(remoteEdits.compose(edits));
+              return computeChanges();
+            });
+    commitEdits(edits);
+    notifyListener(edits.getLast(), changes);
+  }
+
+  private void commitEdits(List<Edit> edits) {
     long timestamp = 0;
-    List<TreeChange> changes;
-    boolean isResolved = false;
-    try {
-      for (Edit edit : edits) {
-        remoteEdits.applyEdit(edit, mayDefer);
-        timestamp = Math.max(timestamp, edit.timestamp());
-      }
-      tree.resolve();
-      changes = computeChanges();
-      isResolved = true;
-    } finally {
-      if (!isResolved) {
-        transaction.rollBack();
-      }
+    for (Edit edit : edits) {
+      timestamp = Math.max(timestamp, edit.timestamp());
     }
     transaction.commit(timestamp);
-    notifyListener(edits.getLast(), changes);
+    if (editsSinceFork != null) {
+      editsSinceFork.addAll(edits);
+    }
+  }
+
+  private long computeTimestamp(long wallClockMillis) {
+    return Math.max(header.clock + 1, Math.multiplyExact(wallClockMillis, 1000));
+  }
+
+  private Transaction openFork() {
+    Transaction fork = transaction.fork();
+    editsSinceFork = new ArrayList<>();
+    return fork;
+  }
+
+  /** Switches to the state of {@code fork}, and transforms the edits that it lacks against it. */
+  void adoptFork(Transaction fork) {
+    checkNoPendingEdit();
+    List<Edit> edits = Objects.requireNonNull(editsSinceFork, "no fork is open");
+    closeFork();
+    edits.removeIf(edit -> fork.header.version.contains(edit.getId()));
+    transaction.exchangeState(fork);
+    ChangeListener ownListener = listener;
+    listener = null; // It has seen these edits.
+    try {
+      integrate(edits);
+    } catch (RuntimeException e) {
+      transaction.exchangeState(fork);
+      throw e;
+    } finally {
+      listener = ownListener;
+    }
+  }
+
+  void closeFork() {
+    editsSinceFork = null;
+  }
+
+  private void checkNoFork() {
+    checkNoPendingEdit();
+    if (editsSinceFork != null) {
+      throw new IllegalStateException("a bulk merge or edit is neither committed nor aborted");
+    }
   }
 
   /** Returns the executed form, or null if there is no listener or it would be too long for it. */
@@ -312,7 +350,7 @@ public final class Document extends StateView {
         : ExecutedForm.compute(nodes, workspace.revisions());
   }
 
-  private void notifyListener(Edit edit, @Nullable List<TreeChange> changes) {
+  void notifyListener(Edit edit, @Nullable List<TreeChange> changes) {
     if (listener == null) {
       return;
     }
@@ -362,7 +400,7 @@ public final class Document extends StateView {
     public void commit() {
       end();
       workspace.undoHistory().addEdit(edit.getId(), inverses);
-      transaction.commit(edit.timestamp());
+      commitEdits(List.of(edit));
       notifyListener(edit, changes);
     }
 

@@ -11,6 +11,8 @@ import keel.core.Id;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.NodeView;
+import keel.core.Version;
+import keel.core.codec.EncodedComposition;
 import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.state.Entry;
@@ -39,7 +41,7 @@ public final class DocumentSnapshot extends StateView {
   /** Scanning this many changed records counts as one further lookup. */
   private static final int CHANGES_PER_LOOKUP = 64;
 
-  final DeferringBacking backing;
+  final NodeRecords records;
 
   private final NodeSource nodes;
   private @Nullable UnlistedIndex unlistedByFamily;
@@ -55,9 +57,9 @@ public final class DocumentSnapshot extends StateView {
   private final Long2ObjectOpenHashMap<Long2ObjectOpenHashMap<LongArrayList>> unlistedByMember =
       new Long2ObjectOpenHashMap<>();
 
-  DocumentSnapshot(Header header, DeferringBacking backing) {
+  DocumentSnapshot(Header header, NodeRecords records) {
     super(header);
-    this.backing = backing;
+    this.records = records;
     nodes =
         new NodeSource(header.sites) {
           private final @Nullable Node[] parents = new Node[CACHED_PARENT_COUNT];
@@ -84,12 +86,12 @@ public final class DocumentSnapshot extends StateView {
 
           @Override
           public @Nullable Node findNode(long id) {
-            return backing.loadNode(id);
+            return records.loadNode(id);
           }
 
           @Override
           public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
-            return backing.readOutline(id, outline, detail);
+            return records.readOutline(id, outline, detail);
           }
         };
     parentFinder = new ParentFinder(nodes);
@@ -97,14 +99,8 @@ public final class DocumentSnapshot extends StateView {
 
   /** Returns the header of a checkpoint of this state. */
   public byte[] encodeHeader() {
-    applyDeferredEdits();
-    return header.encode();
-  }
 
-  @Override
-  public long getTreeHash() {
-    applyDeferredEdits();
-    return super.getTreeHash();
+    return header.encode();
   }
 
   /** Returns about how many records {@link #encodeChangedRecords} has. */
@@ -114,7 +110,7 @@ public final class DocumentSnapshot extends StateView {
 
   /** Returns the records that differ from the document's store, in ascending order of key. */
   public Iterator<NodeRecord> encodeChangedRecords() {
-    NodeRecords records = backing.completeRecords();
+
     LongOpenHashSet cycleNodes = findCycleNodes();
     LongArrayList ids = new LongArrayList(getChangedIds());
     for (long id : cycleNodes.toLongArray()) {
@@ -126,8 +122,19 @@ public final class DocumentSnapshot extends StateView {
     long[] sortedIds = ids.toLongArray();
     Arrays.sort(sortedIds);
     return Arrays.stream(sortedIds)
-        .mapToObj(id -> createRecord(records, id, cycleNodes.contains(id)))
+        .mapToObj(id -> createRecord(id, cycleNodes.contains(id)))
         .iterator();
+  }
+
+  /**
+   * Returns the composition of all edits of this state, for a receiver that cannot get them in
+   * another form. It reads every node.
+   *
+   * @param unstoredEdits the edits that came with a join; without the memory area, the result omits
+   *     their steps on deleted nodes
+   */
+  public EncodedComposition composeState(Version unstoredEdits) {
+    return StateComposer.compose(header, records, unstoredEdits);
   }
 
   /** Returns the deleted subtrees of this state. */
@@ -147,7 +154,7 @@ public final class DocumentSnapshot extends StateView {
 
   @Override
   void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
-    backing.forEachIndexed(mask, family, consumer);
+    records.forEachIndexed(mask, family, consumer);
   }
 
   /** Reads the unlisted nodes of a split family once, and not once for each member. */
@@ -177,11 +184,11 @@ public final class DocumentSnapshot extends StateView {
   LongArrayList findUnlisted(long family) {
     if (indexLookupCount < MAX_INDEX_LOOKUP_COUNT) {
       // A lookup also scans every changed record, of which a heal leaves tens of thousands.
-      indexLookupCount += 1 + backing.getChangeCount() / CHANGES_PER_LOOKUP;
+      indexLookupCount += 1 + records.getChangeCount() / CHANGES_PER_LOOKUP;
       return super.findUnlisted(family);
     }
     if (unlistedByFamily == null) {
-      unlistedByFamily = UnlistedIndex.groupByFamily(backing);
+      unlistedByFamily = UnlistedIndex.groupByFamily(records);
     }
     return unlistedByFamily.findNodes(family);
   }
@@ -202,14 +209,9 @@ public final class DocumentSnapshot extends StateView {
         : NodeViews.createView(nodes, node, header.sites.unpack(parentFinder.findParentId(node)));
   }
 
-  private void applyDeferredEdits() {
-    backing.completeRecords();
-    header.summary.treeHash += backing.takeHashChange();
-  }
-
   private long[] getChangedIds() {
     if (changedIds == null) {
-      changedIds = backing.completeRecords().listChangedIds();
+      changedIds = records.listChangedIds();
     }
     return changedIds;
   }
@@ -236,7 +238,7 @@ public final class DocumentSnapshot extends StateView {
     return ids;
   }
 
-  private NodeRecord createRecord(NodeRecords records, long id, boolean isCycleNode) {
+  private NodeRecord createRecord(long id, boolean isCycleNode) {
     byte[] bytes = Objects.requireNonNull(records.findRecord(id));
     Node node = records.decodeNode(id, bytes);
     return new NodeRecord(
@@ -285,7 +287,7 @@ public final class DocumentSnapshot extends StateView {
     @Override
     public void forEachRecord(
         NodeStore.RecordVisitor liveVisitor, NodeStore.RecordVisitor archiveVisitor) {
-      NodeRecords records = backing.completeRecords();
+
       records.forEachArchivedRecord(archiveVisitor);
       records.forEachLiveRecord(liveVisitor);
     }

@@ -1,10 +1,14 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.MalformedDataException;
+import keel.core.Version;
+import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 import keel.core.state.VersionVector;
@@ -14,7 +18,8 @@ import keel.core.tree.TreeSummary;
  * The part of a document's state that belongs to no node.
  *
  * <p>Layout: the format version; for each site its id, device id, start timestamp and counter; the
- * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes.
+ * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes; and, if
+ * there are any, the {@link #partialIds}.
  */
 final class Header {
 
@@ -25,6 +30,12 @@ final class Header {
 
   /** The highest timestamp of an edit. */
   long clock;
+
+  /** Whether steps on nodes that are not fetched were skipped. Such a state is never stored. */
+  boolean hasPendingSteps;
+
+  /** For each site, the last edit of which the state may lack the steps on deleted nodes. */
+  private long[] partialIds = {};
 
   Header(SiteTable sites) {
     this(sites, new SymbolTable(), new VersionVector(sites));
@@ -38,11 +49,48 @@ final class Header {
 
   /** Returns a copy for another thread. */
   Header copy() {
-    SiteTable view = sites.createView();
-    Header copy = new Header(view, symbols.copy(), version.copy(view));
-    copy.summary.assignFrom(summary);
-    copy.clock = clock;
+    Header copy = new Header(sites.createView());
+    copy.assignFrom(this);
     return copy;
+  }
+
+  /**
+   * Returns a header with a summary of its own, which shares the tables and must only read them.
+   */
+  Header createView() {
+    Header view = new Header(sites, symbols, version);
+    view.summary.assignFrom(summary);
+    view.partialIds = partialIds;
+    return view;
+  }
+
+  /** Copies everything but the sites, which must include those of the version of {@code source}. */
+  void assignFrom(Header source) {
+    symbols.assignFrom(source.symbols);
+    version.assignFrom(source.version);
+    summary.assignFrom(source.summary);
+    clock = source.clock;
+    hasPendingSteps = source.hasPendingSteps;
+    partialIds = source.partialIds;
+  }
+
+  boolean isProvisional() {
+    return partialIds.length > 0;
+  }
+
+  Version getPartialEdits() {
+    FixedVersion.Builder edits = new FixedVersion.Builder();
+    for (long id : partialIds) {
+      edits.accept(sites.getSite(PackedIds.getSiteIndex(id)), PackedIds.getCounter(id));
+    }
+    return edits.build();
+  }
+
+  /** Adds to the {@link #partialIds}, of which the highest of each site counts. */
+  void addPartialEdits(LongArrayList ids) {
+    LongArrayList all = new LongArrayList(partialIds);
+    all.addAll(ids);
+    partialIds = all.toLongArray();
   }
 
   byte[] encode() {
@@ -63,9 +111,9 @@ final class Header {
     output.writeVarint(summary.rootId);
     output.writeVarint(summary.visibleNodeCount);
     output.writeLong(summary.treeHash);
-    output.writeVarint(summary.rejectingNodes.length);
-    for (long id : summary.rejectingNodes) {
-      output.writeVarint(id);
+    writeIds(output, summary.rejectingNodes);
+    if (partialIds.length > 0) {
+      writeIds(output, partialIds);
     }
     return output.toByteArray();
   }
@@ -101,8 +149,23 @@ final class Header {
     header.summary.rootId = input.readVarint();
     header.summary.visibleNodeCount = input.readInt(Integer.MAX_VALUE);
     header.summary.treeHash = input.readLong();
-    header.summary.rejectingNodes = new long[input.readCount()];
-    Arrays.setAll(header.summary.rejectingNodes, index -> input.readVarint());
+    header.summary.rejectingNodes = readIds(input);
+    if (input.hasRemaining()) {
+      header.partialIds = readIds(input);
+    }
     return header;
+  }
+
+  private static void writeIds(ByteWriter output, long[] ids) {
+    output.writeVarint(ids.length);
+    for (long id : ids) {
+      output.writeVarint(id);
+    }
+  }
+
+  private static long[] readIds(ByteReader input) {
+    long[] ids = new long[input.readCount()];
+    Arrays.setAll(ids, _ -> input.readVarint());
+    return ids;
   }
 }

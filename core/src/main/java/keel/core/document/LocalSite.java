@@ -41,4 +41,12 @@ public final class LocalSite {
     }
     return siteIndex;
   }
+
+  /** Returns the index of a new site for one edit. The next edit takes a later site. */
+  int takeSingleUseSite(long timestamp) {
+    siteIndex = NO_SITE;
+    int index = prepareSite(timestamp);
+    siteIndex = NO_SITE;
+    return index;
+  }
 }

@@ -3,7 +3,6 @@ package keel.core.document;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
 import keel.core.ArchiveUnavailableException;
 import keel.core.ByteReader;
@@ -13,6 +12,7 @@ import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
 import keel.core.history.MemoryArea;
 import keel.core.state.Node;
+import keel.core.state.NodeBacking;
 import keel.core.state.NodeOutline;
 import keel.core.state.OverlayState;
 import keel.core.state.StateOverlay;
@@ -20,10 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded nodes of a state: a checkpoint, and on the heap the records that have changed since.
- * A record is one array without references, so it is small and cheap to collect. They lack the
- * edits that {@link DeferringBacking} holds back.
+ * A record is one array without references, so it is small and cheap to collect.
  */
-final class NodeRecords {
+final class NodeRecords implements NodeBacking {
   /** Replaying a changed record takes about as long as replaying this many changes of state. */
   private static final int STATES_PER_RECORD = 32;
 
@@ -32,7 +31,10 @@ final class NodeRecords {
   private final NodeDecoder decoder;
   private NodeStore store;
   private RecordCursor cursor;
-  private final Long2ObjectOpenHashMap<byte[]> changes;
+  private Long2ObjectOpenHashMap<byte[]> changes;
+
+  /** In a {@link #createLayer layer}, the changes below its own. */
+  private @Nullable Long2ObjectOpenHashMap<byte[]> baseChanges;
 
   /** The states that replace those in the records, both changed and stored. */
   private StateOverlay states = new StateOverlay();
@@ -61,19 +63,54 @@ final class NodeRecords {
     return copy;
   }
 
-  @Nullable Node loadNode(long id) {
+  /** Returns records for another thread that loads and saves nodes, while these do not change. */
+  NodeRecords createLayer(Header headerView) {
+    NodeRecords layer = new NodeRecords(headerView, store);
+    layer.baseChanges = changes;
+    layer.states = states.createView();
+    return layer;
+  }
+
+  /** Takes over the records that were saved to {@code layer}. */
+  void addLayer(NodeRecords layer) {
+    changes.putAll(layer.changes);
+    if (states.size() > 0) {
+      layer.changes.keySet().forEach(states::remove);
+    }
+  }
+
+  /** Exchanges all changes with {@code other}, which has the same store. */
+  void exchangeChanges(NodeRecords other) {
+    Long2ObjectOpenHashMap<byte[]> ownChanges = changes;
+    StateOverlay ownStates = states;
+    long ownStateCount = savedStateCount;
+    changes = other.changes;
+    states = other.states;
+    savedStateCount = other.savedStateCount;
+    other.changes = ownChanges;
+    other.states = ownStates;
+    other.savedStateCount = ownStateCount;
+  }
+
+  @Override
+  public @Nullable Node loadNode(long id) {
     byte[] record = findRecord(id);
+    if (record == null && header.isProvisional()) {
+      throw new ArchiveUnavailableException(
+          "node " + header.sites.unpack(id) + " is on no peer that this one has met");
+    }
     return record == null ? null : decodeNode(id, record);
   }
 
-  int @Nullable [] readPlacementKey(long id) {
+  @Override
+  public int @Nullable [] readPlacementKey(long id) {
     byte[] record = findSavedRecord(id);
     return record == null ? null : decoder.readPlacementKey(id, record);
   }
 
-  /** Fills {@code outline}, or returns false if {@code id} has no record. */
-  boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
-    byte[] changed = changes.get(id);
+  @Override
+  public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
+    byte[] changed = findChangedRecord(id);
     ByteReader record = changed != null ? new ByteReader(changed) : cursor.openRecord(id);
     if (record == null) {
       return false;
@@ -86,14 +123,18 @@ final class NodeRecords {
     return true;
   }
 
-  void saveStates(StateOverlay newStates) {
+  @Override
+  public void saveStates(StateOverlay newStates) {
     states.putAll(newStates);
     savedStateCount += newStates.size();
   }
 
-  void saveNode(Node node) {
+  @Override
+  public void saveNode(Node node) {
     changes.put(node.id, encoder.encode(node));
-    states.remove(node.id);
+    if (baseChanges == null) {
+      states.remove(node.id);
+    }
   }
 
   /** Returns false if a read may throw {@link ArchiveUnavailableException}. */
@@ -101,8 +142,8 @@ final class NodeRecords {
     return store.hasMemoryArea();
   }
 
-  /** Returns whether the record of {@code id} has been saved since the checkpoint. */
-  boolean isChanged(long id) {
+  @Override
+  public boolean wasSavedRecently(long id) {
     return changes.containsKey(id);
   }
 
@@ -136,8 +177,13 @@ final class NodeRecords {
 
   /** The state in the result may be outdated. */
   private byte @Nullable [] findSavedRecord(long id) {
-    byte[] record = changes.get(id);
+    byte[] record = findChangedRecord(id);
     return record != null ? record : store.readRecord(id);
+  }
+
+  private byte @Nullable [] findChangedRecord(long id) {
+    byte[] record = changes.get(id);
+    return record != null || baseChanges == null ? record : baseChanges.get(id);
   }
 
   private byte[] applyState(long id, byte[] record) {
@@ -175,17 +221,14 @@ final class NodeRecords {
         });
   }
 
-  /**
-   * Switches to {@code newStore}, which holds the records of {@code saved}. For {@code outdatedIds}
-   * those are newer than the changed records here.
-   */
+  /** Switches to {@code newStore}, which holds the records of {@code saved}. */
   @SuppressWarnings("ReferenceEquality") // A record that was saved again is another array.
-  void installCheckpoint(NodeRecords saved, LongList outdatedIds, NodeStore newStore) {
+  void installCheckpoint(NodeRecords saved, NodeStore newStore) {
     // A copy into a growing table, in the order of this one, would take quadratic time.
     changes
         .long2ObjectEntrySet()
         .removeIf(change -> change.getValue() == saved.changes.get(change.getLongKey()));
-    outdatedIds.forEach(changes::remove);
+
     changes.trim();
     StateOverlay remainingStates = states.subtract(saved.states);
     for (long id : changes.keySet().toLongArray()) {

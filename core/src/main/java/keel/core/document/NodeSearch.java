@@ -76,7 +76,7 @@ public final class NodeSearch {
       return views;
     }
     NodeSearch search = new NodeSearch(snapshot.getNodes(), terms, limit);
-    snapshot.backing.completeRecords().forEachLiveRecord(search.new Visitor());
+    snapshot.records.forEachLiveRecord(search.new Visitor());
     for (long id : search.labelHits.ids.toLongArray()) {
       views.add(snapshot.createView(search.nodes.getNode(id)));
     }

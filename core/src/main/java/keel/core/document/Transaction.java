@@ -2,34 +2,45 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import keel.core.composition.NodeDelta;
+import keel.core.ot.CompositionIntegrator;
+import keel.core.ot.IndexedIntegrator;
+import keel.core.ot.Step;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.tree.NodeHashes;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Commits or rolls back, together, what has changed in the parts of a document: its header, nodes,
- * tree and deferred edits. The end of one transaction starts the next. It belongs to the document's
- * thread.
+ * The mutable parts of a state: its header, nodes and tree, and the integrators that change them.
+ * They are committed or rolled back together, and the end of one transaction starts the next. Used
+ * by one thread at a time.
  */
 final class Transaction {
-  private final Header header;
-  private final NodeTable nodes;
-  private final TreeResolver tree;
-  private final DeferringBacking backing;
+  final Header header;
+  final NodeRecords records;
+  final NodeTable nodes;
+  final TreeResolver tree;
+  final IndexedIntegrator steps;
+  final CompositionIntegrator compositions;
 
   /** What a rollback restores: the summary, and each advanced counter as a packed id. */
   private final TreeSummary committedSummary = new TreeSummary();
 
   private final LongArrayList previousCounters = new LongArrayList();
 
-  Transaction(Header header, NodeTable nodes, TreeResolver tree, DeferringBacking backing) {
+  Transaction(Header header, NodeRecords records, @Nullable Consumer<Step> observer) {
     this.header = header;
-    this.nodes = nodes;
-    this.tree = tree;
-    this.backing = backing;
+    this.records = records;
+    nodes = new NodeTable(header.sites, records);
+    tree = new TreeResolver(nodes, header.summary);
+    steps = new IndexedIntegrator(nodes, tree, observer);
+    compositions = new CompositionIntegrator(nodes, steps);
     committedSummary.assignFrom(header.summary);
   }
 
@@ -43,11 +54,25 @@ final class Transaction {
     return header.summary.visibleNodeCount - committedSummary.visibleNodeCount;
   }
 
-  /** Adds the deferred edits that have been applied to the tree hash. No rollback undoes that. */
-  void addDeferredHashChange() {
-    long change = backing.takeHashChange();
-    header.summary.treeHash += change;
-    committedSummary.treeHash += change;
+  /** Applies transformed steps, and resolves the tree once for all of them. */
+  void applySteps(List<NodeDelta> deltas) {
+    boolean isComplete = compositions.apply(deltas);
+    tree.resolve();
+    header.hasPendingSteps |= !isComplete;
+  }
+
+  /** Returns the result of {@code changes}, and rolls back if that throws. */
+  <T extends @Nullable Object> T callOrRollBack(Supplier<T> changes) {
+    boolean hasSucceeded = false;
+    try {
+      T result = changes.get();
+      hasSucceeded = true;
+      return result;
+    } finally {
+      if (!hasSucceeded) {
+        rollBack();
+      }
+    }
   }
 
   /** Keeps the changes, whose highest timestamp is {@code timestamp}. */
@@ -59,7 +84,6 @@ final class Transaction {
           NodeHashes.hashChange(NodeTable.getBefore(node), node, header.sites);
     }
     header.summary.treeHash += nodes.pendingStates.getHashChange();
-    backing.deferred.commit();
     nodes.commit();
     header.clock = Math.max(header.clock, timestamp);
     committedSummary.assignFrom(header.summary);
@@ -68,15 +92,29 @@ final class Transaction {
 
   void rollBack() {
     tree.discardPending();
-    boolean hadDeferredEdits = backing.deferred.rollBack();
     nodes.rollBack();
-    if (hadDeferredEdits) {
-      nodes.evictAllNodes(); // A node that was loaded with such an edit must be loaded again.
-    }
     header.summary.assignFrom(committedSummary);
     while (!previousCounters.isEmpty()) {
       long id = previousCounters.popLong();
       header.version.setCounterAt(PackedIds.getSiteIndex(id), PackedIds.getCounter(id));
     }
+  }
+
+  /** Returns a copy of the committed state for another thread, which must define no site. */
+  Transaction fork() {
+    nodes.saveNodes();
+    Header copy = header.copy();
+    return new Transaction(copy, records.copy(copy), null);
+  }
+
+  /** Exchanges the committed state with that of {@code fork}, which {@link #fork} returned. */
+  void exchangeState(Transaction fork) {
+    nodes.evictAllNodes();
+    fork.nodes.evictAllNodes();
+    Header own = header.copy();
+    header.assignFrom(fork.header);
+    fork.header.assignFrom(own);
+    records.exchangeChanges(fork.records);
+    committedSummary.assignFrom(header.summary);
   }
 }

@@ -19,9 +19,9 @@ final class UnlistedIndex {
   private UnlistedIndex() {}
 
   /** Reads only the stored index, so the result may have superseded entries. */
-  static UnlistedIndex groupByFamily(DeferringBacking backing) {
+  static UnlistedIndex groupByFamily(NodeRecords records) {
     UnlistedIndex index = new UnlistedIndex();
-    backing.forEachIndexed(
+    records.forEachIndexed(
         RecordIndex.UNLISTED, NodeStore.ANY_VALUE, (id, _, family, _) -> index.addNode(family, id));
     return index.sortEntries();
   }

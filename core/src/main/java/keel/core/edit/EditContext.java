@@ -130,12 +130,8 @@ final class EditContext implements StepSink {
 
   @Override
   public void removeEntry(long node, long entryId) {
-    EntryKind kind = integrator.removeAnyEntry(node, entryId);
-    if (kind != null && kind.isContent()) {
-      encoder.removeContentEntry(node, entryId);
-    } else {
-      encoder.removeEntry(node, entryId);
-    }
+    integrator.removeEntry(node, entryId);
+    encoder.removeEntry(node, entryId);
   }
 
   @Override

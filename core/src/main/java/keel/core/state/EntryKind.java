@@ -27,7 +27,7 @@ public enum EntryKind {
 
   public static final int ALL_MASK = -1;
 
-  /** The kinds that a content edit may insert and remove; see {@link ContentSink}. */
+  /** The kinds whose steps read and change nothing but their own node. */
   public static final int CONTENT_MASK =
       LABEL.getMask()
           | WORD_CHANGE.getMask()

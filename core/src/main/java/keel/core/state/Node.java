@@ -69,9 +69,6 @@ public final class Node {
   /** Whether the tree has yet to be brought in line with this node's entries; not stored. */
   public boolean isPending;
 
-  /** What the deferred edits that were applied at loading add to the tree hash; not stored. */
-  public long deferredHashChange;
-
   /**
    * The parent as {@link NodeTable} last found it, and its {@link #childRangeVersion} at that time.
    */

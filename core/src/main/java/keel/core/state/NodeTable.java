@@ -17,11 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeTable extends NodeSource {
   // journal/merge-speed.md has the measurements behind these capacities.
   private static final int PROBATION_CAPACITY = 64;
-  private static final int MIN_PROTECTED_CAPACITY = 8192;
-  private static final int MAX_PROTECTED_CAPACITY = 32_768;
-
-  /** A transaction that changes more nodes raises the protected capacity; any other lowers it. */
-  private static final int BULK_NODE_COUNT = 48;
+  private static final int PROTECTED_CAPACITY = 8192;
 
   // Decoding a node up to these sizes again costs less than the collector's copying of its objects.
   private static final int MAX_SMALL_ELEMENT_COUNT = 8;
@@ -33,11 +29,11 @@ public final class NodeTable extends NodeSource {
   private final Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
   private ArrayDeque<Node> probationQueue = new ArrayDeque<>();
 
-  /** Ancestors, parents in a bulk merge, and large nodes that were needed soon after eviction. */
+  /** Ancestors and large nodes that were needed soon after eviction. */
   private final ArrayDeque<Node> protectedQueue = new ArrayDeque<>();
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
-  private int protectedCapacity = MIN_PROTECTED_CAPACITY;
+
   private int transactionNumber;
   private int unsavedCount;
   private int visitStamp;
@@ -212,12 +208,6 @@ public final class NodeTable extends NodeSource {
     endTransaction();
   }
 
-  /** Takes back up to {@code nodeCount} of a bulk merge's capacity. No transaction may be open. */
-  public void shrinkCache(int nodeCount) {
-    protectedCapacity = Math.max(MIN_PROTECTED_CAPACITY, protectedCapacity - nodeCount);
-    evictNodes(protectedQueue, protectedCapacity);
-  }
-
   /** Hands every node back to the backing. No transaction may be open. */
   public void evictAllNodes() {
     evictNodes(probationQueue, 0);
@@ -241,9 +231,7 @@ public final class NodeTable extends NodeSource {
   }
 
   private boolean isLikelyReused(Node node) {
-    boolean isBulkMerge = protectedCapacity > MIN_PROTECTED_CAPACITY;
-    return (isBulkMerge && node.getChildCount() > 0)
-        || (isCostlyToLoad(node) && backing.wasSavedRecently(node.id));
+    return isCostlyToLoad(node) && backing.wasSavedRecently(node.id);
   }
 
   private static boolean isCostlyToLoad(Node node) {
@@ -253,16 +241,12 @@ public final class NodeTable extends NodeSource {
   }
 
   private void endTransaction() {
-    boolean wasLarge = probationQueue.size() > MIN_PROTECTED_CAPACITY;
-    protectedCapacity =
-        Math.clamp(
-            (long) protectedCapacity + touchedNodes.size() - BULK_NODE_COUNT,
-            MIN_PROTECTED_CAPACITY,
-            MAX_PROTECTED_CAPACITY);
+    boolean wasLarge = probationQueue.size() > PROTECTED_CAPACITY;
+
     touchedNodes.clear();
     pendingStates.clear();
     evictNodes(probationQueue, PROBATION_CAPACITY);
-    evictNodes(protectedQueue, protectedCapacity);
+    evictNodes(protectedQueue, PROTECTED_CAPACITY);
     if (visitStamp > Integer.MAX_VALUE / 2) {
       evictAllNodes(); // This clears the stamps, long before their counter can wrap.
     }

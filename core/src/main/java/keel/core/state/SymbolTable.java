@@ -10,10 +10,10 @@ public final class SymbolTable {
   private final List<String> symbols = new ArrayList<>();
   private final Map<String, Integer> indexes = new HashMap<>();
 
-  public SymbolTable copy() {
-    SymbolTable copy = new SymbolTable();
-    symbols.forEach(copy::intern);
-    return copy;
+  public void assignFrom(SymbolTable source) {
+    symbols.clear();
+    indexes.clear();
+    source.symbols.forEach(this::intern);
   }
 
   public int size() {

@@ -15,9 +15,13 @@ public final class VersionVector implements Version {
 
   public VersionVector copy(SiteTable view) {
     VersionVector copy = new VersionVector(view);
-    copy.counters = counters.clone();
-    copy.digest = digest;
+    copy.assignFrom(this);
     return copy;
+  }
+
+  public void assignFrom(VersionVector source) {
+    counters = source.counters.clone();
+    digest = source.digest;
   }
 
   public int getCounterAt(int siteIndex) {

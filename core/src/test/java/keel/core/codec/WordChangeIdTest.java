@@ -12,8 +12,8 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.composition.StepComposer;
 import keel.core.document.Document;
-import keel.core.state.ContentSink;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.PackedIds;
@@ -52,7 +52,7 @@ class WordChangeIdTest {
   }
 
   private static void assertRefused(Edit edit) {
-    assertThatThrownBy(() -> EditDecoder.inspect(edit, new SiteTable(), ContentSink.DISCARD))
+    assertThatThrownBy(() -> EditDecoder.inspect(edit, new SiteTable(), new StepComposer()))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("counter 3 out of order");
   }

@@ -1,7 +1,9 @@
 package keel.core.exhaustive;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import keel.core.Id;
 import keel.core.Operation;
@@ -90,13 +92,27 @@ final class TreeChecker implements Callable<Long> {
         continue;
       }
       checkProperty(
-          ListState.describeSteps(observed).equals(ListState.describeSteps(folded.get(index))),
-          "the indexed integrator returns the pairwise fold");
+          describeLists(triple, folded.subList(0, index), observed)
+              .equals(describeLists(triple, folded.subList(0, index), folded.get(index))),
+          "the integrator's steps have the effect of the pairwise fold");
       checkProperty(
           mirror.exportSubtree(root).equals(Dumps.exportSubtree(document, root)),
           "the executed form gives the new tree");
     }
     return document;
+  }
+
+  /** Applies {@code earlier} and then {@code steps}, by their indexes alone. */
+  private static Map<ConcurrentEdits.ListName, List<String>> describeLists(
+      ConcurrentEdits triple, List<List<Step>> earlier, List<Step> steps) {
+    List<List<Step>> operations = new ArrayList<>(earlier);
+    operations.add(steps);
+    Map<ConcurrentEdits.ListName, List<String>> lists = new HashMap<>();
+    triple
+        .applyOperations(operations)
+        .forEach(
+            (name, list) -> lists.put(name, list.stream().map(ListState::describeEntry).toList()));
+    return lists;
   }
 
   private boolean hasFirstOperation(AuthoredEdit edit) {

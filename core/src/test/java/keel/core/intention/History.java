@@ -16,6 +16,7 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.codec.Composer;
 import keel.core.document.PendingEdit;
 import keel.core.intention.Action.Kind;
 
@@ -89,8 +90,13 @@ final class History {
     if (indexes.isEmpty()) {
       return false;
     }
-    target.document.integrate(
-        indexes.stream().flatMap(index -> actions.get(index).edits().stream()).toList());
+    List<Edit> edits =
+        indexes.stream().flatMap(index -> actions.get(index).edits().stream()).toList();
+    if (indexes.size() == 1) {
+      target.document.integrate(edits);
+    } else {
+      target.document.merge(Composer.composeEdits(edits));
+    }
     indexes.forEach(target.actions::set);
     updateView(target, "receives " + indexes);
     return true;

@@ -7,11 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.MemoryNodeStore;
 import keel.core.Operation;
+import keel.core.codec.Composer;
+import keel.core.codec.EncodedComposition;
+import keel.core.document.BulkMerge;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
@@ -31,13 +35,13 @@ final class LargeDocumentPeer {
 
   Document document;
   MemoryNodeStore store = MemoryNodeStore.EMPTY;
-  int deferringBatchCount;
+  int bulkMergeCount;
 
   /** Integrates the log edit by edit, and has no checkpoints. */
   private final Document reference = Document.open(MemoryNodeStore.EMPTY, 0, new Random(0));
 
   private final Random random;
-  private int minDeferredBatchSize;
+
   private Checkpoint unfinishedCheckpoint;
 
   LargeDocumentPeer(Random random, MirrorTree mirror) {
@@ -66,11 +70,20 @@ final class LargeDocumentPeer {
       switch (random.nextInt(30)) {
         case 0, 1 -> failBatch(batch);
         case 2 -> advanceCheckpoint();
-        case 3 -> document.applyDeferredEdits(random.nextInt(50));
+
         default -> {}
       }
-      document.integrate(batch, minDeferredBatchSize);
-      deferringBatchCount += Math.min(1, document.getDeferredNodeCount());
+      if (mirror == null && random.nextInt(8) == 0) {
+        EncodedComposition composition = Composer.composeEdits(batch);
+        BulkMerge merge = document.startBulkMerge(composition);
+        IntStream.range(0, composition.getBlockCount()).parallel().forEach(merge::mergeBlock);
+        document.integrate(batch.subList(0, random.nextInt(batch.size())));
+        merge.resolveTree();
+        merge.commit();
+        bulkMergeCount++;
+      } else {
+        document.integrate(batch);
+      }
     }
     appendToLog(missing);
     assertSameTreeHash();
@@ -111,7 +124,7 @@ final class LargeDocumentPeer {
 
   private void openDocument() {
     document = Document.open(store, random.nextInt(4), random);
-    minDeferredBatchSize = 1 << random.nextInt(6);
+
     document.setChangeListener(mirror);
   }
 
@@ -120,7 +133,7 @@ final class LargeDocumentPeer {
     if (mirror == null) { // With a listener, only single edits are atomic.
       List<Edit> invalid = new ArrayList<>(batch);
       invalid.add(batch.getFirst());
-      assertThatThrownBy(() -> document.integrate(invalid, minDeferredBatchSize))
+      assertThatThrownBy(() -> document.integrate(invalid))
           .isInstanceOf(MalformedDataException.class);
     }
   }
@@ -140,9 +153,8 @@ final class LargeDocumentPeer {
     }
   }
 
-  /** Reads a snapshot, which leaves the document's deferred edits pending. */
   private void assertSameTreeHash() {
-    assertThat(document.createSnapshot().getTreeHash()).isEqualTo(reference.getTreeHash());
+    assertThat(document.getTreeHash()).isEqualTo(reference.getTreeHash());
     assertThat(document.getNodeCount()).isEqualTo(reference.getNodeCount());
   }
 }

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random histories on a document that is large enough for eviction, state overlays, deferred edits,
+ * Random histories on a document that is large enough for eviction, state overlays, bulk merges,
  * chunked child lists and tree texts to occur together. Each peer is compared with a document that
  * integrates its log edit by edit, and that one with {@link RecomputedTree}.
  */
@@ -87,7 +87,7 @@ class LargeDocumentPropertiesTest {
       assertTranscodingRestoresRecords(peer.store);
     }
     assertThat(rejectionCount).isPositive();
-    assertThat(peers.stream().mapToInt(peer -> peer.deferringBatchCount).sum()).isGreaterThan(20);
+    assertThat(peers.stream().mapToInt(peer -> peer.bulkMergeCount).sum()).isGreaterThan(20);
   }
 
   private void createManual() {
@@ -228,7 +228,7 @@ class LargeDocumentPropertiesTest {
   }
 
   private static void assertSameState(LargeDocumentPeer peer, Document expected) {
-    assertSameDump(peer.document.createSnapshot(), expected); // Leaves the deferred edits pending.
+    assertSameDump(peer.document.createSnapshot(), expected);
     if (peer.mirror != null) {
       Id root = expected.getRootId();
       assertSameElements(peer.mirror.exportSubtree(root), Dumps.exportSubtree(expected, root));

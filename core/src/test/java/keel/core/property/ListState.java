@@ -60,20 +60,7 @@ public final class ListState {
     return lines;
   }
 
-  public static List<String> describeSteps(List<Step> steps) {
-    return steps.stream()
-        .map(
-            step ->
-                (step.isInsert() ? "+" : "-")
-                    + step.node()
-                    + "["
-                    + step.index()
-                    + "] "
-                    + describeEntry(step.entry()))
-        .toList();
-  }
-
-  private static String describeEntry(Entry entry) {
+  public static String describeEntry(Entry entry) {
     return entry.kind()
         + "#"
         + entry.id()

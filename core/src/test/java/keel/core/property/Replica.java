@@ -11,6 +11,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MemoryNodeStore;
 import keel.core.Operation;
+import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
@@ -69,11 +70,26 @@ final class Replica {
     document.integrate(messages.stream().map(Message::edit).toList());
     List<Step> expected = new ArrayList<>();
     messages.forEach(message -> expected.addAll(addMessage(message)));
-    assertThat(ListState.describeSteps(observedSteps))
-        .as("the indexed integrator returns the pairwise fold")
-        .isEqualTo(ListState.describeSteps(expected));
-    state.applySteps(observedSteps);
+    assertSameEffect(expected);
     return expected;
+  }
+
+  /** Merges {@code composition}, which adds {@code messages}, and checks it in the same way. */
+  void receiveComposition(EncodedComposition composition, List<Message> messages) {
+    observedSteps.clear();
+    document.setChangeListener(null);
+    document.merge(composition);
+    assertSameEffect(messages.stream().flatMap(message -> addMessage(message).stream()).toList());
+  }
+
+  /**
+   * Composition reorders and cancels steps. Applied by index alone, they must have the same effect.
+   */
+  private void assertSameEffect(List<Step> pairwiseSteps) {
+    List<String> expected = state.copy().applySteps(pairwiseSteps).describe();
+    assertThat(state.applySteps(observedSteps).describe())
+        .as("the integrator's steps have the effect of the pairwise fold")
+        .isEqualTo(expected);
   }
 
   List<Message> listMissing(Replica source) {

@@ -43,27 +43,11 @@ class NodeTableTest {
   }
 
   @Test
-  void bulkTransactionsGrowTheCacheUntilSmallOnesFollow() {
+  void largeTransactionsSaveTheNodesThatTheyEvict() {
     changeAllNodes(200);
-    assertThat(countCachedNodes()).isEqualTo(32_768);
-
-    nodes.commit();
-    assertThat(countCachedNodes()).as("one save evicts few nodes").isBetween(32_700L, 32_767L);
-    for (int count = 0; count < 1000; count++) {
-      nodes.commit();
-    }
     assertThat(countCachedNodes()).isEqualTo(8192);
     assertThat(backing.savedIds).hasSize(TOTAL_NODES - 8192);
     assertThat(nodes.getUnsavedCount()).isEqualTo(8192);
-  }
-
-  @Test
-  void shrinkingSavesTheEvictedNodesAndStopsAtTheUsualCapacity() {
-    changeAllNodes(200);
-    nodes.shrinkCache(768);
-    assertThat(backing.savedIds).hasSize(TOTAL_NODES - 32_000);
-    nodes.shrinkCache(Integer.MAX_VALUE);
-    assertThat(countCachedNodes()).isEqualTo(8192);
   }
 
   private void changeAllNodes(int transactionSize) {

@@ -6,8 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.Version;
 import keel.storage.CheckpointReceiver;
+import keel.storage.CheckpointSource;
 import keel.storage.HistoryGap;
 import keel.storage.Replica;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +79,11 @@ final class StorageAdapter implements keel.replication.Replica {
 
   @Override
   public boolean hasDeferredEdits() {
-    return getReplica().getDocument().getDeferredNodeCount() > 0;
+    return false;
   }
 
   @Override
-  public void applyDeferredEdits(int nodeCount) {
-    getReplica().getDocument().applyDeferredEdits(nodeCount);
-  }
+  public void applyDeferredEdits(int nodeCount) {}
 
   @Override
   public void mergeEdits(List<Edit> edits) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.storage.HistoryGap;
 import keel.storage.archive.ArchiveSegment;
@@ -21,7 +22,6 @@ import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.EditSegment.Position;
-import keel.storage.segment.FixedVersion;
 import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
 

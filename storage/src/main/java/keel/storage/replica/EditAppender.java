@@ -170,7 +170,7 @@ final class EditAppender {
       throw Failures.translate(e);
     }
     try {
-      replica.getDocument().integrate(newEdits, environment.minDeferredBatchSize());
+      replica.getDocument().integrate(newEdits);
     } catch (RuntimeException e) {
       failIfFatal(e);
       Version version = replica.getDocument().getVersion();

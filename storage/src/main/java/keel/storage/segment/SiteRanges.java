@@ -6,6 +6,7 @@ import java.util.NavigableSet;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Version;
 import keel.storage.HistoryGap;

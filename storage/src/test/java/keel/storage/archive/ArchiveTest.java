@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.simulateddisk.MemoryDisk;
@@ -24,7 +25,6 @@ import keel.storage.EditReceipt;
 import keel.storage.Replica;
 import keel.storage.StoredEdits;
 import keel.storage.TestRuntime;
-import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 /** The merging and the indexes of the edit archive, and the expiry of replies. */

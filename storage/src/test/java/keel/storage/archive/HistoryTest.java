@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.Version;
@@ -28,7 +29,6 @@ import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageException.Code;
 import keel.storage.TestRuntime;
-import keel.storage.segment.FixedVersion;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * them. After each of its tasks, the state that it shows is checked if it has changed.
  */
 final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, ReplicationListener {
-  /** Simulated batches are small, and would otherwise seldom defer an edit. */
-  private static final int MIN_DEFERRED_BATCH_SIZE = 1;
 
   /** Exceeds a slice of the merger, so that other tasks run between the batches of a catch-up. */
   private static final int SLOW_MERGE_MICROS = 3000;
@@ -96,8 +94,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
             createExecutor(settings.maxWorkerMicros()),
             () -> Instant.ofEpochMilli(getWallClockMillis()),
             simulation.random.split(),
-            settings.checkpointPolicy(),
-            MIN_DEFERRED_BATCH_SIZE);
+            settings.checkpointPolicy());
     DataDirectory directory = new DataDirectory(machine.disk);
     int noteCount = directory.readRepairNotes().size();
     DiskRecord disk = machine.diskRecord;
@@ -174,7 +171,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     boolean hasMemoryArea = replica.hasMemoryArea();
     if (observation == null
         || document.getVersion().getDigest() != checkedDigest
-        || (!keepsDeferredEdits() && document.getTreeHash() != observation.treeHash())
+        || document.getTreeHash() != observation.treeHash()
         || hasMemoryArea != observation.tree().hasMemoryArea()) {
       var _ = callUnlessDamaged(this::observeDocument);
     }
@@ -182,19 +179,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   private TreeView observeDocument() {
     Replica current = Objects.requireNonNull(replica);
-    DocumentView document =
-        keepsDeferredEdits() ? current.getDocument().createSnapshot() : current.getDocument();
+    DocumentView document = current.getDocument();
     TreeView tree = TreeView.read(document, current.hasMemoryArea());
     acceptTree(document, tree);
     return tree;
-  }
-
-  /**
-   * Reading a document's tree hash applies its deferred edits. These peers are read through
-   * snapshots instead, so that deferred edits meet later batches, local edits and checkpoints.
-   */
-  private boolean keepsDeferredEdits() {
-    return machine.index % 4 == 0;
   }
 
   /** Runs a reader of the document. If it meets a flipped bit, this peer shows nothing more. */
@@ -219,7 +207,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   /** Checks {@code tree}, which has just been read from this peer. */
   void acceptTree(TreeView tree) {
     Document document = Objects.requireNonNull(replica).getDocument();
-    acceptTree(keepsDeferredEdits() ? document.createSnapshot() : document, tree);
+    acceptTree(document, tree);
   }
 
   private void acceptTree(DocumentView document, TreeView tree) {

@@ -35,9 +35,7 @@ class EditFuzzTest {
             document.setChangeListener((_, _) -> {});
           }
           try {
-            document.integrate(
-                List.of(Edit.parse(Fuzzer.mutateBytes(original.bytes(), random))),
-                1 + random.nextInt(2));
+            document.integrate(List.of(Edit.parse(Fuzzer.mutateBytes(original.bytes(), random))));
           } catch (MalformedDataException e) {
             document.integrate(List.of(original));
             assertSameState(document, openDocument(HISTORY.stores().get(index + 1), 0));

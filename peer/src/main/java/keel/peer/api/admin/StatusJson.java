@@ -15,20 +15,16 @@ import keel.storage.StorageSizes;
 public final class StatusJson {
   private StatusJson() {}
 
-  /** Writes the fields that describe the manual; {@code treeHash} is null unless included. */
+  /** Writes the fields that describe the manual. */
   public static void writeManual(
       JsonGenerator json,
       Manifest manifest,
       DocumentView document,
       boolean hasMemoryArea,
-      boolean hasHistory,
-      boolean includesTreeHash)
+      boolean hasHistory)
       throws IOException {
     json.writeStringField("version", formatVersion(document));
-    Json.writeNullableField(
-        json,
-        "treeHash",
-        includesTreeHash ? HexFormat.of().toHexDigits(document.getTreeHash()) : null);
+    json.writeStringField("treeHash", HexFormat.of().toHexDigits(document.getTreeHash()));
     json.writeNumberField("nodeCount", document.getNodeCount());
     json.writeStringField("manualId", manifest.manualId().toString());
     json.writeNumberField("deviceId", manifest.deviceId());

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import keel.core.document.Document;
 import keel.formats.Json;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.metrics.ProcessUsage;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatusResource implements Handler {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int SLICE_NODE_COUNT = 80;
 
   private final ApiContext context;
   private final long startMillis = System.currentTimeMillis();
@@ -38,15 +36,7 @@ public final class StatusResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) {
-    Document document = context.replica().getDocument();
-    if (document.getDeferredNodeCount() > 0
-        && context.network().getStatus().pendingEditCount() == 0) {
-      // The tree hash needs the deferred edits. Other requests are served between the slices.
-      document.applyDeferredEdits(SLICE_NODE_COUNT);
-      var _ =
-          exchange.getEventLoop().schedule(() -> exchange.runStep(this), 0, TimeUnit.MILLISECONDS);
-      return;
-    }
+
     boolean hasDetail = "true".equals(exchange.getQueryParameter("detail"));
     boolean hasProcess = "true".equals(exchange.getQueryParameter("process"));
     if (hasDetail) {
@@ -68,8 +58,7 @@ public final class StatusResource implements Handler {
         replica.getManifest(),
         replica.getDocument(),
         replica.hasMemoryArea(),
-        replica.hasHistory(),
-        status.pendingEditCount() == 0 || replica.getDocument().getDeferredNodeCount() == 0);
+        replica.hasHistory());
     StatusJson.writeRepair(json, replica.getRepairStatus());
     StatusJson.writeReplication(json, status);
     Exclusion exclusion = context.network().getExclusion();

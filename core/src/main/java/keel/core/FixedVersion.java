@@ -1,24 +1,24 @@
-package keel.storage.segment;
+package keel.core;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import keel.core.Version;
 
 /** An immutable version. */
 public final class FixedVersion implements Version {
   public static final FixedVersion EMPTY = new Builder().build();
 
-  /** Collects each site once, for one version. */
+  /** Collects the highest counter of each site, for one version. */
   public static final class Builder implements SiteConsumer {
     private final Long2IntMap counters = new Long2IntOpenHashMap();
     private long digest;
 
     @Override
     public void accept(long site, int counter) {
-      if (counter > 0) {
+      int previous = counters.get(site);
+      if (counter > previous) {
         counters.put(site, counter);
-        digest += Version.hashComponent(site, counter);
+        digest += Version.hashComponent(site, counter) - Version.hashComponent(site, previous);
       }
     }
 

@@ -1,0 +1,87 @@
+package keel.core.codec;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import keel.core.Edit;
+import keel.core.FixedVersion;
+import keel.core.MalformedDataException;
+import keel.core.composition.CounterRange;
+import keel.core.composition.StepComposer;
+import keel.core.state.SiteTable;
+
+/**
+ * Composes edits, and compositions of edits, into one operation. The edits of each site must be
+ * added in order and without a gap. It needs no document. Used by one thread.
+ */
+public final class Composer {
+  private final SiteTable sites = new SiteTable();
+  private final EditDecoder decoder = new EditDecoder(sites, null);
+  private final StepComposer steps = new StepComposer();
+  private final Int2ObjectOpenHashMap<CounterRange> ranges = new Int2ObjectOpenHashMap<>();
+  private int editCount;
+  private long clock;
+
+  public static EncodedComposition composeEdits(List<Edit> edits) {
+    Composer composer = new Composer();
+    edits.forEach(composer::addEdit);
+    return composer.encode();
+  }
+
+  public void addEdit(Edit edit) {
+    int siteIndex =
+        addSite(
+            new EncodedComposition.Site(
+                edit.site(),
+                edit.firstCounter() - 1,
+                edit.lastCounter(),
+                0,
+                edit.deviceId(),
+                edit.timestamp()));
+    decoder.open(edit, siteIndex);
+    decoder.readSteps(steps);
+    editCount++;
+    clock = Math.max(clock, edit.timestamp());
+  }
+
+  /** Adds the edits of {@code composition}, which is not a whole state. */
+  public void addComposition(EncodedComposition composition) {
+    composition.getSites().forEach(this::addSite);
+    CompositionDecoder blocks = new CompositionDecoder(composition, sites, null);
+    for (int block = 0; block < composition.getBlockCount(); block++) {
+      blocks.readBlock(block, delta -> steps.getDelta(delta.node).addAll(delta));
+    }
+    editCount += composition.getEditCount();
+    clock = Math.max(clock, composition.getClock());
+  }
+
+  public EncodedComposition encode() {
+    return encode(new CompositionEncoder(sites, ranges.values()));
+  }
+
+  /** As {@link #encode()}, with about {@code blockSize} nodes and steps in each block. */
+  public EncodedComposition encode(int blockSize) {
+    return encode(new CompositionEncoder(sites, ranges.values(), blockSize));
+  }
+
+  private EncodedComposition encode(CompositionEncoder encoder) {
+    steps.listNetSteps().forEach(encoder::addNode);
+    return encoder.finish(editCount, clock, FixedVersion.EMPTY);
+  }
+
+  private int addSite(EncodedComposition.Site site) {
+    int index = sites.findIndex(site.id());
+    if (index < 0 || site.isDeclared()) {
+      index = sites.defineSite(site.id(), site.deviceId(), site.startTimestamp());
+    }
+    if (site.to() > site.from()) {
+      CounterRange earlier = ranges.get(index);
+      if (earlier != null && earlier.to() != site.from()) {
+        throw new MalformedDataException(site + " does not start at counter " + earlier.to());
+      }
+      ranges.put(
+          index,
+          new CounterRange(index, earlier == null ? site.from() : earlier.from(), site.to()));
+    }
+    return index;
+  }
+}

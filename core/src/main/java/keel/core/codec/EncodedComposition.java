@@ -1,0 +1,152 @@
+package keel.core.codec;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.core.EditRange;
+import keel.core.FixedVersion;
+import keel.core.MalformedDataException;
+
+/**
+ * A composed operation in the form that peers exchange: the net steps of the edits in a range,
+ * sorted by node, as uncompressed {@link CompositionColumn columns}. The nodes are divided into
+ * blocks, which threads can decode independently. Immutable.
+ *
+ * <p>Layout of the header column: the edit count; the highest timestamp; the counted sites; the
+ * counted symbols; and the counted blocks, each as its length in every other column. A site is its
+ * id (8 bytes) and the length of its range. Unless that is 0, the counter before the range and the
+ * {@link Site#omittedCounter} follow, and for a range that starts the site, its device id and start
+ * timestamp.
+ */
+public final class EncodedComposition {
+  /**
+   * A site that the steps name, with the range of its composed edits, which may be empty.
+   *
+   * @param omittedCounter the steps of the edits up to this counter on deleted nodes may be missing
+   */
+  public record Site(
+      long id, int from, int to, int omittedCounter, int deviceId, long startTimestamp) {
+    /** Returns whether the range has the first edit, which declares the last two components. */
+    public boolean isDeclared() {
+      return from == 0 && to > 0;
+    }
+  }
+
+  private final List<byte[]> columns;
+  private final int editCount;
+  private final long clock;
+  private final List<Site> sites = new ArrayList<>();
+  private final List<String> symbols = new ArrayList<>();
+
+  /** For each block, and for the end, the offset in each column. */
+  private final List<int[]> blockOffsets = new ArrayList<>();
+
+  /**
+   * Decodes the header, and keeps {@code columns} without a copy.
+   *
+   * @throws MalformedDataException if the header is invalid
+   */
+  public EncodedComposition(List<byte[]> columns) {
+    if (columns.size() != CompositionColumn.COUNT) {
+      throw new MalformedDataException(
+          "composition has " + columns.size() + " columns, expected " + CompositionColumn.COUNT);
+    }
+    this.columns = List.copyOf(columns);
+    ByteReader header = new ByteReader(columns.getFirst());
+    editCount = header.readInt(Integer.MAX_VALUE);
+    clock = header.readVarint();
+    LongOpenHashSet siteIds = new LongOpenHashSet();
+    for (int count = header.readCount(); count > 0; count--) {
+      Site site = readSite(header);
+      if (site.id() <= 0 || site.startTimestamp() <= 0 || !siteIds.add(site.id())) {
+        throw new MalformedDataException("composition has the invalid or repeated " + site);
+      }
+      sites.add(site);
+    }
+    for (int count = header.readCount(); count > 0; count--) {
+      symbols.add(header.readString());
+    }
+    blockOffsets.add(new int[columns.size()]);
+    for (int count = header.readCount(); count > 0; count--) {
+      int[] offsets = blockOffsets.getLast().clone();
+      for (int column = 1; column < offsets.length; column++) {
+        offsets[column] += header.readInt(columns.get(column).length - offsets[column]);
+      }
+      blockOffsets.add(offsets);
+    }
+  }
+
+  /** Returns the columns, which must not be modified. */
+  public List<byte[]> getColumns() {
+    return columns;
+  }
+
+  /** Returns the number of composed edits, or 0 for a whole state. */
+  public int getEditCount() {
+    return editCount;
+  }
+
+  /** Returns the highest timestamp of a composed edit. */
+  public long getClock() {
+    return clock;
+  }
+
+  public List<Site> getSites() {
+    return Collections.unmodifiableList(sites);
+  }
+
+  public List<String> getSymbols() {
+    return Collections.unmodifiableList(symbols);
+  }
+
+  public int getBlockCount() {
+    return blockOffsets.size() - 1;
+  }
+
+  /** Returns the composed edits. */
+  public EditRange getRange() {
+    FixedVersion.Builder from = new FixedVersion.Builder();
+    FixedVersion.Builder to = new FixedVersion.Builder();
+    for (Site site : sites) {
+      from.accept(site.id(), site.from());
+      to.accept(site.id(), site.to());
+    }
+    return new EditRange(from.build(), to.build());
+  }
+
+  ByteReader openColumn(int block, int column) {
+    return new ByteReader(
+        columns.get(column), blockOffsets.get(block)[column], blockOffsets.get(block + 1)[column]);
+  }
+
+  static void writeSite(ByteWriter header, Site site) {
+    header.writeLong(site.id());
+    header.writeVarint(site.to() - site.from());
+    if (site.to() > site.from()) {
+      header.writeVarint(site.from());
+      header.writeVarint(site.omittedCounter());
+    }
+    if (site.isDeclared()) {
+      header.writeVarint(site.deviceId());
+      header.writeVarint(site.startTimestamp());
+    }
+  }
+
+  private static Site readSite(ByteReader header) {
+    long id = header.readLong();
+    int length = header.readInt(Edit.MAX_COUNTER);
+    if (length == 0) {
+      return new Site(id, 0, 0, 0, 0, 1);
+    }
+    int from = header.readInt(Edit.MAX_COUNTER - length);
+    int omittedCounter = header.readInt(from + length);
+    return from > 0
+        ? new Site(id, from, from + length, omittedCounter, 0, 1)
+        : new Site(
+            id, 0, length, omittedCounter, header.readInt(Integer.MAX_VALUE), header.readVarint());
+  }
+}

@@ -1,0 +1,212 @@
+package keel.core.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.MalformedDataException;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.codec.Composer;
+import keel.core.codec.EditDecoder;
+import keel.core.codec.EncodedComposition;
+import keel.core.composition.CharacterRange;
+import keel.core.composition.NodeDelta;
+import keel.core.composition.StepComposer;
+import keel.core.document.BulkEdit;
+import keel.core.document.BulkMerge;
+import keel.core.document.Document;
+import keel.core.state.SiteTable;
+import org.junit.jupiter.api.Test;
+
+class CompositionPropertiesTest {
+  /** Small enough to give most compositions several blocks. */
+  private static final int BLOCK_SIZE = 8;
+
+  /** {@link Replica#receiveComposition} compares each merge with the pairwise reference. */
+  @Test
+  void compositionEqualsItsEditsOnAReceiverThatHoldsAnyPartOfThem() {
+    int[] partlyHeldCount = {0};
+    RandomHistory.forEachSeed(
+        150,
+        history -> {
+          for (int round = 0; round < 6; round++) {
+            history.runSteps(25);
+            Collections.shuffle(history.replicas, history.random);
+            Replica receiver = history.replicas.get(0);
+            Replica source = history.replicas.get(1);
+            List<Replica.Message> missing = receiver.listMissing(source);
+            List<Edit> edits = selectBacklog(receiver, source, history.random);
+            receiver.receiveComposition(composeInParts(edits, history.random), missing);
+            assertEqualsDelivery(receiver.document, listEdits(receiver.log));
+            partlyHeldCount[0] += !missing.isEmpty() && missing.size() < edits.size() ? 1 : 0;
+          }
+        });
+    assertThat(partlyHeldCount[0]).isGreaterThan(500);
+  }
+
+  @Test
+  void bulkMergeKeepsTheEditsThatArriveMeanwhile() {
+    RandomHistory.forEachSeed(
+        150,
+        history -> {
+          history.runSteps(80);
+          Replica receiver = history.replicas.get(0);
+          Replica source = history.replicas.get(1);
+          EncodedComposition composition =
+              composeInParts(selectBacklog(receiver, source, history.random), history.random);
+          BulkMerge merge = receiver.document.startBulkMerge(composition);
+          CompletableFuture<Void> work =
+              CompletableFuture.runAsync(
+                  () -> {
+                    IntStream.range(0, composition.getBlockCount())
+                        .parallel()
+                        .forEach(merge::mergeBlock);
+                    merge.resolveTree();
+                  });
+          history.editRandomly(receiver);
+          receiver.receiveMessages(receiver.listMissing(history.replicas.get(2)));
+          history.editRandomly(receiver);
+          work.join();
+          assertEqualsDelivery(receiver.document, listEdits(receiver.log));
+
+          merge.commit();
+
+          List<Edit> edits = listEdits(receiver.log);
+          edits.addAll(listEdits(receiver.listMissing(source)));
+          assertEqualsDelivery(receiver.document, edits);
+          assertEqualsDelivery(
+              Document.open(receiver.finishCheckpoints(), 0, history.random), edits);
+        });
+  }
+
+  @Test
+  void bulkEditIsConcurrentWithTheEditsThatAreMadeMeanwhile() {
+    RandomHistory.forEachSeed(
+        60,
+        history -> {
+          history.runSteps(30);
+          Replica author = history.replicas.getFirst();
+          Operation insert =
+              new Operation.Insert(
+                  author.document.getRootId(), Position.LAST, history.operations.createContent(2));
+          BulkEdit bulk = author.document.startBulkEdit(1);
+          history.editRandomly(author);
+          bulk.build("author", List.of(insert));
+          history.editRandomly(author);
+
+          bulk.commit();
+
+          List<Edit> edits = listEdits(author.log);
+          edits.add(bulk.getEdit());
+          assertEqualsDelivery(author.document, edits);
+        });
+  }
+
+  @Test
+  void keystrokesComposeToOneRunWithoutTheirCorrections() {
+    Random random = new Random(1);
+    Replica author = new Replica(new SiteTable(), random);
+    author.commitEdit(
+        List.of(new Operation.Insert(null, Position.LAST, NodeContent.of("para", "", ""))), 1);
+    Id node = author.document.getRootId();
+    String typed = "Close the valvx";
+    for (int offset = 0; offset < typed.length(); offset++) {
+      author.commitEdit(
+          List.of(new Operation.Splice(node, offset, 0, typed.substring(offset, offset + 1), null)),
+          1);
+    }
+    author.commitEdit(List.of(new Operation.Splice(node, typed.length() - 1, 1, "", null)), 1);
+    StepComposer composer = new StepComposer();
+    SiteTable sites = new SiteTable();
+
+    listEdits(author.log).forEach(edit -> EditDecoder.inspect(edit, sites, composer));
+
+    NodeDelta delta = composer.listNetSteps().getFirst();
+    assertThat(delta.insertedText)
+        .extracting(CharacterRange::characters)
+        .containsExactly("Close the valv");
+    assertThat(delta.removedText).isEmpty();
+    assertThat(delta.removedEntries.toLongArray()).isEmpty();
+  }
+
+  @Test
+  void compositionWithAMissingPredecessorIsRefused() {
+    RandomHistory history = new RandomHistory(1, false);
+    Replica author = history.replicas.getFirst();
+    history.editRandomly(author);
+    EncodedComposition second = Composer.composeEdits(List.of(history.editRandomly(author).edit()));
+
+    assertThatThrownBy(() -> history.replicas.getLast().document.merge(second))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("which this peer lacks");
+  }
+
+  @Test
+  void damagedCompositionIsMergedWholeOrChangesNothing() {
+    int[] refusalCount = {0};
+    RandomHistory.forEachSeed(
+        300,
+        history -> {
+          history.runSteps(30);
+          Replica receiver = history.replicas.get(0);
+          List<byte[]> columns =
+              Composer.composeEdits(
+                      selectBacklog(receiver, history.replicas.get(1), history.random))
+                  .getColumns();
+          byte[] column = columns.get(history.random.nextInt(columns.size()));
+          if (column.length > 0) {
+            column[history.random.nextInt(column.length)] ^=
+                (byte) (1 << history.random.nextInt(8));
+          }
+          List<Object> before = Dumps.describeDocument(receiver.document);
+          try {
+            receiver.document.merge(new EncodedComposition(columns));
+          } catch (MalformedDataException e) {
+            refusalCount[0]++;
+            assertThat(Dumps.describeDocument(receiver.document)).isEqualTo(before);
+          }
+        });
+    assertThat(refusalCount[0]).isGreaterThan(100);
+  }
+
+  /** Returns a suffix of the source's log that has every edit that {@code receiver} lacks. */
+  private static List<Edit> selectBacklog(Replica receiver, Replica source, Random random) {
+    List<Replica.Message> missing = receiver.listMissing(source);
+    int heldCount = missing.isEmpty() ? source.log.size() : source.log.indexOf(missing.getFirst());
+    int start = random.nextBoolean() ? heldCount : random.nextInt(heldCount + 1);
+    return listEdits(source.log.subList(start, source.log.size()));
+  }
+
+  /** Composes {@code edits} directly, or as a random tree of compositions. */
+  private static EncodedComposition composeInParts(List<Edit> edits, Random random) {
+    Composer composer = new Composer();
+    if (edits.size() < 2 || random.nextBoolean()) {
+      edits.forEach(composer::addEdit);
+    } else {
+      int middle = random.nextInt(1, edits.size());
+      composer.addComposition(composeInParts(edits.subList(0, middle), random));
+      composer.addComposition(composeInParts(edits.subList(middle, edits.size()), random));
+    }
+    return composer.encode(BLOCK_SIZE);
+  }
+
+  private static void assertEqualsDelivery(Document actual, List<Edit> edits) {
+    Document expected = Document.open(MemoryNodeStore.EMPTY, 0, new Random(0));
+    edits.forEach(edit -> expected.integrate(List.of(edit)));
+    assertThat(Dumps.describeDocument(actual)).isEqualTo(Dumps.describeDocument(expected));
+  }
+
+  private static List<Edit> listEdits(List<Replica.Message> messages) {
+    return new ArrayList<>(messages.stream().map(Replica.Message::edit).toList());
+  }
+}
