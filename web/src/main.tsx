@@ -2,9 +2,11 @@ import "./styles/base.css";
 import "./styles/shell.css";
 import "./styles/outline.css";
 import "./styles/review.css";
+import "./styles/join.css";
 import { render } from "preact";
 import { ApiClient, ApiError } from "./api/client";
 import { App, StartScreen } from "./shell/app";
+import { JoinScreen } from "./shell/join-screen";
 import { retryUntilAnswered } from "./scheduling";
 import { consumeFragmentParameter, preferences, TOKEN_KEY } from "./shell/preferences";
 import { Workspace } from "./shell/workspace";
@@ -38,4 +40,6 @@ async function startEditor(): Promise<void> {
   }
 }
 
-void startEditor();
+const joinToken = new URLSearchParams(location.hash.slice(1)).get("join");
+if (joinToken === null) void startEditor();
+else render(<JoinScreen token={joinToken} />, container);

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import keel.peer.Endpoint;
+import keel.peer.JoinPage;
+import keel.peer.NoManualException;
 import keel.peer.Peer;
 import keel.peer.PeerOptions;
 import keel.peer.RepairNeededException;
@@ -22,7 +24,8 @@ import picocli.CommandLine.Option;
     description = {
       "Run one peer in the foreground.",
       "Once the manual can be read and edited, the peer writes its addresses, API token and editor"
-          + " URL to DIR/endpoint.json. Port 0 picks a free port."
+          + " URL to DIR/endpoint.json. Port 0 picks a free port.",
+      "Without a manual or an invitation, it waits for one to be pasted on the page that DIR/join.html opens."
     },
     footer =
         "%nExamples:%n  keel serve --data ~/keel%n"
@@ -109,7 +112,7 @@ final class ServeCommand implements Callable<Integer> {
   }
 
   private void runPeer(PeerOptions options) throws IOException, InterruptedException {
-    try (Peer peer = Peer.start(options)) {
+    try (Peer peer = startPeer(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peer::close, "keel-shutdown"));
       runningPeer = peer;
       printEndpoint(peer.getEndpoint());
@@ -122,6 +125,21 @@ final class ServeCommand implements Callable<Integer> {
   private boolean isCatchingUp() {
     Peer peer = runningPeer;
     return peer == null || peer.isCatchingUp();
+  }
+
+  /** Without a manual or an invitation, asks for the invitation on a page. */
+  private static Peer startPeer(PeerOptions options) throws IOException, InterruptedException {
+    try {
+      return Peer.start(options);
+    } catch (NoManualException e) {
+      try (JoinPage page = new JoinPage(options)) {
+        System.err.println("keel: " + e.getMessage());
+        System.out.println(
+            "To paste an invitation, open "
+                + (isTerminal() ? page.getUrl() : page.getLinkFile().toString()));
+        return page.startPeer();
+      }
+    }
   }
 
   private static String readToken(Path file) throws IOException {

@@ -41,7 +41,7 @@ final class HttpFrontEnd {
         : Addresses.toPeerAddress(bound);
   }
 
-  private static InetSocketAddress awaitBind(InetSocketAddress address, ChannelFuture binding)
+  static InetSocketAddress awaitBind(InetSocketAddress address, ChannelFuture binding)
       throws BindException {
     if (!binding.awaitUninterruptibly().isSuccess()) {
       throw new BindException(

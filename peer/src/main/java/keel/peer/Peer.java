@@ -247,9 +247,7 @@ public final class Peer implements AutoCloseable {
   private PeerNetwork prepareJoin(@Nullable Invitation invitation)
       throws IOException, InterruptedException {
     if (invitation == null) {
-      throw new IOException(
-          options.dataDirectory()
-              + " holds no manual; create one with `keel init`, or join one with --join");
+      throw new NoManualException(options.dataDirectory());
     }
     AccessControl access = readAccess(invitation.getManualId(), invitation.getSecret(), invitation);
     StorageEnvironment environment = threads.getStorageEnvironment();

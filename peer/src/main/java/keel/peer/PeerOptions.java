@@ -46,6 +46,18 @@ public record PeerOptions(
         null);
   }
 
+  PeerOptions withInvitation(String newInvitation) {
+    return new PeerOptions(
+        dataDirectory,
+        listenAddress,
+        advertiseAddress,
+        httpAddress,
+        newInvitation,
+        peerAddresses,
+        isDiscoveryEnabled,
+        token);
+  }
+
   /** Omits the token and the invitation, which holds the manual's secret. */
   @Override
   public String toString() {

@@ -1,5 +1,6 @@
 package keel.peer.editor;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -8,13 +9,14 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.http.Router;
 
 /**
  * {@code GET /} and {@code GET /assets/{id}}: the built editor, from the directory that the
  * launcher names in {@value #DIRECTORY_VARIABLE}. The files hold nothing of the manual, so they
  * need no token. A worker reads them for each request; none stays on the heap.
  */
-final class StaticFiles implements Handler {
+public final class StaticFiles implements Handler {
   private static final String DIRECTORY_VARIABLE = "KEEL_EDITOR_DIRECTORY";
 
   /**
@@ -34,6 +36,12 @@ final class StaticFiles implements Handler {
 
   StaticFiles(Executor worker) {
     this.worker = worker;
+  }
+
+  public static void addRoutes(Router router, Executor worker) {
+    StaticFiles files = new StaticFiles(worker);
+    router.addPublicRoute(HttpMethod.GET, "/", files);
+    router.addPublicRoute(HttpMethod.GET, "/assets/{id}", files);
   }
 
   @Override
