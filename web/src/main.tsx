@@ -3,6 +3,7 @@ import "./styles/shell.css";
 import "./styles/outline.css";
 import "./styles/review.css";
 import "./styles/join.css";
+import "./styles/print.css";
 import { render } from "preact";
 import { ApiClient, ApiError } from "./api/client";
 import { App, StartScreen } from "./shell/app";

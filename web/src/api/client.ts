@@ -56,13 +56,8 @@ export class ApiClient {
 
   /** Sends a request to `path` under /api/v1 and returns its successful response. */
   async sendRequest(method: string, path: string, options: RequestOptions = {}): Promise<Response> {
-    const query = new URLSearchParams();
-    for (const [name, value] of Object.entries(options.query ?? {})) {
-      if (value !== undefined) query.set(name, String(value));
-    }
-    const url = `${this.origin}/api/v1${path}${query.size > 0 ? `?${query}` : ""}`;
     const response = await translateFailure(
-      fetch(url, {
+      fetch(this.formatUrl(path, options.query), {
         method,
         headers: { authorization: `Bearer ${this.token}`, ...options.headers },
         body: options.body === undefined ? undefined : JSON.stringify(options.body),
@@ -116,6 +111,27 @@ export class ApiClient {
 
   async setOnline(online: boolean): Promise<void> {
     await this.requestJson("PUT", "/network", { body: { online } });
+  }
+
+  /** Blocks the tab until the reply, for an event that cannot wait. Returns null after a failure. */
+  getTextBlocking(path: string, query: RequestOptions["query"]): string | null {
+    const request = new XMLHttpRequest();
+    request.open("GET", this.formatUrl(path, query), false);
+    request.setRequestHeader("authorization", `Bearer ${this.token}`);
+    try {
+      request.send();
+    } catch {
+      return null;
+    }
+    return request.status === 200 ? request.responseText : null;
+  }
+
+  private formatUrl(path: string, parameters: RequestOptions["query"] = {}): string {
+    const query = new URLSearchParams();
+    for (const [name, value] of Object.entries(parameters)) {
+      if (value !== undefined) query.set(name, String(value));
+    }
+    return `${this.origin}/api/v1${path}${query.size > 0 ? `?${query}` : ""}`;
   }
 }
 

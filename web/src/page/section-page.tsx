@@ -3,20 +3,19 @@ import { render } from "preact";
 import type { EditEvent, EditReply, NodeId } from "../api/types";
 import type { Collaborator, Page, PageHost } from "../page-contract";
 import { observeTyping, waitForTypingGap } from "../typing";
+import { PageClipboard } from "./clipboard/page-clipboard";
 import { appendParagraph } from "./commands/block-commands";
-import { copySelection, crossesWindowEdge, pasteNodes } from "./commands/clipboard-commands";
-import { cleanText, NODES_MEDIA_TYPE, parseClipboard } from "./commands/clipboard-parser";
 import { findCell } from "./commands/table-commands";
-import { insertText } from "./commands/text-commands";
 import { isSameField } from "./model/anchors";
 import { getStoredId, listPath } from "./model/page-model";
-import { describeType, getRole } from "./model/vocabulary";
+import { describeType } from "./model/vocabulary";
 import { createTabQueue } from "./sync/durable-queue";
-import { applyAliases, createLocalId, isLocalId, type Aliases, type Intent } from "./sync/intents";
+import { createLocalId, isLocalId, type Aliases, type Intent } from "./sync/intents";
 import { SaveReporter } from "./sync/saving";
 import { PageSession } from "./sync/session";
 import { createKeyHandler, type ActionContext } from "./view/actions";
 import { Editor } from "./view/editor";
+import { enablePrinting } from "./view/printing";
 import { References } from "./view/references";
 import { describeToolbar, Toolbar, type Banner } from "./view/toolbar";
 import {
@@ -33,6 +32,7 @@ export class SectionPage implements Page {
   private readonly session: PageSession;
   private readonly reporter: SaveReporter;
   private readonly editor: Editor;
+  private readonly clipboard: PageClipboard;
   private readonly references: References;
   /** Who deleted a node of the page, if this tab saw it happen. */
   private readonly deleters = new Map<NodeId, string>();
@@ -79,8 +79,10 @@ export class SectionPage implements Page {
     reporter.sendAbandonedQueues();
     this.references = new References(host.api, () => this.refreshView());
     this.editor = this.createEditor(sheet);
+    this.clipboard = new PageClipboard(sheet, this.editor, `keel.${host.device.manualId}.cut`);
     this.listenToInput(sheet);
     observeTyping(sheet);
+    enablePrinting(root, host, this.session);
     host.events.subscribe({
       onEdit: (event) => this.handleEdit(event),
       onReset: () => {
@@ -193,44 +195,6 @@ export class SectionPage implements Page {
       if (data?.action === "review") this.host.showConflict(data.target!);
       if (data?.action === "restore") this.restoreNode(data.target!);
     });
-    const pasteClipboard = (event: ClipboardEvent) => {
-      // The event's data is readable only now, and the command may run later.
-      const text = cleanText(event.clipboardData!.getData("text/plain"));
-      const nodes = parseClipboard(event.clipboardData!);
-      event.preventDefault();
-      event.stopPropagation(); // ProseMirror would parse the HTML once more.
-      editor.flushInput();
-      editor.leaveSelectedStub();
-      editor.runCommand((draft) =>
-        draft.from.field === "text" && getRole(draft.node) === "listing"
-          ? insertText(draft, text)
-          : pasteNodes(draft, nodes),
-      );
-    };
-    sheet.addEventListener("paste", pasteClipboard, { capture: true });
-    for (const type of ["copy", "cut"] as const) {
-      // The nodes are read before ProseMirror cuts them, and added after it has set the clipboard.
-      let nodes = "";
-      const readNodes = (event: Event) => {
-        editor.flushInput();
-        editor.deferredInput.runAll();
-        editor.runCommandOnShownText((draft) => {
-          if (crossesWindowEdge(draft)) {
-            event.preventDefault();
-            event.stopPropagation();
-            draft.refusal =
-              "Nothing was copied: the selection holds a table or list that is too long. Move it in the outline.";
-            return;
-          }
-          nodes = draft.isCollapsed ? "" : JSON.stringify(copySelection(draft));
-          return false;
-        });
-      };
-      sheet.addEventListener(type, readNodes, { capture: true });
-      sheet.addEventListener(type, (event) => {
-        if (nodes) event.clipboardData?.setData(NODES_MEDIA_TYPE, nodes);
-      });
-    }
     sheet.addEventListener("beforeinput", (event) => {
       if (!event.inputType.startsWith("history")) return;
       event.preventDefault();
@@ -254,6 +218,7 @@ export class SectionPage implements Page {
       }
     }
     this.session.handleEdit(event);
+    this.clipboard.handleEdit(event);
     this.references.handleEdit(event);
   }
 
@@ -265,8 +230,8 @@ export class SectionPage implements Page {
   private showRead(aliases: Aliases, saved: Intent[], reply: EditReply | null): void {
     const { editor, session } = this;
     if (reply) {
-      applyAliases(editor.selection, aliases);
-      editor.history.applyAliases(aliases);
+      editor.applyAliases(aliases);
+      this.clipboard.applyAliases(aliases);
     }
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");

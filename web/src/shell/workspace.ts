@@ -142,6 +142,7 @@ export class Workspace {
       api: this.api,
       events: this.events,
       device: this.status.value,
+      isPeerAnswering: () => this.monitor.connection.value === "connected",
       getAuthor: () => preferences.name.value,
       navigateTo: (node) => this.navigation.navigateTo(node),
       reportSaveState: (state) => (this.pageSaveState.value = state),

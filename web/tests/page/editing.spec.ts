@@ -117,7 +117,12 @@ test("pastes a word processor's and a spreadsheet's structure", async ({
     " step:Stop",
     "  step:Tag",
   ]);
-  expect(lines.slice(-3)).toEqual(["section:Tools", " itemizedlist:", "  listitem:Key"]);
+  expect(lines.slice(-10, -6)).toEqual([
+    "section:Tools",
+    " itemizedlist:",
+    "  listitem:Key",
+    " table:",
+  ]);
 });
 
 test("cut and paste keeps a cross-reference, which opens its target", async ({

@@ -1,7 +1,8 @@
 /** A seeded user who types, formats, restructures and undoes, and a manual for it to edit. */
 import type { Page } from "@playwright/test";
 import type { NewNode } from "../../src/api/types";
-import { createManual, createParagraph, createTable } from "./support";
+import { Random } from "../support/random";
+import { createManual, createParagraph, createTable, sendClipboardEvent } from "./support";
 
 const createItems = (type: string, ...texts: string[]) => texts.map((text) => ({ type, text }));
 
@@ -45,11 +46,10 @@ export interface Abilities {
 }
 
 /** Each character that it types is a CJK ideograph that nobody else types. */
-export class RandomUser {
+export class RandomUser extends Random {
   readonly typedCharacters: string[] = [];
   /** For the report of a failure. */
   readonly actions: string[] = [];
-  private state: number;
 
   constructor(
     readonly page: Page,
@@ -57,16 +57,7 @@ export class RandomUser {
     private readonly userIndex: number,
     private readonly abilities: Abilities,
   ) {
-    this.state = 1 + 7919 * seed + 104_729 * userIndex;
-  }
-
-  drawIndex(count: number): number {
-    this.state = (this.state * 48271) % 2147483647;
-    return Math.floor(this.state / 97) % count;
-  }
-
-  drawItem<Item>(items: readonly Item[]): Item {
-    return items[this.drawIndex(items.length)]!;
+    super(seed, userIndex);
   }
 
   async runAction(): Promise<void> {
@@ -124,14 +115,7 @@ export class RandomUser {
       `<table><tr><td>${first}<tr><td>${second}</table>`,
     ]);
     this.actions.push(`paste(${html})`);
-    // Users share the system's clipboard, so the event is made directly.
-    await this.page.locator(".ProseMirror").evaluate((editor, html) => {
-      const clipboardData = new DataTransfer();
-      clipboardData.setData("text/html", html);
-      editor.dispatchEvent(
-        new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }),
-      );
-    }, html);
+    await sendClipboardEvent(this.page, "paste", { "text/html": html });
   }
 
   private async pressKey(key: string): Promise<void> {

@@ -5,13 +5,10 @@ import type { ApiError } from "../../src/api/client";
 import type { NodeId, Operation } from "../../src/api/types";
 import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
+import { listSeeds } from "../support/random";
 import { describePage, expectPageToEqualExport } from "./page-content";
 import { observePage, recordEdits } from "./page-observer";
 import { MIXED_MANUAL, RandomUser } from "./random-user";
-
-const [FIRST_SEED = 1, LAST_SEED = FIRST_SEED] = (process.env.KEEL_SEEDS ?? "1-2")
-  .split("-")
-  .map(Number);
 
 /** Moves, deletes, restores or splits a block of `section`, as a user of the outline does. */
 async function restructureSection(peer: TestPeer, section: NodeId, user: RandomUser) {
@@ -50,7 +47,7 @@ async function selectTitle(page: Page, section: NodeId): Promise<void> {
   }, section);
 }
 
-for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
+for (const seed of listSeeds("1-2")) {
   test(`one user: saving changes nothing on the page, and undo reverts all, seed ${seed}`, async ({
     startPeers,
     openEditor,

@@ -1,5 +1,6 @@
 import type { Page } from "@playwright/test";
 import type { NewNode, NodeId } from "../../src/api/types";
+import type { Position } from "../../src/page/model/anchors";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 
@@ -32,6 +33,26 @@ export async function placeCaret(page: Page, node: NodeId, offset?: number): Pro
   await getText(page, node).click();
   await page.keyboard.press(offset === undefined ? "End" : "Home");
   await pressKey(page, "ArrowRight", offset ?? 0);
+}
+
+/** Sets the browser's selection, as a drag from `from` to `to` does. */
+export async function selectRange(page: Page, from: Position, to: Position): Promise<void> {
+  await page.locator(".ProseMirror").evaluate(
+    (editor, ends) => {
+      const [anchor, head] = ends.map(({ node, field, offset }): [Node, number] => {
+        const element = editor.querySelector(`[data-${field}="${node}"]`)!;
+        const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+        for (let text; (text = walker.nextNode() as Text | null); offset -= text.length) {
+          if (offset <= text.length) return [text, offset];
+        }
+        return [element, 0];
+      });
+      editor.focus();
+      getSelection()!.setBaseAndExtent(...anchor!, ...head!);
+      document.dispatchEvent(new Event("selectionchange"));
+    },
+    [from, to],
+  );
 }
 
 export async function pressKey(page: Page, key: string, count: number): Promise<void> {
@@ -81,6 +102,23 @@ export async function pasteData(page: Page, type: string, content: string): Prom
     [type, content] as const,
   );
   await page.keyboard.press("Control+v");
+}
+
+/** Bypasses the system's clipboard, which all tabs share. Returns the event's data afterwards. */
+export function sendClipboardEvent(page: Page, type: string, data: Record<string, string>) {
+  return page.locator(".ProseMirror").evaluate(
+    (editor, { type, data }) => {
+      const clipboardData = new DataTransfer();
+      for (const [name, value] of Object.entries(data)) clipboardData.setData(name, value);
+      editor.dispatchEvent(
+        new ClipboardEvent(type, { clipboardData, bubbles: true, cancelable: true }),
+      );
+      return Object.fromEntries(
+        clipboardData.types.map((name) => [name, clipboardData.getData(name)]),
+      );
+    },
+    { type, data },
+  );
 }
 
 export const clickAction = (page: Page, name: string) =>

@@ -1,4 +1,6 @@
 /** The editor keeps what was typed, and reports the true state, whatever happens to its peer. */
+import { cp, readFile } from "node:fs/promises";
+import { basename, join } from "node:path";
 import { expectTexts, placeCaret } from "../page/support";
 import { expect, test, waitForConvergence } from "../support/fixtures";
 import { runKeel } from "../support/peer";
@@ -48,6 +50,32 @@ test("text typed while the peer is down is saved by its restored backup", async 
   const tab = await page.context().newPage();
   await tab.goto(first.endpoint.editorUrl);
   await expectTexts(tab, ["Grease the wires.", "Not in the backup, and unsaved."]);
+});
+
+test("a queue that the first release stored is sent after the upgrade", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const fixtures = join(import.meta.dirname, "../../../testkit/fixtures/format-1");
+  const stored = JSON.parse(await readFile(join(fixtures, "browser-queue.json"), "utf8")) as {
+    section: string;
+    localStorage: object;
+  };
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  await peer.kill();
+  peer.dataDirectory += "-released";
+  // The addresses in the file `peers` may now belong to other processes.
+  await cp(join(fixtures, "workstation"), peer.dataDirectory, {
+    recursive: true,
+    filter: (path) => basename(path) !== "peers",
+  });
+  await peer.start();
+  const page = await openEditor(peer, "Ann", stored.section);
+  await page.evaluate((entries) => void Object.assign(localStorage, entries), stored.localStorage);
+  await page.reload();
+  await expect(page.locator(".ProseMirror")).toContainText(
+    "Close the valve. Lock it.Sign the permit.Drain the line.",
+  );
 });
 
 test("a rename survives a reload while the peer is down", async ({ startPeers, openEditor }) => {
@@ -106,4 +134,21 @@ test("the user is told when a restart ends Work offline", async ({ startPeers, o
   await expect(page.getByTestId("notices")).toContainText("ended when Keel restarted");
   await page.getByRole("button", { name: "Go offline again" }).click();
   await expect(page.getByTestId("reachability")).toHaveText("Working offline");
+});
+
+test.fixme("after a kill, only the edits that no other computer has are counted", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const page = await openEditor(first, "Ada");
+  const rename = (label: string) => first.submitEdit("Ada", { op: "relabel", node: "root", label });
+  for (let count = 0; count < 40; count++) await rename(`Shared ${count}`);
+  await expect.poll(async () => (await first.api.getStatus()).unsentEditCount).toBe(0);
+  await second.kill();
+  await rename("Unsent");
+  await first.kill();
+  await first.start();
+  await page.reload();
+  await expect(page.getByTestId("unsent-count")).toHaveText("1 edit not yet on another computer");
 });

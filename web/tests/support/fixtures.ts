@@ -47,7 +47,7 @@ export async function waitForConvergence(...peers: TestPeer[]): Promise<void> {
     const statuses = await Promise.all(peers.map((peer) => peer.api.getStatus()));
     return new Set(statuses.map((status) => status.version)).size;
   };
-  await expect.poll(countVersions).toBe(1);
+  await expect.poll(countVersions, { intervals: [5, 10, 20, 50] }).toBe(1);
 }
 
 /** Waits until the editor shows that everything is saved. */

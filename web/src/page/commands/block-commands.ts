@@ -1,15 +1,24 @@
 /** Inserting, moving and deleting whole blocks. */
-import type { NewNode } from "../../api/types";
+import type { NewNode, NodeId } from "../../api/types";
 import { createTextPosition, type Position } from "../model/anchors";
-import { getParent, getSiblingId, listChildren, listPath } from "../model/page-model";
+import {
+  findCommonAncestor,
+  getParent,
+  getSibling,
+  getSiblingId,
+  isInside,
+  listChildren,
+  listPath,
+} from "../model/page-model";
 import type { PageNode } from "../model/page-model";
 import { getRole } from "../model/vocabulary";
 import type { LocalNode } from "../sync/intents";
 import type { Command, Draft } from "./draft";
+import { isEmpty } from "./joins";
 
 export const PARAGRAPH: NewNode = { type: "para" };
 
-const SECTION_PARENT_TYPES = new Set(["body", "conbody", "refbody", "description"]);
+export const SECTION_PARENT_TYPES = new Set(["body", "conbody", "refbody", "description"]);
 /** Besides sections, the elements of DITA and S1000D that hold any block. */
 const CONTAINER_TYPES = new Set(
   "body conbody refbody prereq context result postreq description commonInfo proceduralStep".split(
@@ -35,32 +44,22 @@ export const BLOCKS = {
   },
 } satisfies Record<string, NewNode>;
 
-/** Inserts `block` after the caret's block, and puts the caret in it. */
-export function insertBlock(draft: Draft, block: NewNode): void {
-  draft.setCaret(findStart(insertBlocks(draft, [block])[0]!));
-}
-
 /**
- * Inserts `blocks` after the block of the section that holds the caret, or in place of an empty
- * paragraph. A note or warning at a step goes into that step.
+ * Inserts `block` after the block of the section that holds the caret, or in place of an empty
+ * paragraph, and puts the caret in it. A note or warning at a step goes into that step.
  */
-export function insertBlocks(draft: Draft, blocks: NewNode[]): LocalNode[] {
+export function insertBlock(draft: Draft, block: NewNode): void {
   const { node } = draft;
   const path = listPath(draft.model, node.id);
-  const isNote = blocks.every(({ type }) => ["note", "caution", "warning"].includes(type));
+  const isNote = ["note", "caution", "warning"].includes(block.type);
   const parent =
     path.find((other) => isContainer(other) || (isNote && getRole(other) === "item")) ??
     path.at(-1)!;
   const previous = path[path.indexOf(parent) - 1];
-  // In reverse order no insertion depends on another, so that all are one edit.
-  const inserted = blocks.toReversed().map((block) => {
-    return draft.insertNode(parent.id, previous?.id ?? null, block);
-  });
-  const isEmpty = node.type === "para" && node.text === "" && node.children.length === 0;
-  if (previous === node && isEmpty && blocks[0] !== PARAGRAPH) {
+  draft.setCaret(findStart(draft.insertNode(parent.id, previous?.id ?? null, block)));
+  if (previous === node && node.type === "para" && isEmpty(draft, node) && block !== PARAGRAPH) {
     draft.applyOperation({ op: "delete", node: node.id });
   }
-  return inserted.reverse();
 }
 
 /** Adds a paragraph at the end of the section's own content, before its subsections. */
@@ -70,72 +69,49 @@ export const appendParagraph: Command = (draft) => {
   draft.setCaret(findStart(draft.insertNode(section.id, last?.id ?? null, PARAGRAPH)));
 };
 
-/** Starts a subsection after the caret's block; the blocks that follow move into it. */
-export function insertHeading(draft: Draft, content: NewNode[] = []): LocalNode[] {
-  const path = listPath(draft.model, draft.node.id);
-  const section =
-    path.find(({ isSection, type }) => isSection || SECTION_PARENT_TYPES.has(type)) ?? path.at(-1)!;
-  const blocks = listChildren(draft.model, section).filter((child) => !child.isSection);
-  const previous = path[path.indexOf(section) - 1];
-  const following = previous ? blocks.slice(blocks.indexOf(previous) + 1) : [];
-  const type = section.type === "book" || section.type === "part" ? "chapter" : "section";
-  const inserted = (content.length > 0 ? content : [{ type }])
-    .toReversed()
-    .map((node) => draft.insertNode(section.id, blocks.at(-1)?.id ?? null, { ...node, type }))
-    .reverse();
-  if (content.length === 0 && !section.window) {
-    for (const { id } of following) {
-      draft.applyOperation({ op: "move", node: id, parent: inserted[0]!.id });
-    }
-  }
-  draft.setCaret({ node: inserted[0]!.id, field: "label", offset: 0 });
-  return inserted;
-}
-
-/** Swaps the caret's paragraph, step or row with its neighbour. */
-export function moveBlock(draft: Draft, direction: -1 | 1): void {
-  const block = findBlock(draft);
-  const neighbour =
-    block && draft.model.nodes.get(getSiblingId(draft.model, block, direction) ?? "");
+/** Swaps the selected paragraphs, steps or rows with their neighbour. */
+export function moveBlocks(draft: Draft, direction: -1 | 1): void {
+  const blocks = listSelectedBlocks(draft);
+  const edge = blocks.at(direction < 0 ? 0 : -1);
+  const neighbour = edge && getSibling(draft.model, edge, direction);
   if (!neighbour || neighbour.isSection || ["rows", "hidden"].includes(getRole(neighbour))) return;
-  const siblings = listChildren(draft.model, getParent(draft.model, block)!);
-  if (block.state !== "live") {
-    draft.refusal = "Restore this content before you move it.";
-  } else if (siblings.some((row) => row.cells?.some((cell) => cell.rowSpan > 1))) {
+  const siblings = listChildren(draft.model, getParent(draft.model, edge)!);
+  if (siblings.some((row) => row.cells?.some((cell) => cell.rowSpan > 1))) {
     draft.refusal = "Split the cells that span several rows before you move a row.";
-  } else {
-    const after = direction > 0 ? neighbour.id : getSiblingId(draft.model, block, -2);
-    draft.applyOperation({ op: "move", node: block.id, parent: block.parent!, after });
+  } else if (draft.requireLive(blocks)) {
+    draft.moveNodes(
+      blocks,
+      edge.parent!,
+      direction > 0 ? neighbour.id : getSiblingId(draft.model, edge, -2),
+    );
   }
 }
-
-/** Makes a step a substep of the one before it. */
-export const indentStep: Command = (draft) => {
-  const step = findBlock(draft);
-  if (!isStep(step) || step.state !== "live") return false;
-  const previous = draft.model.nodes.get(getSiblingId(draft.model, step, -1) ?? "");
-  if (!isStep(previous)) return false;
-  draft.applyOperation({ op: "move", node: step.id, parent: previous.id });
-};
-
-export const outdentStep: Command = (draft) => {
-  const step = findBlock(draft);
-  const parent = step && getParent(draft.model, step);
-  if (!isStep(step) || step.state !== "live" || !isStep(parent)) return false;
-  draft.applyOperation({ op: "move", node: step.id, parent: parent.parent!, after: parent.id });
-};
 
 /** Deletes `block`, and puts the caret at the end of the field before it. */
 export function deleteBlock(draft: Draft, block: PageNode): void {
-  const index = draft.fields.findIndex(({ node }) => listPath(draft.model, node).includes(block));
-  const previous = draft.fields[index - 1];
+  const previous = draft.findFieldBefore(block.id);
   draft.applyOperation({ op: "delete", node: block.id });
   if (previous) draft.setCaret(draft.getEnd(previous));
 }
 
-/** Returns the innermost paragraph, step, note or row at the caret. */
-function findBlock(draft: Draft): PageNode | undefined {
-  const path = listPath(draft.model, draft.node.id).filter((node) => getRole(node) !== "entry");
+/** Returns the siblings from the block at the start of the selection to that at its end. */
+export function listSelectedBlocks(draft: Draft): PageNode[] {
+  const { model } = draft;
+  const [first, last] = [findBlock(draft, draft.from.node), findBlock(draft, draft.to.node)];
+  if (!first || !last || !draft.requireChosenSelection()) return [];
+  const common = findCommonAncestor(model, first.id, last.id);
+  if (common === first || common === last) return [common];
+  const children = listChildren(model, common);
+  const [start, end] = [first, last].map((block) =>
+    children.findIndex(({ id }) => isInside(model, block.id, id)),
+  );
+  const blocks = children.slice(start, end! + 1);
+  return blocks.some((block) => block.isSection || getRole(block) === "rows") ? [] : blocks;
+}
+
+/** Returns the innermost paragraph, step, note or row around `id`. */
+export function findBlock(draft: Draft, id: NodeId): PageNode | undefined {
+  const path = listPath(draft.model, id).filter((node) => getRole(node) !== "entry");
   const [block, parent] = path;
   // An imported step or cell holds its text in a first paragraph, which stands for it.
   const isLeading =
@@ -148,7 +124,7 @@ function findBlock(draft: Draft): PageNode | undefined {
 }
 
 /** Returns the node that holds the blocks of `node`: in DITA and S1000D, a descendant. */
-function findBody(draft: Draft, node: PageNode): PageNode {
+export function findBody(draft: Draft, node: PageNode): PageNode {
   const isTopic = ({ type, isCollapsed }: PageNode) =>
     "href" in node.attributes && !isCollapsed && /^(topic|concept|task|reference)$/.test(type);
   const inner = listChildren(draft.model, node).find(
@@ -157,11 +133,7 @@ function findBody(draft: Draft, node: PageNode): PageNode {
   return inner ? findBody(draft, inner) : node;
 }
 
-function isStep(node: PageNode | undefined): node is PageNode {
-  return node?.type === "step" || node?.type === "proceduralStep";
-}
-
-function isContainer(node: PageNode): boolean {
+export function isContainer(node: PageNode): boolean {
   return getRole(node) === "section" || CONTAINER_TYPES.has(node.type);
 }
 

@@ -1,8 +1,10 @@
 import type { Mark, NewNode, NodeId } from "../../api/types";
 import { clampOffset, createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import type { Field, Position } from "../model/anchors";
-import { isPlaceholder, type PageModel, type PageNode } from "../model/page-model";
+import { isInside, isPlaceholder, listChildren, OBJECT_CHARACTER } from "../model/page-model";
+import type { PageModel, PageNode } from "../model/page-model";
 import { findRanges, sliceRuns } from "../model/runs";
+import { SelectionExtent, type FieldRange } from "../model/selection";
 import type { Markup } from "../model/vocabulary";
 import { assignLocalIds, createLocalId } from "../sync/intents";
 import type { Change, LocalNode, NodeOperation } from "../sync/intents";
@@ -11,18 +13,23 @@ import type { PageSession } from "../sync/session";
 /** Returns false if it does not apply, so that the key keeps its default meaning. */
 export type Command = (draft: Draft) => boolean | void;
 
-/** A part of one field. */
-export interface FieldRange extends Field {
-  from: number;
-  to: number;
+/** A position among the children of `parent`: after the child `after`, or first for null. */
+export interface Gap {
+  parent: NodeId;
+  after: NodeId | null;
 }
 
-/** One user action in progress. Each change becomes an intent and shows in `model` at once. */
+/**
+ * One user action in progress. Each change becomes an intent and shows in `model` at once, where it
+ * replaces the changed nodes: across a change, compare nodes by id.
+ */
 export class Draft {
   /** Set by a command that moves the caret. */
   caret: Position | undefined;
   /** Set by a command that cannot do what was asked, in the user's words. */
   refusal: string | undefined;
+  /** Others' edits have made the selection cover other blocks than those that the user chose. */
+  isSelectionAltered = false;
   private group: string | undefined;
 
   /**
@@ -70,18 +77,30 @@ export class Draft {
     return this.fields.findIndex((other) => isSameField(other, field));
   }
 
-  /** Returns the selected part of each field that the selection touches. */
-  listRanges(): FieldRange[] {
-    const { from, to } = this;
-    const fields = isSameField(from, to)
-      ? [from]
-      : this.fields.slice(this.indexOf(from), this.indexOf(to) + 1);
-    return fields.map(({ node, field }, index) => ({
-      node,
-      field,
-      from: index === 0 ? from.offset : 0,
-      to: index === fields.length - 1 ? to.offset : this.getText({ node, field }).length,
-    }));
+  /** Returns the last field before those of the subtree `id`. */
+  findFieldBefore(id: NodeId): Field | undefined {
+    return this.fields[this.fields.findIndex(({ node }) => isInside(this.model, node, id)) - 1];
+  }
+
+  /** A selection of several fields can be read only before the first change. */
+  getExtent(): SelectionExtent {
+    return new SelectionExtent(this.model, this.fields, this.from, this.to);
+  }
+
+  /** Returns whether the selection is still what the user chose, and otherwise refuses. */
+  requireChosenSelection(): boolean {
+    if (this.isSelectionAltered) {
+      this.refusal =
+        "Nothing was changed: someone has rearranged what you selected. Check the selection.";
+    }
+    return !this.isSelectionAltered;
+  }
+
+  /** Returns whether `nodes` can be moved, and otherwise refuses: a move would restore them. */
+  requireLive(nodes: readonly PageNode[]): boolean {
+    const areLive = nodes.every(({ state }) => state === "live");
+    if (!areLive) this.refusal = "Restore this content before you move it.";
+    return areLive;
   }
 
   setCaret({ node, field, offset }: Position): void {
@@ -94,6 +113,13 @@ export class Draft {
 
   applyOperation(operation: NodeOperation): void {
     this.addChange({ kind: "operation", operation });
+  }
+
+  /** Moves `nodes`, in their order, behind the child `after` of `parent`, or else to its end. */
+  moveNodes(nodes: readonly PageNode[], parent: NodeId, after?: NodeId | null): void {
+    nodes.forEach(({ id }, index) => {
+      this.applyOperation({ op: "move", node: id, parent, after: nodes[index - 1]?.id ?? after });
+    });
   }
 
   insertNode(parent: NodeId, after: NodeId | null | undefined, node: NewNode): LocalNode {
@@ -120,8 +146,9 @@ export class Draft {
     const insert = (old.slice(from, range.from) + text + old.slice(range.to, to)).toWellFormed();
     end.offset = from + insert.length;
     if (range.field === "label") {
-      this.setLabel(range.node, old.slice(0, from) + insert + old.slice(to));
-      return end;
+      const label = insert.replaceAll(OBJECT_CHARACTER, "");
+      this.setLabel(range.node, old.slice(0, from) + label + old.slice(to));
+      return { ...end, offset: from + label.length };
     }
     end.node = this.createEntry(range.node);
     this.spliceText(end.node, from, to, insert);
@@ -129,10 +156,15 @@ export class Draft {
     return end;
   }
 
-  /** Gives the text from `position` on to a new sibling, and returns its id. */
+  /** Gives the text from `position` on, and the children, to a new sibling. Returns its id. */
   splitText(position: Position): NodeId {
     const id = createLocalId();
     this.addChange({ kind: "splitText", anchor: createAnchor(this.model, position), id });
+    const children = listChildren(this.model, this.getNode(position.node));
+    this.moveNodes(
+      children.filter(({ state }) => state === "live"),
+      id,
+    );
     return id;
   }
 

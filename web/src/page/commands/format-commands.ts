@@ -2,8 +2,9 @@
 import type { Mark } from "../../api/types";
 import type { Position } from "../model/anchors";
 import type { PageNode } from "../model/page-model";
+import type { FieldRange } from "../model/selection";
 import { FORMATS, getFormat, type Format } from "../model/vocabulary";
-import type { Draft, FieldRange } from "./draft";
+import type { Draft } from "./draft";
 
 /** Returns the formats of the first selected character, or of the one before a caret. */
 export function listFormats(node: PageNode, from: Position, isCollapsed: boolean): Set<Format> {
@@ -16,7 +17,9 @@ export function listFormats(node: PageNode, from: Position, isCollapsed: boolean
 
 /** Removes `format` if the whole selection has it, and otherwise applies it. */
 export function toggleFormat(draft: Draft, format: Format): void {
-  const ranges = draft.listRanges().filter(({ field, from, to }) => field === "text" && from < to);
+  const ranges = draft
+    .getExtent()
+    .ranges.filter(({ field, from, to }) => field === "text" && from < to);
   const isOn = !ranges.every((range) => isCovered(draft, range, format));
   for (const range of ranges) setFormat(draft, range, format, isOn);
 }

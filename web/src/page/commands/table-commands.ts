@@ -1,6 +1,7 @@
 /** Moving between cells, and row, column and span commands. The peer plans the latter. */
 import type { NodeId } from "../../api/types";
 import { createTextPosition, type Position } from "../model/anchors";
+import { findGridCell } from "../model/grid";
 import { findTable, getParent, listChildren, listPath, listRows } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
 import type { LocalNode, TableCommand } from "../sync/intents";
@@ -23,13 +24,11 @@ export function findCell(model: PageModel, id: NodeId): CellLocation | undefined
 
 /** Tab and Shift+Tab. Tab in the last cell adds a row. */
 export function moveToNextCell(draft: Draft, direction: -1 | 1): boolean {
-  const location = findCell(draft.model, draft.node.id);
-  if (!location) return false;
-  const cells = listRows(draft.model, location.table).flatMap((row) => row.cells!);
-  const next = cells[cells.indexOf(location.cell) + direction];
+  const { grid, cell } = findGridCell(draft.model, draft.node.id) ?? {};
+  if (!grid) return false;
+  const next = grid.cells[grid.cells.indexOf(cell!) + direction];
   if (next) draft.setCaret(findCellEnd(draft, next));
-  else if (direction < 0) return false;
-  else moveToNewRow(draft, location, 0);
+  else if (direction > 0 && grid.table.columns) moveToNewRow(draft, grid.table, 0);
   return true;
 }
 
@@ -39,7 +38,7 @@ export const moveToCellBelow: Command = (draft) => {
   if (!location) return;
   const below = findCellInColumn(draft, location, 1);
   if (below) draft.setCaret(findCellEnd(draft, below));
-  else moveToNewRow(draft, location, location.cell.columnIndex);
+  else moveToNewRow(draft, location.table, location.cell.columnIndex);
 };
 
 /** The up and down arrows at the edge of a cell; browsers would go to the neighbouring column. */
@@ -71,12 +70,10 @@ type Plan = (cell: Cell) => Omit<TableCommand, "row" | "column">;
 const TABLE_PLANS = {
   insertRowAbove: () => ({ command: "insertRow", offset: 0 }),
   insertRowBelow: (cell) => ({ command: "insertRow", offset: cell.rowSpan }),
-  deleteRow: () => ({ command: "deleteRow" }),
   insertColumnLeft: () => ({ command: "insertColumn", offset: 0 }),
   insertColumnRight: (cell) => ({ command: "insertColumn", offset: cell.columnSpan }),
-  moveColumnLeft: () => ({ command: "moveColumn", offset: -1 }),
-  moveColumnRight: () => ({ command: "moveColumn", offset: 1 }),
-  deleteColumn: () => ({ command: "deleteColumn" }),
+  moveColumnLeft: ({ columnSpan }) => ({ command: "moveColumn", offset: -1, columnSpan }),
+  moveColumnRight: ({ columnSpan }) => ({ command: "moveColumn", offset: 1, columnSpan }),
   mergeRight: ({ rowSpan, columnSpan }) => {
     return { command: "setSpans", rowSpan, columnSpan: columnSpan + 1 };
   },
@@ -86,7 +83,7 @@ const TABLE_PLANS = {
   splitCell: () => ({ command: "setSpans", rowSpan: 1, columnSpan: 1 }),
 } satisfies Record<string, Plan>;
 
-export type TableAction = keyof typeof TABLE_PLANS;
+export type TableAction = keyof typeof TABLE_PLANS | "deleteRow" | "deleteColumn";
 
 export function canRunTableAction(model: PageModel, location: CellLocation, action: TableAction) {
   const { table, row, cell } = location;
@@ -96,7 +93,7 @@ export function canRunTableAction(model: PageModel, location: CellLocation, acti
     deleteRow: listRows(model, table).length > 1,
     deleteColumn: columnCount > 1,
     moveColumnLeft: cell.columnIndex > 0,
-    moveColumnRight: cell.columnIndex + 1 < columnCount,
+    moveColumnRight: cell.columnIndex + cell.columnSpan < columnCount,
     mergeRight: cell.columnIndex + cell.columnSpan < columnCount,
     mergeDown: siblings.indexOf(row.id) + cell.rowSpan < siblings.length,
     splitCell: cell.rowSpan > 1 || cell.columnSpan > 1,
@@ -107,23 +104,49 @@ export function canRunTableAction(model: PageModel, location: CellLocation, acti
 export function runTableAction(draft: Draft, action: TableAction): void {
   const location = findCell(draft.model, draft.node.id);
   if (!location || !canRunTableAction(draft.model, location, action)) return;
+  if (action === "deleteRow" || action === "deleteColumn")
+    return deleteLines(draft, action, location.cell.entries[0]!);
   const { table, row, cell } = location;
   const plan: ReturnType<Plan> = TABLE_PLANS[action](cell);
   if (plan.command === "setSpans") {
     draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
   }
-  // The caret leaves first, or the page would report that its cell was deleted.
-  const index = row.cells!.indexOf(cell);
-  const survivor =
-    action === "deleteRow"
-      ? (findCellInColumn(draft, location, 1) ?? findCellInColumn(draft, location, -1))
-      : action === "deleteColumn" && (row.cells![index + 1] ?? row.cells![index - 1]);
-  if (survivor) draft.setCaret(findCellEnd(draft, survivor));
   const command = { ...plan, row: row.id, column: table.columns![cell.columnIndex]!.id };
   draft.addChange({ kind: "table", table: table.id, command });
 }
 
-function moveToNewRow(draft: Draft, { table }: CellLocation, columnIndex: number): void {
+/** Deletes each row, or each column, in which a selected cell starts. */
+function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: NodeId): void {
+  const { grid, cell } = findGridCell(draft.model, entry)!;
+  const { rectangle } = draft.getExtent();
+  const [axis, crossAxis] =
+    name === "deleteRow"
+      ? (["rowIndex", "columnIndex"] as const)
+      : (["columnIndex", "rowIndex"] as const);
+  const cells = rectangle?.grid.table === grid.table ? rectangle.cells : [cell];
+  const lines = new Map(cells.map((selected) => [selected[axis], selected]));
+  const others = grid.cells.filter((other) => !lines.has(other[axis]));
+  if (others.length === 0) draft.refusal = "That would leave no cell. Use Delete table.";
+  if (draft.refusal || !draft.requireChosenSelection()) return;
+  // The caret leaves first, or the page would report that its cell was deleted.
+  const aligned = others.filter((other) => other[crossAxis] === cell[crossAxis]);
+  draft.setCaret(
+    findCellEnd(
+      draft,
+      aligned.find((other) => other[axis] > cell[axis]) ?? aligned.at(-1) ?? others[0]!,
+    ),
+  );
+  for (const { rowIndex, columnIndex } of lines.values()) {
+    const command = {
+      command: name,
+      row: grid.rows[rowIndex]!.id,
+      column: grid.table.columns![columnIndex]!.id,
+    };
+    draft.addChange({ kind: "table", table: grid.table.id, command });
+  }
+}
+
+function moveToNewRow(draft: Draft, table: PageNode, columnIndex: number): void {
   const row = appendRow(draft, table, listRows(draft.model, table).at(-1)!);
   if (row) draft.setCaret(createTextPosition(row.children[columnIndex]!.id, 0));
 }

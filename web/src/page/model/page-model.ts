@@ -95,6 +95,13 @@ export function createEmptyNode(
   return { ...content, id, parent, type, attributes, state: "live" };
 }
 
+/** Returns the attributes for a copy of a node. An XML id names one element. */
+export function omitIds(attributes: Attributes): Attributes {
+  return Object.fromEntries(
+    Object.entries(attributes).filter(([name]) => !/^(xml:)?id$/.test(name)),
+  );
+}
+
 /** A placeholder stands for a table cell without an entry. The first edit in it creates one. */
 export function isPlaceholder(id: NodeId): boolean {
   return id.includes(PLACEHOLDER_SEPARATOR);
@@ -125,6 +132,30 @@ export function listPath(model: PageModel, id: NodeId): PageNode[] {
   return path;
 }
 
+/** Whether `id` is `ancestor` or lies in it. */
+export function isInside(model: PageModel, id: NodeId, ancestor: NodeId): boolean {
+  return listPath(model, id).some((node) => node.id === ancestor);
+}
+
+/** Whether `id` is live and in the page's tree. A model also holds nodes that are outside it. */
+export function isOnPage(model: PageModel, id: NodeId): boolean {
+  const path = listPath(model, id);
+  const isAttached = path
+    .slice(1)
+    .every(({ children }, index) => children.includes(path[index]!.id));
+  return isAttached && path.at(-1)?.id === model.section && path[0]!.state === "live";
+}
+
+/** Returns the innermost node around two nodes of the page. */
+export function findCommonAncestor(model: PageModel, first: NodeId, second: NodeId): PageNode {
+  return listPath(model, first).find(({ id }) => isInside(model, second, id))!;
+}
+
+/** Returns the number of ancestors that `id` has in the manual. */
+export function getDepth(model: PageModel, id: NodeId): number {
+  return model.ancestors.length + listPath(model, id).length - 1;
+}
+
 export function findTable(model: PageModel, id: NodeId): PageNode | undefined {
   return listPath(model, id).find((node) => node.columns);
 }
@@ -133,6 +164,28 @@ export function findTable(model: PageModel, id: NodeId): PageNode | undefined {
 export function getSiblingId(model: PageModel, node: PageNode, distance: number): NodeId | null {
   const siblings = getParent(model, node)?.children ?? [];
   return siblings[siblings.indexOf(node.id) + distance] ?? null;
+}
+
+export function getSibling(
+  model: PageModel,
+  node: PageNode,
+  distance: number,
+): PageNode | undefined {
+  return model.nodes.get(getSiblingId(model, node, distance) ?? "");
+}
+
+export function listLaterSiblings(model: PageModel, node: PageNode): PageNode[] {
+  return listChildrenAfter(model, getParent(model, node)!, node.id);
+}
+
+/** Returns the children of `parent` that follow `after`; all of them for null. */
+export function listChildrenAfter(
+  model: PageModel,
+  parent: PageNode,
+  after: NodeId | null,
+): PageNode[] {
+  const children = listChildren(model, parent);
+  return children.slice(children.findIndex(({ id }) => id === after) + 1);
 }
 
 /** Returns the rows of `table` that are on the page. */

@@ -5,6 +5,7 @@
 import { createRandomKey } from "../../api/client";
 import type { Attributes, NewNode, NodeId, Operation } from "../../api/types";
 import type { Anchor } from "../model/anchors";
+import type { PageNode } from "../model/page-model";
 import type { Run } from "../model/runs";
 
 /** A subtree to insert, with local ids. */
@@ -31,7 +32,8 @@ export type Change =
   /** Null `attributes` remove the marks of `type`. */
   | { kind: "mark"; node: NodeId; runs: Run[]; type: string; attributes: Attributes | null }
   | { kind: "insert"; parent: NodeId; after?: NodeId | null; content: LocalNode }
-  | { kind: "operation"; operation: NodeOperation }
+  /** `subtree` previews a move of nodes that the page no longer has. */
+  | { kind: "operation"; operation: NodeOperation; subtree?: PageNode[] }
   | { kind: "table"; table: NodeId; command: TableCommand }
   | { kind: "undo"; undoneGroup: string };
 
@@ -44,7 +46,7 @@ export type Intent = Change & { group: string };
 export type Aliases = Map<string, { id: string; shift: number }>;
 
 const LOCAL_PREFIX = "~";
-const ID_KEYS = new Set(["node", "parent", "after", "source", "table", "row"]);
+const ID_KEYS = new Set("id node parent after source table row children entries".split(" "));
 
 export function createLocalId(): string {
   return LOCAL_PREFIX + createRandomKey().slice(0, 16);
@@ -91,15 +93,15 @@ export function mentionsAny(intent: Intent, ids: ReadonlySet<string>): boolean {
 
 type IdVisitor = (owner: Record<string, unknown>, key: string, id: string) => unknown;
 
-function visitIds(value: unknown, visit: IdVisitor): void {
+function visitIds(value: unknown, visit: IdVisitor, valueKey = ""): void {
   if (typeof value !== "object" || value === null) return;
   const owner = value as Record<string, unknown>;
   for (const key in owner) {
     const member = owner[key];
     if (typeof member === "string") {
-      if (ID_KEYS.has(key)) visit(owner, key, member);
+      if (ID_KEYS.has(Array.isArray(value) ? valueKey : key)) visit(owner, key, member);
     } else if (key !== "attributes" && key !== "content") {
-      visitIds(member, visit);
+      visitIds(member, visit, key);
     }
   }
 }

@@ -5,8 +5,9 @@
 import type { Mark, NodeId } from "../../api/types";
 import { findCharacters, resolveAnchor, createTextPosition } from "../model/anchors";
 import type { NodeRange, Position } from "../model/anchors";
+import { computeBounds, readGrid } from "../model/grid";
 import { createEmptyNode, findTable, getSiblingId, isPlaceholder } from "../model/page-model";
-import type { PageModel, PageNode } from "../model/page-model";
+import type { Cell, PageModel, PageNode } from "../model/page-model";
 import { sliceRuns, type Run, type TextRange } from "../model/runs";
 import { getRole } from "../model/vocabulary";
 import type { Intent, LocalNode, NodeOperation } from "./intents";
@@ -55,6 +56,8 @@ export function applyIntent(model: PageModel, intent: Intent): void {
       attachNode(model, intent.content.id, intent.parent, intent.after);
       return addToGrid(model, model.nodes.get(intent.content.id)!);
     case "operation":
+      if (intent.subtree) detachNode(model, intent.operation.node);
+      for (const node of intent.subtree ?? []) model.nodes.set(node.id, node);
       return applyOperation(model, intent.operation);
     case "table":
     case "undo":
@@ -174,25 +177,22 @@ function addSubtree(model: PageModel, content: LocalNode, parent: NodeId): void 
     isSection: type === "section" || type === "chapter",
   });
   for (const child of content.children) addSubtree(model, child, id);
-  if (getRole(model.nodes.get(id)!) === "table") layOutTable(model, content);
+  const node = model.nodes.get(id)!;
+  if (getRole(node) === "table") layOutTable(model, node);
 }
 
-/** Lays out a new table that is a plain rectangle. Any other waits for the peer's layout. */
-function layOutTable(model: PageModel, table: LocalNode): void {
-  const rows = table.children
-    .flatMap((child) => (child.type === "row" ? child : child.children))
-    .filter(({ type }) => type === "row");
-  const entries = rows[0]?.children ?? [];
-  const isPlain = ({ attributes = {} }: LocalNode) => Object.keys(attributes).length === 0;
-  const isFull = ({ children }: LocalNode) =>
-    children.length === entries.length && children.every(isPlain);
-  if (entries.length === 0 || !rows.every(isFull)) return;
-  const columns = entries.map((_, index) => {
+/** Lays out a new CALS table as the peer will. */
+function layOutTable(model: PageModel, table: PageNode): void {
+  const { rows, cells } = readGrid(model, table);
+  if (cells.length === 0 || rows[0]!.type !== "row") return;
+  const columns = Array.from({ length: computeBounds(cells).columnSpan }, (_, index) => {
     const id = String(index + 1);
     return { id, isRetained: false, entryAttributes: { "keel-column": id } };
   });
   updateNode(model, table.id, { columns });
-  for (const row of rows) addToGrid(model, model.nodes.get(row.id)!);
+  const cellsByRow = rows.map((): Cell[] => []);
+  for (const cell of cells) cellsByRow[cell.rowIndex]!.push(cell);
+  rows.forEach(({ id }, rowIndex) => updateNode(model, id, { cells: cellsByRow[rowIndex] }));
 }
 
 function attachNode(model: PageModel, id: NodeId, parent: NodeId, after?: NodeId | null): void {

@@ -5,6 +5,8 @@ import type { EditorView } from "prosemirror-view";
 import type { PageHost } from "../../page-contract";
 import * as blocks from "../commands/block-commands";
 import type { Command } from "../commands/draft";
+import { KEY_COMMANDS } from "../commands/key-commands";
+import { insertHeading } from "../commands/section-commands";
 import * as tables from "../commands/table-commands";
 import * as texts from "../commands/text-commands";
 import { findTable, getStoredId, OBJECT_CHARACTER } from "../model/page-model";
@@ -85,7 +87,7 @@ export const ACTION_GROUPS: Action[][] = [
     createFormatAction("Superscript", "x²", "Mod-.", "superscript"),
   ],
   [
-    createAction("Heading", undefined, (draft) => void blocks.insertHeading(draft)),
+    createAction("Heading", undefined, insertHeading),
     createBlockAction("Steps", undefined, "steps"),
     createBlockAction("List", undefined, "list"),
     createBlockAction("Note", undefined, "note"),
@@ -153,15 +155,14 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
   const splitBlock = () =>
     activateSelectedNode(getContext().editor.view) || bind(texts.splitBlock)() || true;
   const bindings: Record<string, () => boolean> = {
+    ...Object.fromEntries(
+      Object.entries(KEY_COMMANDS).map(([key, command]) => [key, bind(command)]),
+    ),
     Enter: splitBlock,
     "Shift-Enter": splitBlock,
-    "Mod-Enter": bind((draft) => blocks.insertBlock(draft, blocks.PARAGRAPH)),
-    Tab: bind((draft) => tables.moveToNextCell(draft, 1) || blocks.indentStep(draft)),
-    "Shift-Tab": bind((draft) => tables.moveToNextCell(draft, -1) || blocks.outdentStep(draft)),
     ArrowUp: bindArrow("up"),
     ArrowDown: bindArrow("down"),
-    "Alt-ArrowUp": bind((draft) => blocks.moveBlock(draft, -1)),
-    "Alt-ArrowDown": bind((draft) => blocks.moveBlock(draft, 1)),
+    "Mod-a": bind(() => getContext().editor.selectAll()),
     "Mod-Shift-z": () => getContext().editor.revertStep("redo"),
     Escape: () => (focusToolbar(), true),
   };

@@ -1,10 +1,12 @@
-/** What is drawn over the text: conflicts and other people's cursors. */
+/** What is drawn over the text: selected cells, conflicts and other people's cursors. */
 import { Decoration, DecorationSet } from "prosemirror-view";
 import type { ConflictKind } from "../../api/types";
 import type { Collaborator } from "../../page-contract";
 import { clampOffset } from "../model/anchors";
+import type { GridCell } from "../model/grid";
 import { listPath, type PageConflict, type PageModel, type PageNode } from "../model/page-model";
 import type { FieldIndex, RenderedField } from "./field-index";
+import { schema, type DomAttributes } from "./schema";
 
 const CONFLICT_NAMES: Record<ConflictKind, string> = {
   concurrent_text: "Changed twice",
@@ -22,8 +24,9 @@ export function createDecorations(
   model: PageModel,
   index: FieldIndex,
   collaborators: readonly Collaborator[],
+  selectedCells: readonly GridCell[],
 ): DecorationSet {
-  const decorations: Decoration[] = [];
+  const decorations = selectedCells.length > 0 ? decorateCells(index, selectedCells) : [];
   for (const node of model.nodes.values()) {
     for (const conflict of node.conflicts ?? []) {
       decorations.push(...decorateConflict(model, index, node, conflict));
@@ -33,6 +36,20 @@ export function createDecorations(
     decorations.push(...decorateCursor(model, index, collaborator));
   }
   return DecorationSet.create(index.doc, decorations);
+}
+
+function decorateCells({ doc }: FieldIndex, cells: readonly GridCell[]): Decoration[] {
+  const entries = new Set<string | undefined>(cells.map((cell) => cell.entries[0]));
+  const decorations: Decoration[] = [];
+  doc.descendants((node, position) => {
+    const entry = node.type === schema.nodes.cell ? node.firstChild! : node;
+    if (!entries.has((entry.attrs.dom as DomAttributes)["data-node"])) return !node.isTextblock;
+    decorations.push(
+      Decoration.node(position, position + node.nodeSize, { class: "page-selected-cell" }),
+    );
+    return false;
+  });
+  return decorations;
 }
 
 function decorateConflict(

@@ -8,12 +8,15 @@ import type { Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import { DecorationSet, EditorView, type DirectEditorProps } from "prosemirror-view";
 import type { Collaborator } from "../../page-contract";
+import { deleteSelection } from "../commands/delete-selection";
 import { Draft, type Command } from "../commands/draft";
 import { listFormats, setFormats, toggleFormat } from "../commands/format-commands";
-import { deleteSelection, insertText } from "../commands/text-commands";
+import { insertText } from "../commands/text-commands";
 import { createAnchor, isSameField, resolveAnchor } from "../model/anchors";
-import type { AnchoredSelection, Position } from "../model/anchors";
+import type { AnchoredSelection, Field, Position } from "../model/anchors";
+import { isSelectionAltered, SelectionExtent } from "../model/selection";
 import type { Format } from "../model/vocabulary";
+import { applyAliases, type Aliases } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
 import { createDecorations } from "./decorations";
@@ -33,6 +36,7 @@ export interface EditorListener {
 
 /** Keystrokes that follow each other within this time are one step of the undo history. */
 const TYPING_STEP_MILLIS = 1000;
+const CELL_SELECTION_CLASS = "page-selects-cells";
 
 export class Editor {
   readonly view: EditorView;
@@ -46,6 +50,8 @@ export class Editor {
   openingCount = 0;
   /** The formats chosen for the next text, if they differ from those at the caret. */
   private chosenFormats: Set<Format> | null = null;
+  /** The fields that the selection covered when the user last set it or acted on it. */
+  private chosenFields: Field[] = [];
   private typing: { group: string; timeMillis: number } | null = null;
   private composition: { start: Position; formats: Set<Format> } | null = null;
   private readonly cache = new RenderCache<Node[]>();
@@ -122,6 +128,26 @@ export class Editor {
   setCaret(position: Position | null): void {
     const anchor = position && createAnchor(this.session.model, position);
     this.selection = anchor && { anchor, head: anchor };
+    this.chosenFields = [];
+  }
+
+  /** Selects the page's title if it holds the caret, and otherwise everything below it. */
+  selectAll(): void {
+    const { model } = this.session;
+    const { fields } = this.index;
+    const [first, last] =
+      this.index.indexOf(this.caret!) === 0
+        ? [fields[0]!, fields[0]!]
+        : [fields[1]!, fields.at(-1)!];
+    this.selection = {
+      anchor: createAnchor(model, { ...first, offset: 0 }),
+      head: createAnchor(model, { ...last, offset: last.length }),
+    };
+  }
+
+  applyAliases(aliases: Aliases): void {
+    applyAliases([this.selection, this.chosenFields], aliases);
+    this.history.applyAliases(aliases);
   }
 
   /** A selected stub takes no text, so this sets the caret at the end of the preceding text. */
@@ -175,6 +201,7 @@ export class Editor {
     if (this.deferredInput.deferIfBehindInput(() => this.revertStep(direction))) return true;
     this.typing = this.chosenFormats = null;
     this.selection = this.history.revertStep(direction, this.selection);
+    this.chosenFields = [];
     void this.session.commitIntents();
     this.render(true);
     return true;
@@ -199,13 +226,24 @@ export class Editor {
     } else {
       const selection = this.createViewSelection(transaction.doc);
       if (!selection.eq(transaction.selection)) transaction.setSelection(selection);
-      this.decorations = createDecorations(this.session.model, this.index, this.collaborators);
+      this.updateDecorations();
     }
     // The browser scrolls to what it has typed itself.
     if (scrollsToCaret && !base && !this.isCaretHidden) transaction.scrollIntoView();
     this.view.updateState(this.view.state.apply(transaction));
     this.view.dom.classList.toggle("page-caret-hidden", this.isCaretHidden);
     this.listener.onUpdate();
+  }
+
+  private getExtent(): SelectionExtent | null {
+    const range = this.getRange();
+    return range && new SelectionExtent(this.session.model, this.index.fields, ...range);
+  }
+
+  private updateDecorations(): void {
+    const cells = this.getExtent()?.rectangle?.cells ?? [];
+    this.view.dom.classList.toggle(CELL_SELECTION_CLASS, cells.length > 0);
+    this.decorations = createDecorations(this.session.model, this.index, this.collaborators, cells);
   }
 
   private renderDocument(): Node {
@@ -259,9 +297,7 @@ export class Editor {
       this.typeText(content.textBetween(0, content.size), [from, to], transaction);
     } else {
       // The only other change that a browser makes by itself is to delete a selection.
-      this.runCommandOnShownText((draft) =>
-        draft.isCollapsed ? undefined : deleteSelection(draft),
-      );
+      this.runCommandOnShownText((draft) => void deleteSelection(draft, "replace"));
     }
   }
 
@@ -278,9 +314,9 @@ export class Editor {
     const formats = this.listActiveFormats();
     const draft = this.createDraft(true, range);
     if (!draft) return;
-    const { offset } = draft.from;
+    const { offset } = draft.getExtent().start;
     insertText(draft, text);
-    if (!this.composition) {
+    if (!this.composition && !draft.refusal) {
       setFormats(draft, { ...draft.from, from: offset, to: draft.from.offset }, formats);
       if (text !== "") this.chosenFormats = null;
     }
@@ -289,7 +325,7 @@ export class Editor {
 
   private createDraft(isTyping: boolean, range = this.getRange()): Draft | null {
     if (!range) return null;
-    return new Draft(this.session, this.index.fields, ...range, () => {
+    const draft = new Draft(this.session, this.index.fields, ...range, () => {
       const timeMillis = performance.now();
       const previous = isTyping ? this.typing : null;
       const continues =
@@ -298,6 +334,8 @@ export class Editor {
       this.typing = isTyping ? { group, timeMillis } : null;
       return group;
     });
+    draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
+    return draft;
   }
 
   private finishDraft(draft: Draft, base?: Transaction): void {
@@ -305,6 +343,7 @@ export class Editor {
     if (draft.hasChanges) void this.session.commitIntents();
     if (draft.refusal) this.listener.onRefusal(draft.refusal);
     this.render(true, base);
+    this.chosenFields = this.getExtent()?.ranges ?? [];
     if (this.isCaretHidden) this.listener.onHiddenCaret(this.caret!);
   }
 
@@ -325,7 +364,16 @@ export class Editor {
       first && second && !isBlock
         ? { anchor: createAnchor(model, first), head: createAnchor(model, second) }
         : null;
+    const extent = this.getExtent();
+    this.chosenFields = extent?.ranges ?? [];
     if (!this.composition) this.typing = this.chosenFormats = null;
+    if (
+      !this.composition &&
+      (extent?.rectangle || this.view.dom.classList.contains(CELL_SELECTION_CLASS))
+    ) {
+      this.updateDecorations();
+      this.view.updateState(this.view.state);
+    }
     this.view.dom.classList.remove("page-caret-hidden");
     this.listener.onUpdate();
   }

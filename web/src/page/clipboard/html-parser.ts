@@ -1,61 +1,31 @@
 /**
- * Reads the clipboard as nodes. HTML is parsed in an inert document, and only its text and structure
+ * Reads pasted HTML as nodes. It is parsed in an inert document, and only its text and structure
  * are taken: nothing of it is ever attached to the page.
  */
 import type { Mark, NewNode } from "../../api/types";
+import { computeBounds, createSpanAttributes, getColumnName, layOutEntries } from "../model/grid";
 import { FORMATS, type Markup } from "../model/vocabulary";
+import { cleanText, createTable, toNewNode, type CopiedNode } from "./content";
+import { parseStyledHtml } from "./html-styles";
 
-/** The clipboard type under which the page copies its own nodes. */
-export const NODES_MEDIA_TYPE = "application/x-keel-nodes+json";
-
+const ROMAN_NUMERALS = "i ii iii iv v vi vii viii ix x xi xii".split(" ");
 const IGNORED_TAGS = /^(script|style|head|title|meta|template|noscript|svg|object|iframe|xml)$/;
 const BLOCK_TAGS = "p,div,h1,h2,h3,h4,h5,h6,ul,ol,li,table,pre,blockquote,section,article,dl,dt,dd";
-/** XML cannot hold the control characters, and U+FFFC needs a mark to mean anything. */
-// eslint-disable-next-line no-control-regex
-const INVALID_CHARACTERS = /[\u0000-\u0008\u000B\u000C\u000E-\u001F\uFFFC\uFFFE\uFFFF]/g;
 
 /** A block, with the outline level of a heading or the level of a word processor's list item. */
 interface Block extends NewNode {
   headingLevel?: number;
-  listItem?: { level: number; isNumbered: boolean };
+  listItem?: { level: number; number: number | undefined };
 }
 
-export function parseClipboard(data: DataTransfer): NewNode[] {
-  const nodes = data.getData(NODES_MEDIA_TYPE);
-  if (nodes) return JSON.parse(nodes) as NewNode[];
-  const parsed = parseHtml(data.getData("text/html"));
-  return parsed.length > 0 ? parsed : parsePlainText(data.getData("text/plain"));
-}
-
-export function cleanText(text: string): string {
-  return text.toWellFormed().replace(/\r\n?/g, "\n").replace(INVALID_CHARACTERS, "");
-}
-
-/** Lines become paragraphs, or a table if each has the same number of tabs. */
-function parsePlainText(text: string): NewNode[] {
-  const lines = cleanText(text)
-    .split("\n")
-    .filter((line) => line !== "");
-  const rows = lines.map((line) => line.split("\t"));
-  if (rows.length < 2 || rows.some((row) => row.length < 2 || row.length !== rows[0]!.length)) {
-    return lines.map((line) => ({ type: "para", text: line }));
-  }
-  const children = rows.map((row) => {
-    return { type: "row", children: row.map((value) => ({ type: "entry", text: value })) };
-  });
-  return [{ type: "table", children }];
-}
-
-function parseHtml(html: string): NewNode[] {
-  // The browser reports even an inert style element as a breach of the content security policy.
-  const source = html.replace(/<style\b[^]*?<\/style\s*>/gi, "");
-  const blocks = parseBlocks(new DOMParser().parseFromString(source, "text/html").body);
+export function parseHtml(html: string): CopiedNode[] {
+  const body = parseStyledHtml(html);
+  // Google Sheets copies one cell without a table.
+  const cell = body.querySelector("span[data-sheets-root], span[data-sheets-value]");
+  if (cell && !cell.closest("table")) return [createTable([[parseContainer("entry", body)]])];
+  const blocks = parseBlocks(body);
   const only = blocks.length === 1 ? blocks[0] : undefined;
-  if (only?.headingLevel) return [{ type: "para", text: only.text, marks: only.marks }];
-  const rows =
-    only?.type === "table" && only.children!.length === 1 && only.children![0]!.children!;
-  if (rows && rows.length === 1 && rows[0]!.text) return [{ ...rows[0]!, type: "para" }];
-  return nestSections(blocks);
+  return only?.headingLevel ? [toNewNode(only)] : nestSections(blocks);
 }
 
 function parseBlocks(parent: Element): Block[] {
@@ -79,7 +49,7 @@ function parseBlocks(parent: Element): Block[] {
     }
   }
   endParagraph();
-  return nestListItems(blocks);
+  return markContinuations(nestListItems(blocks));
 }
 
 function parseBlock(element: Element): Block[] {
@@ -95,9 +65,10 @@ function parseBlock(element: Element): Block[] {
   const level = /mso-list:\s*l\d+ level(\d+)/.exec(element.getAttribute("style") ?? "")?.[1];
   if (level) {
     const marker = element.querySelector("[style*='mso-list']");
-    const isNumbered = /^\s*\(?\w[\w.]*[.)]|^\s*\d/.test(marker?.textContent ?? "");
+    const number = parseMarker(marker?.textContent.trim() ?? "");
     marker?.remove();
-    return [{ type: "para", ...parseInline([element]), listItem: { level: +level, isNumbered } }];
+    const content = parseInline([element]);
+    return content.text ? [{ type: "para", ...content, listItem: { level: +level, number } }] : [];
   }
   if (element.querySelector(BLOCK_TAGS)) return parseBlocks(element);
   const content = parseInline([element]);
@@ -106,15 +77,44 @@ function parseBlock(element: Element): Block[] {
 
 /** Makes the first paragraph of `element` the text of a node, and the other blocks its children. */
 function parseContainer(type: string, element: Element): NewNode {
-  const blocks = parseBlocks(element).map(removeHeadingLevel);
+  const blocks = parseBlocks(element).map(toNewNode);
   const first = blocks[0]?.type === "para" ? blocks.shift() : undefined;
   const container: NewNode = { ...first, type, children: [] };
   for (const block of blocks) appendToItem(container, block);
   return container;
 }
 
-function createList(isNumbered: boolean): NewNode {
-  return { type: isNumbered ? "procedure" : "itemizedlist", children: [] };
+/** Returns the value of a marker such as "3.", "2.3" or "(c)", or undefined for a bullet. */
+function parseMarker(marker: string): number | undefined {
+  const digits = /(\d+)\W*$/.exec(marker)?.[1];
+  if (digits) return Number(digits);
+  const letters = /([a-z]+)[.)]$/i.exec(marker)?.[1]?.toLowerCase();
+  if (!letters) return undefined;
+  return ROMAN_NUMERALS.indexOf(letters) + 1 || Number.parseInt(letters[0]!, 36) - 9;
+}
+
+/** Without a `start`, the list has bullets. */
+function createList(start: number | undefined): NewNode {
+  if (start === undefined) return { type: "itemizedlist", children: [] };
+  return {
+    type: "procedure",
+    attributes: start === 1 ? {} : { startingnumber: String(start) },
+    children: [],
+  };
+}
+
+/** A list that starts where the previous one ended keeps doing so when steps are added. */
+function markContinuations(blocks: Block[]): Block[] {
+  let nextNumber: number | undefined;
+  for (const block of blocks) {
+    if (block.headingLevel) nextNumber = undefined;
+    if (block.type !== "procedure") continue;
+    const { startingnumber = 1, continuation } = block.attributes!;
+    const start = continuation ? (nextNumber ?? 1) : Number(startingnumber);
+    if (start === nextNumber) block.attributes = { continuation: "continues" };
+    nextNumber = start + block.children!.length;
+  }
+  return blocks;
 }
 
 const getItemType = (list: NewNode) => (list.type === "procedure" ? "step" : "listitem");
@@ -126,7 +126,11 @@ function appendToItem(item: NewNode, block: NewNode): void {
 }
 
 function parseList(element: Element): NewNode {
-  const list = createList(element.localName === "ol");
+  const list = createList(
+    element instanceof HTMLOListElement
+      ? element.querySelector("li")?.value || element.start
+      : undefined,
+  );
   for (const child of element.children) {
     const previous = list.children!.at(-1);
     if (previous && child.matches("ul,ol")) appendToItem(previous, parseList(child));
@@ -136,39 +140,51 @@ function parseList(element: Element): NewNode {
 }
 
 function nestListItems(blocks: Block[]): Block[] {
-  const result: Block[] = [];
-  for (let index = 0; index < blocks.length;) {
-    const readList = (): NewNode => {
-      const { level, isNumbered } = blocks[index]!.listItem!;
-      const list = createList(isNumbered);
-      for (let next; (next = blocks[index]?.listItem) && next.level >= level;) {
-        if (next.level > level) appendToItem(list.children!.at(-1)!, readList());
-        else if (next.isNumbered !== isNumbered) break;
-        else {
-          const { text, marks } = blocks[index++]!;
-          list.children!.push({ type: getItemType(list), text, marks, children: [] });
-        }
+  let index = 0;
+  /** Returns the level of the next item, which other blocks may precede, or 0 if a heading does. */
+  const findNextLevel = () => {
+    let next = index;
+    while (blocks[next] && !blocks[next]!.listItem && !blocks[next]!.headingLevel) next++;
+    return blocks[next]?.listItem?.level ?? 0;
+  };
+  const readList = (isNested: boolean): NewNode => {
+    const { level, number } = blocks[index]!.listItem!;
+    const list = createList(number);
+    while (index < blocks.length) {
+      const { text, marks, listItem } = blocks[index]!;
+      const previous = list.children!.at(-1)!;
+      if (!listItem) {
+        // A note between substeps stays in their step. One between steps ends the list.
+        if (findNextLevel() < (isNested ? level : level + 1)) break;
+        previous.children!.push(blocks[index++]!);
+      } else if (listItem.level > level) {
+        appendToItem(previous, readList(true));
+      } else if (listItem.level < level || typeof listItem.number !== typeof number) {
+        break;
+      } else {
+        list.children!.push({ type: getItemType(list), text, marks, children: [] });
+        index++;
       }
-      return list;
-    };
-    result.push(blocks[index]!.listItem ? readList() : blocks[index++]!);
-  }
+    }
+    return list;
+  };
+  const result: Block[] = [];
+  while (index < blocks.length)
+    result.push(blocks[index]!.listItem ? readList(false) : blocks[index++]!);
   return result;
 }
 
-function removeHeadingLevel({ type, label, text, marks, attributes, children }: Block): NewNode {
-  return { type, label, text, marks, attributes, children };
-}
-
-function nestSections(blocks: Block[]): NewNode[] {
-  const root: NewNode[] = [];
-  const open: { level: number; children: NewNode[] }[] = [];
+function nestSections(blocks: Block[]): CopiedNode[] {
+  const root: CopiedNode[] = [];
+  const open: { level: number; children: CopiedNode[] }[] = [];
   for (const block of blocks) {
     const level = block.headingLevel;
     while (level && (open.at(-1)?.level ?? 0) >= level) open.pop();
     const siblings = open.at(-1)?.children ?? root;
     const children: NewNode[] = [];
-    siblings.push(level ? { type: "section", label: block.text, children } : block);
+    siblings.push(
+      level ? { type: "section", label: block.text, children, sectionDepth: Infinity } : block,
+    );
     if (level) open.push({ level, children });
   }
   return root;
@@ -176,28 +192,23 @@ function nestSections(blocks: Block[]): NewNode[] {
 
 /** Spans become the attributes of a CALS table: `morerows`, and columns named by `colspec` nodes. */
 function parseTable(table: HTMLTableElement): NewNode {
-  const freeFromRow: number[] = [];
-  let hasColumnSpan = false;
-  const rows = Array.from(table.rows, (row, rowIndex): NewNode => {
-    let columnIndex = 0;
-    const children = Array.from(row.cells, (cell) => {
-      while ((freeFromRow[columnIndex] ?? 0) > rowIndex) columnIndex++;
-      const attributes: Record<string, string> = {};
-      if (cell.rowSpan > 1) attributes.morerows = String(cell.rowSpan - 1);
-      if (cell.colSpan > 1) {
-        attributes.namest = `c${columnIndex + 1}`;
-        attributes.nameend = `c${columnIndex + cell.colSpan}`;
-        hasColumnSpan = true;
-      }
-      for (let count = 0; count < cell.colSpan; count++) {
-        freeFromRow[columnIndex++] = rowIndex + cell.rowSpan;
-      }
-      return { ...parseContainer("entry", cell), attributes };
-    });
-    return { type: "row", children };
-  });
-  const columns = (hasColumnSpan ? freeFromRow : []).map((_, index) => {
-    return { type: "colspec", attributes: { colname: `c${index + 1}` } };
+  const readEntry = (cell: HTMLTableCellElement) => {
+    return { cell, attributes: { rowspan: String(cell.rowSpan), colspan: String(cell.colSpan) } };
+  };
+  const cells = layOutEntries(Array.from(table.rows, (row) => Array.from(row.cells, readEntry)));
+  const rows = Array.from(table.rows, (): NewNode => ({ type: "row", children: [] }));
+  for (const area of cells) {
+    const entry = {
+      ...parseContainer("entry", area.entry.cell),
+      attributes: createSpanAttributes(area),
+    };
+    rows[area.rowIndex]!.children!.push(entry);
+  }
+  const length = cells.some(({ columnSpan }) => columnSpan > 1)
+    ? computeBounds(cells).columnSpan
+    : 0;
+  const columns = Array.from({ length }, (_, index) => {
+    return { type: "colspec", attributes: { colname: getColumnName(index) } };
   });
   const heading = rows.splice(0, table.tHead?.rows.length ?? 0);
   const head = heading.length > 0 ? [{ type: "thead", children: heading }] : [];

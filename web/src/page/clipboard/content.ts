@@ -1,0 +1,92 @@
+/** What the clipboard holds, as nodes. */
+import type { NewNode, NodeId } from "../../api/types";
+import { createEmptyNode } from "../model/page-model";
+import { getRole, type Role } from "../model/vocabulary";
+
+export interface CopiedNode extends NewNode {
+  children?: CopiedNode[];
+  /** The node that this is a whole copy of. */
+  original?: { node: NodeId };
+  /** Only a part of its text was selected, so it continues the text that it is pasted into. */
+  isFragment?: boolean;
+  /** Present on a section: its depth in the manual, or Infinity if it is from another program. */
+  sectionDepth?: number;
+}
+
+export interface ClipboardContent {
+  nodes: CopiedNode[];
+  /** What a listing takes instead. */
+  text: string;
+  /** The rows of entries that a table takes instead, if the content can be read as cells. */
+  rows?: CopiedNode[][];
+}
+
+/** XML cannot hold the control characters, and U+FFFC needs a mark to mean anything. */
+// eslint-disable-next-line no-control-regex
+const INVALID_CHARACTERS = /[\u0000-\u0008\u000B\u000C\u000E-\u001F\uFFFC\uFFFE\uFFFF]/g;
+/** A field and its terminator. A spreadsheet quotes a field that has a tab or a line break. */
+const FIELD = /(?:"((?:[^"\t\n]|"")*[\t\n](?:[^"]|"")*)"|([^\t\n]*))([\t\n])/gy;
+
+export function cleanText(text: string): string {
+  return text.toWellFormed().replace(/\r\n?/g, "\n").replace(INVALID_CHARACTERS, "");
+}
+
+/** `nodes` are from the page or from HTML. Without any, `plainText` is read. */
+export function createContent(nodes: CopiedNode[], plainText: string): ClipboardContent {
+  const text = cleanText(plainText);
+  if (nodes.length === 0) return parsePlainText(text);
+  const isTable = nodes.length === 1 && getCopiedRole(nodes[0]!) === "table";
+  return { nodes, text, rows: isTable ? listRows(nodes[0]!) : undefined };
+}
+
+export function getCopiedRole({ type, attributes = {}, sectionDepth }: CopiedNode): Role {
+  return sectionDepth === undefined
+    ? getRole(createEmptyNode("", null, type, attributes))
+    : "section";
+}
+
+/** Whether `node` is one line of text, whose type does not matter. */
+export function isPlainText(node: CopiedNode): boolean {
+  return (
+    !node.children?.length && !node.label && ["paragraph", "item"].includes(getCopiedRole(node))
+  );
+}
+
+export function toNewNode({ type, label, text, marks, attributes, children }: CopiedNode): NewNode {
+  return { type, label, text, marks, attributes, children: children?.map(toNewNode) };
+}
+
+/** Returns the text of `node` as a paragraph, and then its children. */
+export function unwrapNode({ text, marks, isFragment, children = [] }: CopiedNode): CopiedNode[] {
+  return text ? [{ type: "para", text, marks, isFragment }, ...children] : children;
+}
+
+export function createTable(rows: CopiedNode[][]): CopiedNode {
+  return { type: "table", children: rows.map((children) => ({ type: "row", children })) };
+}
+
+function listRows(node: CopiedNode): CopiedNode[][] {
+  const { children = [] } = node;
+  return getCopiedRole(node) === "row" ? [children] : children.flatMap(listRows);
+}
+
+/** Lines become paragraphs, or a table if each has the same number of tabs. */
+function parsePlainText(text: string): ClipboardContent {
+  const rows: CopiedNode[][] = [[]];
+  for (const [, quoted, plain, end] of (text.endsWith("\n") ? text : `${text}\n`).matchAll(FIELD)) {
+    rows.at(-1)!.push({
+      type: "entry",
+      text: plain ?? quoted!.replaceAll('""', '"').replace(/[\t\n]+/g, " "),
+    });
+    if (end === "\n") rows.push([]);
+  }
+  rows.pop();
+  const isTable =
+    rows.length > 1 && rows.every(({ length }) => length > 1 && length === rows[0]!.length);
+  const paragraphs = text.split("\n").flatMap((line) => (line ? { type: "para", text: line } : []));
+  return {
+    nodes: isTable ? [createTable(rows)] : paragraphs,
+    text,
+    rows: /[\t\n]/.test(text) ? rows : undefined,
+  };
+}

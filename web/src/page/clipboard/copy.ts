@@ -1,0 +1,212 @@
+/** Reads the selection as nodes, with all markup, known or not. */
+import type { Attributes } from "../../api/types";
+import { deleteSelection } from "../commands/delete-selection";
+import type { Draft } from "../commands/draft";
+import { isItem, isList } from "../commands/list-commands";
+import {
+  computeBounds,
+  createSpanAttributes,
+  findGridCell,
+  getColumnName,
+  readGrid,
+} from "../model/grid";
+import type { Grid, GridCell } from "../model/grid";
+import {
+  findCommonAncestor,
+  getDepth,
+  isInside,
+  listChildren,
+  listPath,
+  omitIds,
+  type PageNode,
+} from "../model/page-model";
+import { isGridPart, type SelectionExtent } from "../model/selection";
+import { getRole, holdsText } from "../model/vocabulary";
+import { sliceMarks } from "../sync/preview";
+import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
+
+/** A copied table states its layout anew, because it may have only some of the columns. */
+const LAYOUT_ATTRIBUTE =
+  /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-)?column|keel-(position|deleted)-.*)$/;
+
+/** Returns undefined after a refusal. */
+export function copySelection(draft: Draft): CopiedNode[] | undefined {
+  const extent = draft.getExtent();
+  if (extent.listCrossedWindows().length === 0) return new Copier(draft, extent).copySelection();
+  draft.refusal =
+    "Nothing was copied: the selection holds a table or list that is too long. Move it in the outline.";
+}
+
+/** Returns the copy, and the page's nodes that were deleted whole; undefined after a refusal. */
+export function cutSelection(
+  draft: Draft,
+): { nodes: CopiedNode[]; deleted: PageNode[] } | undefined {
+  const { model, fields } = draft;
+  const extent = draft.getExtent();
+  const isWholePage =
+    fields.length > 1 &&
+    extent.ranges.length === fields.length &&
+    draft.from.offset === 0 &&
+    draft.to.offset === draft.getText(draft.to).length;
+  if (isWholePage) {
+    draft.refusal =
+      "Nothing was cut: references would stay on the emptied section. Move it in the outline.";
+    return undefined;
+  }
+  const before = { ...model, nodes: new Map(model.nodes) };
+  const nodes = copySelection(draft);
+  if (!nodes || !deleteSelection(draft, "cut")) return undefined;
+  const isDetached = ({ id, parent }: PageNode) =>
+    extent.touchesNode(id) &&
+    draft.model.nodes.get(parent!)?.children.includes(id) === false &&
+    extent.coversBlock(before.nodes.get(id)!);
+  const deleted = [...before.nodes.values()].filter(({ id }) =>
+    listPath(before, id).some(isDetached),
+  );
+  return { nodes, deleted };
+}
+
+class Copier {
+  constructor(
+    private readonly draft: Draft,
+    private readonly extent: SelectionExtent,
+  ) {}
+
+  copySelection(): CopiedNode[] {
+    const { draft, extent } = this;
+    if (extent.ranges.length === 1) {
+      const content = this.copyField(draft.node, draft.from.field);
+      const isCell = !content.isFragment && this.isOnlyFieldOfCell();
+      return [
+        isCell ? createTable([[{ type: "entry", ...content }]]) : { type: "para", ...content },
+      ];
+    }
+    const path = listPath(
+      draft.model,
+      findCommonAncestor(draft.model, draft.from.node, draft.to.node).id,
+    );
+    const root =
+      path.findLast((node) => extent.coversBlock(node)) ?? path.find((node) => !isGridPart(node))!;
+    const copies = this.copyNode(root.type === "tgroup" ? draft.getNode(root.parent!) : root);
+    // Lines from inside one warning or cell are only text.
+    const isFrame = holdsText(getRole(root)) && !isItem(root) && !extent.coversBlock(root);
+    if (getRole(path[0]!) === "entry") return this.copyNode(path[0]!).flatMap(unwrapNode);
+    return isFrame ? copies.flatMap(unwrapNode) : copies;
+  }
+
+  private isOnlyFieldOfCell(): boolean {
+    const { model, fields, from } = this.draft;
+    const entries = findGridCell(model, from.node)?.cell.entries ?? [];
+    return (
+      fields.filter(({ node }) => entries.some((id) => isInside(model, node, id))).length === 1
+    );
+  }
+
+  private copyNode(node: PageNode): CopiedNode[] {
+    const { model } = this.draft;
+    if (!this.extent.touchesNode(node.id)) return [];
+    const role = getRole(node);
+    const label = this.copyField(node, "label").text;
+    const children = listChildren(model, node).flatMap((child) =>
+      role === "table" && isGridPart(child) ? [] : this.copyNode(child),
+    );
+    const copy: CopiedNode = {
+      type: node.type,
+      attributes: copyAttributes(node),
+      label,
+      ...this.copyField(node, "text"),
+      children,
+      sectionDepth: node.isSection ? getDepth(model, node.id) : undefined,
+    };
+    if (role === "table") this.addRows(copy, readGrid(model, node));
+    if (this.extent.coversBlock(node)) return [{ ...copy, original: { node: node.id } }];
+    if (!label && !copy.text && children.length === 0) return [];
+    const holdsOnlyItems =
+      isItem(node) && !copy.text && children.every((child) => getCopiedRole(child) === "item");
+    const isKept =
+      label !== "" || role === "table" || isList(node) || (holdsText(role) && !holdsOnlyItems);
+    return isKept ? [copy] : unwrapNode(copy);
+  }
+
+  private copyField(node: PageNode, field: "label" | "text") {
+    const { from = 0, to = 0 } = this.extent.findRange(node.id, field) ?? {};
+    const marks = field === "text" ? sliceMarks(node.marks, from, to) : [];
+    return { text: node[field].slice(from, to), marks, isFragment: to - from < node[field].length };
+  }
+
+  /** Adds the rectangle around the selected cells. Its other slots become empty cells. */
+  private addRows(copy: CopiedNode, grid: Grid): void {
+    const cells = grid.cells.filter(({ entries }) =>
+      entries.some((id) => this.extent.touchesNode(id)),
+    );
+    if (cells.length === 0) return;
+    const bounds = computeBounds(cells);
+    const { type } = this.draft.getNode(cells[0]!.entries[0]!);
+    const slots = Array.from({ length: bounds.rowSpan }, () =>
+      Array<CopiedNode | null>(bounds.columnSpan).fill({ type }),
+    );
+    for (const cell of cells) {
+      const [rowIndex, columnIndex] = [
+        cell.rowIndex - bounds.rowIndex,
+        cell.columnIndex - bounds.columnIndex,
+      ];
+      for (const row of slots.slice(rowIndex, rowIndex + cell.rowSpan))
+        row.fill(null, columnIndex, columnIndex + cell.columnSpan);
+      slots[rowIndex]![columnIndex] = this.copyCell(grid, { ...cell, columnIndex });
+    }
+    const parts = this.copyColumns(grid, bounds.columnIndex, bounds.columnSpan);
+    const groups = new Map([[grid.table.id, parts]]);
+    slots.forEach((entries, index) => {
+      const row = grid.rows[bounds.rowIndex + index]!;
+      const group = this.draft.getNode(row.parent!);
+      if (!groups.has(group.id)) {
+        groups.set(group.id, []);
+        parts.push({
+          type: group.type,
+          attributes: copyAttributes(group),
+          children: groups.get(group.id),
+        });
+      }
+      const children = entries.filter((entry) => entry !== null);
+      groups.get(group.id)!.push({ type: row.type, attributes: copyAttributes(row), children });
+    });
+    copy.children!.unshift(...parts);
+    if ("cols" in grid.table.attributes) copy.attributes!.cols = String(bounds.columnSpan);
+  }
+
+  private copyCell({ table }: Grid, cell: GridCell): CopiedNode {
+    const entries = cell.entries.map((id) => this.draft.getNode(id));
+    const [first = { type: entries[0]!.type }, ...others] = entries.flatMap((entry) =>
+      this.copyNode(entry),
+    );
+    return {
+      ...first,
+      attributes: {
+        ...copyAttributes(entries[0]!),
+        ...(table.columns && createSpanAttributes(cell)),
+      },
+      children: [...(first.children ?? []), ...others.flatMap(unwrapNode)],
+    };
+  }
+
+  private copyColumns({ table, cells }: Grid, start: number, count: number): CopiedNode[] {
+    const colspecs = listChildren(this.draft.model, table).filter(({ type }) => type === "colspec");
+    if (colspecs.length === 0 && cells.every(({ columnSpan }) => columnSpan === 1)) return [];
+    return (table.columns ?? []).slice(start, start + count).map(({ id }, columnIndex) => {
+      // The id of an original column is its number.
+      const colspec = colspecs.find(
+        ({ attributes }, index) => (attributes.colnum ?? String(index + 1)) === id,
+      );
+      const attributes = {
+        ...(colspec && copyAttributes(colspec)),
+        colname: getColumnName(columnIndex),
+      };
+      return { type: "colspec", attributes };
+    });
+  }
+}
+
+function copyAttributes({ attributes }: PageNode): Attributes {
+  const isCopied = ([name]: [string, string]) => !LAYOUT_ATTRIBUTE.test(name);
+  return Object.fromEntries(Object.entries(omitIds(attributes)).filter(isCopied));
+}

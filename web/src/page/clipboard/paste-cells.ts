@@ -1,0 +1,98 @@
+/** Pasting into a table, as a spreadsheet does: each value keeps its row and column offset. */
+import { deleteSelection } from "../commands/delete-selection";
+import type { Draft } from "../commands/draft";
+import { appendRow } from "../commands/table-commands";
+import { computeBounds, findGridCell, layOutEntries, readGrid } from "../model/grid";
+import type { Area, Grid, GridCell } from "../model/grid";
+import { listChildren } from "../model/page-model";
+import { getRole } from "../model/vocabulary";
+import { isPlainText, toNewNode, unwrapNode, type CopiedNode } from "./content";
+
+/** Overwrites the cells from the start of the selection on, and adds rows as needed. */
+export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
+  const { rectangle } = draft.getExtent();
+  const { grid, cell } = findGridCell(draft.model, draft.from.node)!;
+  const corner = computeBounds(rectangle?.grid.table === grid.table ? rectangle.cells : [cell]);
+  const isSingle = rows.flat().length === 1;
+  const values = layOutEntries(rows).map(({ entry, ...area }) => ({
+    ...area,
+    rowIndex: corner.rowIndex + area.rowIndex,
+    columnIndex: corner.columnIndex + area.columnIndex,
+    ...(isSingle && { rowSpan: 1, columnSpan: 1 }),
+    blocks: unwrapNode(entry),
+  }));
+  if (values.length === 0) return;
+  draft.refusal = findObstacle(draft, grid, values);
+  if (draft.refusal || !deleteSelection(draft, "replace")) return;
+  let last = grid.rows.at(-1)!;
+  for (let count = grid.rows.length; count < corner.rowIndex + rows.length; count++) {
+    last = draft.getNode(appendRow(draft, grid.table, last)!.id);
+  }
+  const slots = indexSlots(values);
+  for (const target of readGrid(draft.model, draft.getNode(grid.table.id)).cells) {
+    const value = slots.get(formatSlot(target));
+    if (value)
+      setCellContent(draft, target, formatSlot(value) === formatSlot(target) ? value.blocks : []);
+  }
+}
+
+function findObstacle(
+  draft: Draft,
+  grid: Grid,
+  values: (Area & { blocks: CopiedNode[] })[],
+): string | undefined {
+  const [pasted, existing] = [computeBounds(values), computeBounds(grid.cells)];
+  if (pasted.columnIndex + pasted.columnSpan > existing.columnSpan) {
+    return `Nothing was pasted: ${pasted.columnSpan} columns do not fit from this cell on.`;
+  }
+  const { window, children } = draft.getNode(grid.rows.at(-1)!.parent!);
+  const canGrow =
+    grid.table.columns && (!window || window.from + children.length >= window.totalCount);
+  if (pasted.rowIndex + pasted.rowSpan > grid.rows.length && !canGrow) {
+    return `Nothing was pasted: this table takes at most ${grid.rows.length - pasted.rowIndex} rows here at a time.`;
+  }
+  const targets = indexSlots(grid.cells);
+  const isCovered = (value: Area) =>
+    formatSlot(targets.get(formatSlot(value)) ?? value) !== formatSlot(value);
+  if (values.some((value) => value.blocks.length > 0 && isCovered(value))) {
+    return "Nothing was pasted: a merged cell is in the way. Split it first.";
+  }
+}
+
+function setCellContent(draft: Draft, { entries }: GridCell, blocks: CopiedNode[]): void {
+  const [entry, ...others] = entries.map((id) => draft.getNode(id));
+  const children = listChildren(draft.model, entry!);
+  // An imported cell holds its text in a paragraph.
+  const host =
+    !entry!.text &&
+    children[0] &&
+    getRole(children[0]) === "paragraph" &&
+    children[0].children.length === 0
+      ? children.shift()!
+      : entry!;
+  for (const { id } of [...children, ...others]) draft.applyOperation({ op: "delete", node: id });
+  const line = blocks[0] && isPlainText(blocks[0]) ? blocks[0] : undefined;
+  const range = { node: host.id, field: "text" as const, from: 0, to: host.text.length };
+  draft.setCaret(draft.replaceText(range, line?.text ?? "", line?.marks));
+  for (const block of blocks.slice(line ? 1 : 0)) {
+    draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
+    draft.insertNode(host === entry ? draft.from.node : entry!.id, undefined, toNewNode(block));
+  }
+}
+
+function formatSlot({ rowIndex, columnIndex }: Pick<Area, "rowIndex" | "columnIndex">): string {
+  return `${rowIndex}:${columnIndex}`;
+}
+
+/** Maps each slot to the one of `areas` that covers it. */
+function indexSlots<Value extends Area>(areas: Value[]): Map<string, Value> {
+  const slots = new Map<string, Value>();
+  for (const area of areas) {
+    for (let rowIndex = area.rowIndex; rowIndex < area.rowIndex + area.rowSpan; rowIndex++) {
+      for (let offset = 0; offset < area.columnSpan; offset++) {
+        slots.set(formatSlot({ rowIndex, columnIndex: area.columnIndex + offset }), area);
+      }
+    }
+  }
+  return slots;
+}

@@ -1,0 +1,277 @@
+/** Pasting. Content lands at the caret, or after the innermost block that cannot hold it. */
+import type { NodeId } from "../../api/types";
+import { findBody, isContainer } from "../commands/block-commands";
+import { deleteSelection } from "../commands/delete-selection";
+import type { Draft, Gap } from "../commands/draft";
+import { isEmpty } from "../commands/joins";
+import { isItem, isList } from "../commands/list-commands";
+import { insertSections } from "../commands/section-commands";
+import { insertText } from "../commands/text-commands";
+import { createTextPosition, isSameField, type Position } from "../model/anchors";
+import { findGridCell } from "../model/grid";
+import { getParent, getSiblingId, isInside, listPath, type PageNode } from "../model/page-model";
+import { listShownChildren } from "../model/selection";
+import { getRole, holdsText, isAdmonition } from "../model/vocabulary";
+import { sliceMarks } from "../sync/preview";
+import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
+import type { ClipboardContent, CopiedNode } from "./content";
+import { pasteCells } from "./paste-cells";
+
+/** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
+export function pasteContent(
+  draft: Draft,
+  content: ClipboardContent,
+  cutNodes: readonly PageNode[] = [],
+): void {
+  const { rows, text } = content;
+  const isLabel = draft.from.field === "label";
+  if (!isLabel && getRole(draft.node) === "listing") return insertText(draft, text);
+  const onlyEntry = rows?.length === 1 && rows[0]!.length === 1 ? rows[0]![0] : undefined;
+  const replacesWords = onlyEntry && !draft.isCollapsed && isSameField(draft.from, draft.to);
+  if (rows && !replacesWords && findGridCell(draft.model, draft.from.node))
+    return pasteCells(draft, rows);
+  const nodes = onlyEntry ? unwrapNode(onlyEntry) : content.nodes;
+  if (nodes.length === 0) return;
+  if (
+    nodes.every((node) => isPlainText(node) && !node.original) &&
+    (isLabel || nodes.length === 1)
+  ) {
+    return insertText(draft, nodes.map((node) => node.text).join(" "), nodes[0]!.marks);
+  }
+  if (deleteSelection(draft, "replace")) new BlockPaster(draft, cutNodes).pasteNodes(nodes);
+}
+
+class BlockPaster {
+  private readonly cutNodes: Map<NodeId, PageNode>;
+
+  constructor(
+    private readonly draft: Draft,
+    cutNodes: readonly PageNode[],
+  ) {
+    // A move into deleted content would bring that back, as incomplete.
+    this.cutNodes = new Map(
+      draft.node.state === "deleted" ? [] : cutNodes.map((node) => [node.id, node]),
+    );
+  }
+
+  pasteNodes(nodes: CopiedNode[]): void {
+    const { draft } = this;
+    const sectionIndex = nodes.findIndex((node) => getCopiedRole(node) === "section");
+    const blocks = sectionIndex < 0 ? nodes : nodes.slice(0, sectionIndex);
+    const sections = nodes.slice(blocks.length);
+    const { id } = draft.node;
+    const gap =
+      draft.from.field === "label"
+        ? this.pasteAtLabel(blocks)
+        : this.pasteInText(blocks, sections.length === 0);
+    if (sections.length > 0) {
+      insertSections(draft, gap, sections[0]!.sectionDepth!, (sectionGap, type) => {
+        const convertType = (node: CopiedNode) =>
+          node.sectionDepth === undefined || this.findCutNode(node) ? node : { ...node, type };
+        return this.insertBlocks(sectionGap, sections.map(convertType)).after!;
+      });
+    }
+    // The pasted blocks replace an empty line.
+    const node = draft.getNode(id);
+    if (
+      isLine(node) &&
+      isEmpty(draft, node) &&
+      node.parent === gap.parent &&
+      draft.from.node !== id
+    ) {
+      draft.applyOperation({ op: "delete", node: id });
+    }
+  }
+
+  private pasteAtLabel(blocks: CopiedNode[]): Gap {
+    const { node, from, model } = this.draft;
+    const isBefore = from.offset === 0 && node.label !== "" && this.draft.indexOf(from) > 0;
+    let gap: Gap = { parent: findBody(this.draft, node).id, after: null };
+    if (!node.isSection || (isBefore && blocks.length === 0)) {
+      gap = { parent: node.parent!, after: isBefore ? getSiblingId(model, node, -1) : node.id };
+    }
+    return this.insertBlocks(gap, wrapItems(blocks));
+  }
+
+  /** Returns the gap after the blocks. `isLast` tells that no section follows them. */
+  private pasteInText(copies: CopiedNode[], isLast: boolean): Gap {
+    const { draft } = this;
+    draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
+    const item = this.findItem(copies);
+    const blocks = item ? convertToItems(copies, item.type) : wrapItems(copies);
+    const hasOwnText = !isLine(draft.node) && draft.from.offset === 0;
+    if (
+      blocks[0] &&
+      isPlainText(blocks[0]) &&
+      (blocks[0].isFragment || (hasOwnText && !draft.node.text && !blocks[0].original))
+    ) {
+      const { text = "", marks } = blocks.shift()!;
+      insertText(draft, text, marks);
+    }
+    const { gap, tail } = this.openGap(item, blocks);
+    const last = blocks.at(-1);
+    const fragment =
+      tail && isLast && last?.isFragment && isPlainText(last) ? blocks.pop() : undefined;
+    const end = this.insertBlocks(gap, blocks);
+    if (fragment) {
+      draft.setCaret(createTextPosition(tail!, 0));
+      insertText(draft, fragment.text ?? "", fragment.marks);
+    }
+    return end;
+  }
+
+  /** Returns the step or list item at the caret, if `blocks` are to become its siblings. */
+  private findItem(blocks: CopiedNode[]): PageNode | undefined {
+    const { node, model } = this.draft;
+    const parent = getParent(model, node);
+    const hasItems = blocks.some((block) =>
+      ["item", "steps", "list"].includes(getCopiedRole(block)),
+    );
+    if (blocks.length === 0 || !(hasItems || blocks.every(isPlainText))) return undefined;
+    if (isItem(node)) return node;
+    // An imported step holds its text in a first paragraph, which stands for it.
+    const isLeading = isLine(node) && !parent?.text && getSiblingId(model, node, -1) === null;
+    return isItem(parent) && isLeading && (hasItems || node.type === "cmd") ? parent : undefined;
+  }
+
+  /** Makes room for `blocks` at the caret. `tail` is the node with the text after it. */
+  private openGap(item: PageNode | undefined, blocks: CopiedNode[]): { gap: Gap; tail?: NodeId } {
+    const { draft } = this;
+    const { node, from, model } = draft;
+    const path = listPath(model, node.id);
+    const hasTail = from.offset < node.text.length;
+    const isAtStart = hasTail && from.offset === 0;
+    const holder = path.find(
+      (other) => !(other === node && isItem(node) && isAtStart) && canHold(other, blocks, node),
+    );
+    const parent = item?.parent ?? (holder ?? path.at(-1)!).id;
+    if (parent === node.id) {
+      const tail = !hasTail
+        ? undefined
+        : isItem(node)
+          ? draft.splitText(from)
+          : this.moveTailToParagraph();
+      return { gap: { parent, after: null }, tail };
+    }
+    const block = path.find((other) => other.parent === parent)!;
+    const isDirect = block.id === node.id;
+    if (isAtStart && draft.fields[draft.indexOf(from) - 1] === draft.findFieldBefore(block.id)) {
+      return {
+        gap: { parent, after: getSiblingId(model, block, -1) },
+        tail: isDirect && isLine(node) ? node.id : undefined,
+      };
+    }
+    const canSplit = hasTail && isDirect && isLine(node) && node.state === "live";
+    return { gap: { parent, after: block.id }, tail: canSplit ? draft.splitText(from) : undefined };
+  }
+
+  /** A split would give the rest of a warning's or cell's own text to a second warning or cell. */
+  private moveTailToParagraph(): NodeId {
+    const { node, from } = this.draft;
+    const content = {
+      text: node.text.slice(from.offset),
+      marks: sliceMarks(node.marks, from.offset),
+    };
+    this.draft.replaceText({ ...from, from: from.offset, to: node.text.length }, "");
+    return this.draft.insertNode(node.id, null, { type: "para", ...content }).id;
+  }
+
+  /** Puts the caret at the end of `blocks`, and returns the gap after them. */
+  private insertBlocks(gap: Gap, blocks: CopiedNode[]): Gap {
+    // In reverse order no insertion depends on another, so that all are one edit.
+    const [last] = blocks.toReversed().map((block) => this.insertBlock(gap, block));
+    if (last === undefined) return gap;
+    this.draft.setCaret(this.findEnd(this.draft.getNode(last)) ?? this.draft.from);
+    return { parent: gap.parent, after: last };
+  }
+
+  private insertBlock({ parent, after }: Gap, block: CopiedNode): NodeId {
+    const cutNode = this.findCutNode(block);
+    if (cutNode) {
+      const operation = { op: "move", node: cutNode.id, parent, after } as const;
+      this.draft.addChange({ kind: "operation", operation, subtree: this.listCutSubtree(cutNode) });
+      return cutNode.id;
+    }
+    const movesChildren = this.holdsCutNode(block) && getCopiedRole(block) !== "table";
+    const { id } = this.draft.insertNode(
+      parent,
+      after,
+      toNewNode(movesChildren ? { ...block, children: [] } : block),
+    );
+    if (movesChildren) this.insertBlocks({ parent: id, after: null }, block.children!);
+    return id;
+  }
+
+  private findCutNode({ original, type }: CopiedNode): PageNode | undefined {
+    const node = this.cutNodes.get(original?.node ?? "");
+    return node?.type === type ? node : undefined;
+  }
+
+  private holdsCutNode({ children = [] }: CopiedNode): boolean {
+    return children.some((child) => this.findCutNode(child) || this.holdsCutNode(child));
+  }
+
+  private listCutSubtree(root: PageNode): PageNode[] {
+    const model = { ...this.draft.model, nodes: this.cutNodes };
+    return structuredClone(
+      [...this.cutNodes.values()].filter(({ id }) => isInside(model, id, root.id)),
+    );
+  }
+
+  private findEnd(node: PageNode): Position | undefined {
+    for (const child of listShownChildren(this.draft.model, node).toReversed()) {
+      const end = getRole(child) === "hidden" ? undefined : this.findEnd(child);
+      if (end) return end;
+    }
+    if (node.text || (holdsText(getRole(node)) && node.children.length === 0))
+      return createTextPosition(node.id, node.text.length);
+    return node.isSection ? this.draft.getEnd({ node: node.id, field: "label" }) : undefined;
+  }
+}
+
+function isLine(node: PageNode): boolean {
+  return getRole(node) === "paragraph" || isItem(node);
+}
+
+function canHold(parent: PageNode, blocks: CopiedNode[], caretNode: PageNode): boolean {
+  const role = getRole(parent);
+  const roles = blocks.map(getCopiedRole);
+  if (isContainer(parent) || role === "item") return true;
+  if (isList(parent) && parent.id === caretNode.parent) return true; // Before the caret's step.
+  if (blocks.length === 0) return false;
+  if (isAdmonition(role)) return !roles.some(isAdmonition);
+  if (role === "entry") return !roles.includes("table");
+  // Whatever holds the caret's paragraph can hold more of them.
+  return (
+    parent.id === caretNode.parent &&
+    [getRole(caretNode), ...roles].every((other) => other === "paragraph")
+  );
+}
+
+/** A list gives its items. A titled one keeps its title, as an item before them. */
+function convertToItems(blocks: CopiedNode[], type: string): CopiedNode[] {
+  return blocks.flatMap((block) => {
+    const role = getCopiedRole(block);
+    if (role !== "steps" && role !== "list")
+      return role === "item" || isPlainText(block) ? { ...block, type } : block;
+    const items = block.children!.map((child) =>
+      getCopiedRole(child) === "item" ? { ...child, type } : child,
+    );
+    return block.label ? [{ type, text: block.label }, ...items] : items;
+  });
+}
+
+/** Puts a list around each run of items. */
+function wrapItems(blocks: CopiedNode[]): CopiedNode[] {
+  const wrapped: CopiedNode[] = [];
+  blocks.forEach((block, index) => {
+    if (getCopiedRole(block) !== "item") wrapped.push(block);
+    else if (blocks[index - 1]?.type === block.type) wrapped.at(-1)!.children!.push(block);
+    else
+      wrapped.push({
+        type: /step/i.test(block.type) ? "procedure" : "itemizedlist",
+        children: [block],
+      });
+  });
+  return wrapped;
+}

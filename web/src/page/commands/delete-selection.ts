@@ -1,0 +1,71 @@
+/** Deleting a selection. A block that is selected whole goes to the memory area unchanged. */
+import type { NodeId } from "../../api/types";
+import { createTextPosition, type Field } from "../model/anchors";
+import { isInside, listPath, type PageNode } from "../model/page-model";
+import { listShownChildren, type SelectionExtent } from "../model/selection";
+import { getRole } from "../model/vocabulary";
+import type { Draft } from "./draft";
+import { canJoin, joinText } from "./joins";
+
+/**
+ * Decides whether a wholly selected block at the start of the selection stays, emptied. For
+ * "replace" it takes the new text. For "delete" it keeps the caret, unless it is a section. For
+ * "cut" it goes, so that a paste can move it.
+ */
+type Purpose = "replace" | "delete" | "cut";
+
+/** Returns false after a refusal, which changes nothing. */
+export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
+  const { model } = draft;
+  const extent = draft.getExtent();
+  const blocks = listDeletedBlocks(draft, extent, purpose);
+  const findBlock = (id: NodeId) => blocks.find((block) => isInside(model, id, block.id));
+  if (!draft.requireChosenSelection()) return false;
+  if (extent.listCrossedWindows().some(({ id }) => !findBlock(id))) {
+    draft.refusal =
+      "Nothing was changed: the selection holds part of a table or list that is too long.";
+    return false;
+  }
+
+  const ranges = extent.ranges.filter(({ node }) => !findBlock(node));
+  const { start } = extent;
+  const startBlock = findBlock(start.node);
+  const end = extent.ranges.at(-1)!;
+  const keepsEnd = ranges.includes(end);
+  if (!startBlock) draft.setCaret(start);
+  else if (keepsEnd && end.field === "text" && !startBlock.isSection)
+    draft.setCaret({ ...ranges[0]!, offset: 0 });
+  else leaveBlock(draft, startBlock);
+  for (const range of ranges) draft.replaceText(range, "");
+  for (const { id } of blocks) draft.applyOperation({ op: "delete", node: id });
+  if (!startBlock && keepsEnd && ranges.length > 1 && canJoin(draft, start, end))
+    joinText(draft, start, end);
+  return true;
+}
+
+function listDeletedBlocks(draft: Draft, extent: SelectionExtent, purpose: Purpose): PageNode[] {
+  const { model } = draft;
+  const keptIds = new Set<NodeId>();
+  const keepField = (field: Field | undefined) => {
+    for (const node of field ? listPath(model, field.node) : []) {
+      if (purpose === "replace" || !node.isSection) keptIds.add(node.id);
+    }
+  };
+  if (purpose !== "cut") keepField(extent.start);
+  const visitNode = (node: PageNode): PageNode[] => {
+    if (!extent.touchesNode(node.id)) return [];
+    if (extent.coversBlock(node) && !keptIds.has(node.id)) return [node];
+    // An imported cell holds its text in a paragraph, which an emptied cell still needs.
+    if (getRole(node) === "entry")
+      keepField(extent.ranges.find((range) => isInside(model, range.node, node.id)));
+    return listShownChildren(model, node).flatMap(visitNode);
+  };
+  return visitNode(draft.getNode(model.section));
+}
+
+/** Puts the caret where a paste returns `block` to its position. */
+function leaveBlock(draft: Draft, block: PageNode): void {
+  if (block.isSection) return draft.setCaret(draft.getEnd(draft.findFieldBefore(block.id)!));
+  const type = getRole(block) === "item" ? block.type : "para";
+  draft.setCaret(createTextPosition(draft.insertNode(block.parent!, block.id, { type }).id, 0));
+}

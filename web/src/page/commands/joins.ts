@@ -1,0 +1,44 @@
+/** Joining the text of two neighbouring nodes. */
+import { createAnchor, type Field } from "../model/anchors";
+import { getSiblingId, type PageNode } from "../model/page-model";
+import { getRole } from "../model/vocabulary";
+import type { Draft } from "./draft";
+
+/** A join never takes text into or out of a cell or a warning, or across unseen content. */
+export function canJoin(draft: Draft, first: Field, second: Field): boolean {
+  if (first.field !== "text" || second.field !== "text") return false;
+  const [target, source] = [draft.getNode(first.node), draft.getNode(second.node)];
+  const role = getRole(source);
+  if (source.label !== "" || role === "entry" || role === "section") return false;
+  const previousId = getSiblingId(draft.model, source, -1);
+  if (previousId === null) return source.parent === target.id && role === "paragraph";
+  return previousId === target.id && getRole(target) === role && target.children.length === 0;
+}
+
+export function joinText(draft: Draft, first: Field, second: Field): void {
+  const [target, source] = [draft.getNode(first.node), draft.getNode(second.node)];
+  if (source.text !== "" && isEmpty(draft, target)) {
+    draft.applyOperation({ op: "delete", node: target.id });
+    return draft.setCaret({ ...second, offset: 0 });
+  }
+  const end = draft.getEnd(first);
+  if (isEmpty(draft, source)) {
+    draft.applyOperation({ op: "delete", node: source.id });
+  } else if (source.state === "live" && target.state === "live") {
+    draft.addChange({ kind: "joinText", anchor: createAnchor(draft.model, end), node: source.id });
+  } else {
+    draft.refusal = "Restore this text before you join it.";
+    return;
+  }
+  draft.setCaret(end);
+}
+
+export function isEmpty(draft: Draft, node: PageNode): boolean {
+  return node.children.length === 0 && hasNoContent(draft, node);
+}
+
+export function hasNoContent(draft: Draft, node: PageNode): boolean {
+  const role = getRole(node);
+  if (node.text || node.label || node.window || node.isCollapsed || role === "other") return false;
+  return node.children.every((id) => hasNoContent(draft, draft.getNode(id)));
+}

@@ -1,0 +1,116 @@
+/** A table as cells with coordinates. Selecting, copying and pasting go by these, not by order. */
+import type { Attributes, NodeId } from "../../api/types";
+import { listChildren, listPath, type PageModel, type PageNode } from "./page-model";
+import { getRole } from "./vocabulary";
+
+/** A rectangle of slots. */
+export interface Area {
+  rowIndex: number;
+  columnIndex: number;
+  rowSpan: number;
+  columnSpan: number;
+}
+
+export interface GridCell extends Area {
+  entries: NodeId[];
+}
+
+export interface Grid {
+  table: PageNode;
+  /** The rows that are on the page. */
+  rows: PageNode[];
+  /** Row by row. */
+  cells: GridCell[];
+}
+
+/** Returns the innermost table cell around `id`, with its grid. */
+export function findGridCell(
+  model: PageModel,
+  id: NodeId,
+): { grid: Grid; cell: GridCell } | undefined {
+  const table = listPath(model, id).find((node) => getRole(node) === "table");
+  const grid = table && readGrid(model, table);
+  const cell = grid && findCellAround(model, grid, id);
+  return cell && { grid, cell };
+}
+
+export function findCellAround(model: PageModel, grid: Grid, id: NodeId): GridCell | undefined {
+  const path = new Set(listPath(model, id).map((node) => node.id));
+  return grid.cells.find(({ entries }) => entries.some((entry) => path.has(entry)));
+}
+
+/** The peer lays out CALS tables. Others, such as DITA's simple tables, are laid out here. */
+export function readGrid(model: PageModel, table: PageNode): Grid {
+  const rows = listChildren(model, table)
+    .flatMap((child) => (getRole(child) === "rows" ? listChildren(model, child) : child))
+    .filter((row) => getRole(row) === "row");
+  const cells = table.columns
+    ? rows.flatMap(({ cells = [] }, rowIndex) => cells.map((cell) => ({ ...cell, rowIndex })))
+    : layOutEntries(
+        rows.map((row) => listChildren(model, row).filter((child) => getRole(child) === "entry")),
+      ).map(({ entry, ...area }) => ({ ...area, entries: [entry.id] }));
+  return { table, rows, cells };
+}
+
+/** Gives each entry the next free slot of its row. Reads HTML's spans, and those written below. */
+export function layOutEntries<Entry extends { attributes?: Attributes }>(
+  rows: Entry[][],
+): (Area & { entry: Entry })[] {
+  const firstFreeRows: number[] = [];
+  return rows.flatMap((entries, rowIndex) => {
+    let nextIndex = 0;
+    return entries.map((entry) => {
+      while ((firstFreeRows[nextIndex] ?? 0) > rowIndex) nextIndex++;
+      const { morerows, rowspan, colspan, namest = "", nameend = "" } = entry.attributes ?? {};
+      const rowSpan = Math.min(
+        Number(morerows) + 1 || Number(rowspan) || 1,
+        rows.length - rowIndex,
+      );
+      const columnSpan =
+        Number(colspan) || Number(nameend.slice(1)) - Number(namest.slice(1)) + 1 || 1;
+      const columnIndex = nextIndex;
+      while (nextIndex < columnIndex + columnSpan) firstFreeRows[nextIndex++] = rowIndex + rowSpan;
+      return { rowIndex, columnIndex, rowSpan, columnSpan, entry };
+    });
+  });
+}
+
+export function getColumnName(columnIndex: number): string {
+  return `c${columnIndex + 1}`;
+}
+
+/** Returns the attributes of a CALS entry, for columns that are named by `getColumnName`. */
+export function createSpanAttributes({ columnIndex, rowSpan, columnSpan }: Area): Attributes {
+  const [namest, nameend] = [
+    getColumnName(columnIndex),
+    getColumnName(columnIndex + columnSpan - 1),
+  ];
+  return {
+    ...(rowSpan > 1 && { morerows: String(rowSpan - 1) }),
+    ...(columnSpan > 1 && { namest, nameend }),
+  };
+}
+
+/** Returns the smallest area around `areas`, which must not be empty. */
+export function computeBounds(areas: readonly Area[]): Area {
+  return areas.reduce((first, second) => {
+    const rowIndex = Math.min(first.rowIndex, second.rowIndex);
+    const columnIndex = Math.min(first.columnIndex, second.columnIndex);
+    const rowEnd = Math.max(first.rowIndex + first.rowSpan, second.rowIndex + second.rowSpan);
+    const columnEnd = Math.max(
+      first.columnIndex + first.columnSpan,
+      second.columnIndex + second.columnSpan,
+    );
+    return {
+      rowIndex,
+      columnIndex,
+      rowSpan: rowEnd - rowIndex,
+      columnSpan: columnEnd - columnIndex,
+    };
+  });
+}
+
+export function containsArea(outer: Area, inner: Area): boolean {
+  const { rowSpan, columnSpan } = computeBounds([outer, inner]);
+  return rowSpan === outer.rowSpan && columnSpan === outer.columnSpan;
+}

@@ -1,0 +1,155 @@
+/** The random commands. Each has a selection, the user's input, and the same change to the model. */
+import type { Position } from "../../src/page/model/anchors";
+import type { DocumentGenerator } from "./documents";
+import type { Driver } from "./drivers";
+import { isItem, listFields, listNodes } from "./model";
+import type { Model, ModelNode, ModelSelection, Point } from "./model";
+
+export interface Action {
+  selection: ModelSelection;
+  /** Where a cut block is pasted. */
+  destination?: Point;
+  /** Each may be one step of the undo history. */
+  inputs: ((driver: Driver) => Promise<void>)[];
+  updateModel(): void;
+}
+
+/** Returns undefined if the document has nothing that the command applies to. */
+type ActionFactory = (model: Model, random: DocumentGenerator) => Action | undefined;
+
+export const toPosition = ({ node, field, offset }: Point): Position => ({
+  node: node.id,
+  field,
+  offset,
+});
+
+const getEnd = (point: Point): Point => ({ ...point, offset: point.node[point.field].length });
+const isLine = (node: ModelNode) => (node.type === "para" || isItem(node)) && node.text !== "";
+const isCell = (node: ModelNode) => node.slot !== undefined;
+
+function drawPoint(random: DocumentGenerator, start: Point): Point {
+  const { offset } = getEnd(start);
+  return { ...start, offset: random.drawItem([0, offset, random.drawIndex(offset + 1)]) };
+}
+
+function createReplacement(text: string, input: Action["inputs"][0]): ActionFactory {
+  return (model, random) => {
+    const fields = listFields(model.root);
+    const start = random.drawIndex(fields.length);
+    const last = fields[start + 1 + random.drawIndex(random.drawItem([2, 5, 20]))];
+    if (!last) return undefined;
+    const selection: ModelSelection = [drawPoint(random, fields[start]!), drawPoint(random, last)];
+    return {
+      selection,
+      inputs: [input],
+      updateModel: () => model.replaceSelection(selection, text),
+    };
+  };
+}
+
+function createCaretAction(
+  isSuitable: (node: ModelNode, model: Model) => boolean,
+  create: (
+    model: Model,
+    caret: Point,
+    random: DocumentGenerator,
+  ) => [Action["inputs"][0], () => void],
+): ActionFactory {
+  return (model, random) => {
+    const fields = listFields(model.root).filter(({ node }) => isSuitable(node, model));
+    if (fields.length === 0) return undefined;
+    const caret = drawPoint(random, random.drawItem(fields));
+    const [input, updateModel] = create(model, caret, random);
+    return { selection: [caret, caret], inputs: [input], updateModel };
+  };
+}
+
+/** Cuts a whole block, and pastes it at the end of a line that it can follow. */
+const moveByClipboard: ActionFactory = (model, random) => {
+  const block = random.drawItem(listNodes(model.root));
+  const fields = listFields(block);
+  const parent = model.getParent(block) as ModelNode | undefined;
+  // With nothing else in it, the parent would be selected too.
+  if (fields.length < 2 || !parent || (!parent.text && parent.children.length < 2))
+    return undefined;
+  const canPrecede = ({ node }: Point) => {
+    if (!isLine(node) || listNodes(block).includes(node)) return false;
+    if (isItem(block)) return node.type === block.type;
+    const holder = model.getParent(node);
+    return block.type === "section"
+      ? holder.type === "section" && holder !== model.root && holder.children.at(-1) === node
+      : holder.type === "section";
+  };
+  const candidates = listFields(model.root).filter(canPrecede);
+  if (candidates.length === 0) return undefined;
+  const destination = getEnd(random.drawItem(candidates));
+  const pasteBlock = async (driver: Driver) => {
+    await driver.selectRange(toPosition(destination), toPosition(destination));
+    await driver.pasteText();
+  };
+  return {
+    selection: [fields[0]!, getEnd(fields.at(-1)!)],
+    destination,
+    inputs: [(driver) => driver.cutSelection(), pasteBlock],
+    updateModel() {
+      const previous =
+        block.type === "section" ? model.getParent(destination.node) : destination.node;
+      model.replaceNode(block);
+      model.replaceNode(previous, previous, block);
+    },
+  };
+};
+
+export const ACTIONS: Record<string, ActionFactory> = {
+  delete: createReplacement("", (driver) => driver.pressKey("Delete")),
+  backspace: createReplacement("", (driver) => driver.pressKey("Backspace")),
+  type: createReplacement("x", (driver) => driver.typeText("x")),
+  moveByClipboard,
+  enter: createCaretAction(isLine, (model, caret) => [
+    (driver) => driver.pressKey("Enter"),
+    () => model.splitLine(caret),
+  ]),
+  indent: createCaretAction(isItem, (model, { node }) => [
+    (driver) => driver.pressKey("Tab"),
+    () => model.indentItem(node),
+  ]),
+  outdent: createCaretAction(isItem, (model, { node }) => [
+    (driver) => driver.pressKey("Shift-Tab"),
+    () => model.outdentItem(node),
+  ]),
+  moveUp: createCaretAction(isLine, (model, { node }) => [
+    (driver) => driver.pressKey("Alt-ArrowUp"),
+    () => model.swapBlock(node, -1),
+  ]),
+  moveDown: createCaretAction(isLine, (model, { node }) => [
+    (driver) => driver.pressKey("Alt-ArrowDown"),
+    () => model.swapBlock(node, 1),
+  ]),
+  pasteLines: createCaretAction(
+    (node) => node.text !== "" && !isCell(node),
+    (model, caret, random) => {
+      const lines = random.repeat(2, 2, () => random.createText());
+      return [
+        (driver) => driver.pasteText(lines.join("\r\n")),
+        () => model.pasteLines(caret, lines),
+      ];
+    },
+  ),
+  pasteCells: createCaretAction(isCell, (model, { node }, random) => {
+    const width = 1 + random.drawIndex(2);
+    const rows = random.repeat(1, 3, () => random.repeat(width, 1, () => random.createText()));
+    const text = rows.map((row) => `${row.join("\t")}\r\n`).join("");
+    return [(driver) => driver.pasteText(text), () => model.pasteCells(node, rows)];
+  }),
+  moveColumn: createCaretAction(isCell, (model, { node }, random) => {
+    const direction = random.drawItem([-1, 1]);
+    return [
+      (driver) => driver.runTableAction(direction < 0 ? "moveColumnLeft" : "moveColumnRight"),
+      () => model.moveColumns(node, direction),
+    ];
+  }),
+  insertRow: createCaretAction(isCell, (model, { node }) => [
+    (driver) => driver.runTableAction("insertRowAbove"),
+    () => model.insertRow(node),
+  ]),
+};
