@@ -42,8 +42,14 @@ remove_unused_builds() {
 extract_zstd_library() {
   platform=$(uname -sm | tr '[:upper:] ' '[:lower:]/' |
     sed 's,linux/x86_64,linux/amd64,; s,arm64,aarch64,')
+  suffix=
+  case $platform in
+    # Windows appends ".dll" to the name of a library that has no extension.
+    mingw*/x86_64 | msys*/x86_64) platform=win/amd64 suffix=.dll ;;
+    mingw* | msys*) platform=win/aarch64 suffix=.dll ;;
+  esac
   "$JAVA_HOME/bin/jar" --extract --file "$1"/zstd-jni-*.jar --dir "$staging/zstd" "$platform"
-  [ ! -d "$staging/zstd/$platform" ] || mv "$staging/zstd/$platform"/* "$1/libzstd-jni"
+  [ ! -d "$staging/zstd/$platform" ] || mv "$staging/zstd/$platform"/* "$1/libzstd-jni$suffix"
 }
 
 if ! mkdir -p "$builds" 2>/dev/null || [ ! -w "$builds" ]; then

@@ -4,9 +4,12 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +18,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
+import keel.storage.disk.DiskFullException;
+import keel.storage.disk.UnreadableDataException;
+import keel.storage.disk.WindowsDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +43,45 @@ public final class MemoryDisk implements Disk {
 
   /** -1 for an exclusive lock, else the number of shared locks. */
   private int lockCount;
+
+  private boolean isWindows;
+
+  /**
+   * Makes this disk, and its copies, behave as Windows is documented to. A directory cannot be
+   * synced, and a name is durable once its file is. A mapped file cannot be deleted or replaced.
+   */
+  public synchronized void emulateWindows() {
+    isWindows = true;
+  }
+
+  /** Returns this disk as the product uses it on its system. No retry takes any time. */
+  public synchronized Disk mount() {
+    return isWindows ? new WindowsDisk(this, _ -> {}) : this;
+  }
+
+  /** Refuses the next {@code attemptCount} renames of or onto a file, as a virus scanner does. */
+  public synchronized void holdFile(String name, int attemptCount) throws IOException {
+    getInode(name).refusalCount = attemptCount;
+  }
+
+  /** Makes reads of the sector at {@code offset} fail, until it is written again. */
+  public synchronized void makeUnreadable(String name, long offset) throws IOException {
+    getInode(name).unreadableSectors.add((int) (offset / SECTOR_BYTES));
+  }
+
+  /**
+   * Puts a copy of a file of {@code source} here, as another program does. An open handle goes on
+   * referring to the file that it replaces.
+   */
+  public synchronized void copyFileFrom(MemoryDisk source, String name) throws IOException {
+    Inode original = source.getInode(name);
+    Inode copy =
+        new Inode(
+            Arrays.copyOf(original.bytes, original.size),
+            Arrays.copyOf(original.bytes, original.size));
+    files.put(name, copy);
+    commitDirectory();
+  }
 
   /** Makes a write fail once the files would exceed {@code capacityBytes} in total. */
   public synchronized void setCapacityBytes(long capacityBytes) {
@@ -86,11 +131,12 @@ public final class MemoryDisk implements Disk {
    */
   public synchronized MemoryDisk copyAfterKill() {
     MemoryDisk copy = new MemoryDisk();
-    files.forEach((name, inode) -> copy.files.put(name, inode.copy()));
+    copy.isWindows = isWindows;
+    Map<Inode, Inode> copies = new HashMap<>();
+    files.forEach(
+        (name, inode) -> copy.files.put(name, copies.computeIfAbsent(inode, Inode::copy)));
     durableFiles.forEach(
-        (name, inode) ->
-            copy.durableFiles.put(
-                name, inode.equals(files.get(name)) ? copy.files.get(name) : inode.copy()));
+        (name, inode) -> copy.durableFiles.put(name, copies.computeIfAbsent(inode, Inode::copy)));
     return copy;
   }
 
@@ -107,6 +153,7 @@ public final class MemoryDisk implements Disk {
       }
     }
     MemoryDisk copy = new MemoryDisk();
+    copy.isWindows = isWindows;
     survivors.forEach((name, inode) -> copy.files.put(name, inode.tear(random, survivalRate)));
     copy.durableFiles.putAll(copy.files);
     return copy;
@@ -123,19 +170,21 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized DiskFile createFile(String name) throws IOException {
     takeStep();
+    checkNotMapped(name);
     Inode inode = new Inode(new byte[0], new byte[0]);
     applyOperation(directory -> directory.put(name, inode));
-    return new Handle(inode, true);
+    return new Handle(name, inode, true);
   }
 
   @Override
   public synchronized DiskFile openFile(String name, boolean isWritable) throws IOException {
-    return new Handle(getInode(name), isWritable);
+    return new Handle(name, getInode(name), isWritable);
   }
 
   @Override
   public synchronized ByteBuffer mapFile(String name) throws IOException {
     Inode inode = getInode(name);
+    inode.isMapped = true;
     return ByteBuffer.wrap(inode.bytes).slice(0, inode.size);
   }
 
@@ -143,6 +192,9 @@ public final class MemoryDisk implements Disk {
   public synchronized void renameFile(String source, String target) throws IOException {
     takeStep();
     Inode inode = getInode(source);
+    checkNotMapped(target);
+    checkNotHeld(source);
+    checkNotHeld(target);
     applyOperation(
         directory -> {
           directory.remove(source);
@@ -153,15 +205,16 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized void deleteFile(String name) throws IOException {
     takeStep();
+    checkNotMapped(name);
     applyOperation(directory -> directory.remove(name));
   }
 
   @Override
   public synchronized void syncDirectory() throws IOException {
-    takeSyncStep();
-    durableFiles.clear();
-    durableFiles.putAll(files);
-    unsyncedOperations.clear();
+    if (!isWindows) {
+      takeSyncStep();
+      commitDirectory();
+    }
   }
 
   @Override
@@ -179,8 +232,46 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public boolean renewLock() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return "the in-memory directory";
+  }
+
+  private void commitDirectory() {
+    durableFiles.clear();
+    durableFiles.putAll(files);
+    unsyncedOperations.clear();
+  }
+
+  /** Makes the name of one file durable. All other pending operations are then taken as lost. */
+  private void commitName(Inode inode) {
+    durableFiles.values().removeIf(inode::equals);
+    files.forEach(
+        (name, named) -> {
+          if (named.equals(inode)) {
+            durableFiles.put(name, inode);
+          }
+        });
+    unsyncedOperations.clear();
+  }
+
+  private void checkNotMapped(String name) throws AccessDeniedException {
+    Inode inode = files.get(name);
+    if (isWindows && inode != null && inode.isMapped) {
+      throw new AccessDeniedException(name);
+    }
+  }
+
+  private void checkNotHeld(String name) throws AccessDeniedException {
+    Inode inode = files.get(name);
+    if (inode != null && inode.refusalCount > 0) {
+      inode.refusalCount--;
+      throw new AccessDeniedException(name);
+    }
   }
 
   private void applyOperation(Consumer<Map<String, Inode>> operation) {
@@ -214,6 +305,9 @@ public final class MemoryDisk implements Disk {
     int size;
     byte[] durableBytes;
     final TreeSet<Integer> dirtySectors = new TreeSet<>();
+    final TreeSet<Integer> unreadableSectors = new TreeSet<>();
+    boolean isMapped;
+    int refusalCount;
 
     Inode(byte[] bytes, byte[] durableBytes) {
       this.bytes = bytes;
@@ -224,12 +318,14 @@ public final class MemoryDisk implements Disk {
     Inode copy() {
       Inode copy = new Inode(Arrays.copyOf(bytes, size), durableBytes.clone());
       copy.dirtySectors.addAll(dirtySectors);
+      copy.unreadableSectors.addAll(unreadableSectors);
       return copy;
     }
 
     void markDirty(int start, int end) {
       for (int sector = start / SECTOR_BYTES; sector * SECTOR_BYTES < end; sector++) {
         dirtySectors.add(sector);
+        unreadableSectors.remove(sector);
       }
     }
 
@@ -252,16 +348,20 @@ public final class MemoryDisk implements Disk {
           copySector(sector, torn);
         }
       }
-      return new Inode(torn, torn.clone());
+      Inode survivor = new Inode(torn, torn.clone());
+      survivor.unreadableSectors.addAll(unreadableSectors);
+      return survivor;
     }
   }
 
   private final class Handle implements DiskFile {
+    private final String name;
     private final Inode inode;
     private final boolean isWritable;
     private boolean isClosed;
 
-    Handle(Inode inode, boolean isWritable) {
+    Handle(String name, Inode inode, boolean isWritable) {
+      this.name = name;
       this.inode = inode;
       this.isWritable = isWritable;
     }
@@ -280,6 +380,10 @@ public final class MemoryDisk implements Disk {
         checkUsable(false);
         if (position + length > inode.size) {
           throw new EOFException("file ends before offset " + (position + length));
+        }
+        Integer unreadable = inode.unreadableSectors.ceiling((int) (position / SECTOR_BYTES));
+        if (unreadable != null && (long) unreadable * SECTOR_BYTES < position + length) {
+          throw new UnreadableDataException(name, position, new IOException("Input/output error"));
         }
         target.put(inode.bytes, (int) position, length);
       }
@@ -304,7 +408,7 @@ public final class MemoryDisk implements Disk {
           inode.markDirty(start, end);
         }
         if (end < start + length) {
-          throw new IOException("No space left on device");
+          throw new DiskFullException(new IOException("capacityBytes=" + capacityBytes));
         }
       }
     }
@@ -338,6 +442,9 @@ public final class MemoryDisk implements Disk {
           inode.copySector(sector, inode.durableBytes);
         }
         inode.dirtySectors.clear();
+        if (isWindows) {
+          commitName(inode);
+        }
       }
     }
 
@@ -349,8 +456,11 @@ public final class MemoryDisk implements Disk {
     }
 
     private void checkUsable(boolean isWrite) throws IOException {
-      if (isClosed || (isWrite && !isWritable)) {
-        throw new IOException("file has isClosed=" + isClosed + ", isWritable=" + isWritable);
+      if (isClosed) {
+        throw new ClosedChannelException();
+      }
+      if (isWrite && !isWritable) {
+        throw new IOException(name + " is not open for writing");
       }
     }
   }

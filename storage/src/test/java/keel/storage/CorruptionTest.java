@@ -136,7 +136,7 @@ class CorruptionTest {
   /** Models a power loss before the first sync of the mirror. */
   private MemoryDisk copyWithoutMirror() throws IOException {
     MemoryDisk copy = disk.copyAfterKill();
-    copy.deleteFile(LogMirror.getFileName(1));
+    LogMirror.deleteFiles(copy, 1);
     return copy;
   }
 

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Test;
 
 /** Crashes at every storage step of a workload, by kill and by power loss, also in recovery. */
 class CrashTest {
+  private static final int WINDOWS_SEED = 3;
+
   /** The receipts that clients have seen, by idempotency key. */
   private final Map<String, EditReceipt> acknowledged = new LinkedHashMap<>();
 
@@ -214,13 +216,16 @@ class CrashTest {
       MemoryDisk initial,
       BiConsumer<TestRuntime, MemoryDisk> workload,
       BiConsumer<TestRuntime, MemoryDisk> check) {
-    for (int seed = 0; seed < 3; seed++) {
+    for (int seed = 0; seed <= WINDOWS_SEED; seed++) {
       boolean hasCrashed = true;
       for (int step = 0; hasCrashed; step++) {
         acknowledged.clear();
         keyCount = 0;
         TestRuntime runtime = new TestRuntime(100 + seed);
         MemoryDisk disk = initial.copyAfterKill();
+        if (seed == WINDOWS_SEED) {
+          disk.emulateWindows();
+        }
         disk.crashAfterSteps(step);
         runUntilCrash(disk, () -> workload.accept(runtime, disk));
         runtime.runAllTasks();

@@ -15,6 +15,7 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.Version;
+import keel.simulateddisk.MemoryDisk;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -35,13 +36,17 @@ public final class Fixtures {
     return new NodeContent("book", "Manual", "", Map.of(), List.of(), chapters);
   }
 
+  public static DataDirectory openDirectory(Disk disk) {
+    return new DataDirectory(disk instanceof MemoryDisk simulated ? simulated.mount() : disk);
+  }
+
   public static Manifest create(TestRuntime runtime, Disk disk, NodeContent root) {
-    return new DataDirectory(disk)
+    return openDirectory(disk)
         .create(root, () -> Instant.ofEpochMilli(runtime.nowMillis), runtime.random.split());
   }
 
   public static Replica open(TestRuntime runtime, Disk disk) {
-    return new DataDirectory(disk).open(runtime.createEnvironment());
+    return openDirectory(disk).open(runtime.createEnvironment());
   }
 
   public static Replica createAndOpen(TestRuntime runtime, Disk disk) {
@@ -104,7 +109,7 @@ public final class Fixtures {
   }
 
   public static CheckpointReceiver beginJoin(TestRuntime runtime, Manifest manifest, Disk disk) {
-    return new DataDirectory(disk)
+    return openDirectory(disk)
         .join(manifest.manualId(), manifest.secret(), runtime.createEnvironment());
   }
 
@@ -127,7 +132,7 @@ public final class Fixtures {
   }
 
   public static void assertVerifies(Disk disk) {
-    assertThat(new DataDirectory(disk).verify().problems()).isEmpty();
+    assertThat(openDirectory(disk).verify().problems()).isEmpty();
   }
 
   public static void assertFails(

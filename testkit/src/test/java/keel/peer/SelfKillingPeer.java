@@ -76,7 +76,10 @@ final class SelfKillingPeer {
       return;
     }
     synchronized (this) {
-      String kind = method.getName() + " " + name.replaceAll("\\d{8,}", "N");
+      String kind =
+          method.getName()
+              + " "
+              + name.replaceAll("\\.\\p{XDigit}+\\.", ".").replaceAll("\\d{8,}", "N");
       String step = kind + " #" + stepCounts.merge(kind, 1, Integer::sum);
       System.out.println(STEP_MESSAGE + step);
       if (step.equals(System.getenv(STEP_VARIABLE))) {

@@ -32,10 +32,6 @@ final class DeletedMappings {
     mappings.put(name, new Mapping(new WeakReference<>(buffer), buffer.capacity()));
   }
 
-  synchronized boolean isMapped(String name) {
-    return mappings.containsKey(name);
-  }
-
   synchronized void recordDeletion(String name) {
     Mapping mapping = mappings.remove(name);
     if (mapping == null) {

@@ -3,7 +3,9 @@ package keel.storage.disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * #syncDirectory}. A missing file is reported by {@link java.nio.file.NoSuchFileException}.
  */
 public interface Disk {
+  /** Returns the directory {@code path} of its file system. */
+  static Disk forDirectory(Path path) {
+    LocalDisk disk = new LocalDisk(path);
+    return disk.isPosix() ? disk : new WindowsDisk(disk, LockSupport::parkNanos);
+  }
+
   /** Creates the directory if it does not exist. */
   void createDirectory() throws IOException;
 
@@ -35,4 +43,10 @@ public interface Disk {
 
   /** Locks the directory until the result is closed; returns null if a conflicting lock is held. */
   @Nullable Closeable tryLock(boolean isShared) throws IOException;
+
+  /**
+   * Keeps the exclusive lock in effect after another program has replaced its file. Returns false
+   * if another process has taken it meanwhile.
+   */
+  boolean renewLock() throws IOException;
 }

@@ -60,6 +60,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public boolean renewLock() throws IOException {
+    return disk.renewLock();
+  }
+
+  @Override
   public String toString() {
     return disk.toString();
   }

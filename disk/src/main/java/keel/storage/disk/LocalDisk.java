@@ -1,12 +1,10 @@
 package keel.storage.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,22 +12,19 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of the operating system's file system. */
 public final class LocalDisk implements Disk {
-  /** Bounds the direct buffer that the JDK caches for each thread that does I/O. */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
-
-  /** Closing any descriptor of a file drops its POSIX lock, so a process opens it only once. */
-  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+  /** A write that fails with less free space than this has failed for lack of it. */
+  private static final long MIN_FREE_BYTES = 4 << 20;
 
   private static final long MAX_DELETED_MAPPED_BYTES = 512 << 20;
 
@@ -37,12 +32,11 @@ public final class LocalDisk implements Disk {
       new DeletedMappings(MAX_DELETED_MAPPED_BYTES, System::gc);
   private final Path directory;
   private final boolean isPosix;
-  private final WindowsFiles windowsFiles;
+  private volatile @Nullable DirectoryLock exclusiveLock;
 
   public LocalDisk(Path directory) {
     this.directory = directory.toAbsolutePath();
     this.isPosix = directory.getFileSystem().supportedFileAttributeViews().contains("posix");
-    this.windowsFiles = new WindowsFiles(this.directory);
   }
 
   @Override
@@ -55,9 +49,7 @@ public final class LocalDisk implements Disk {
       return;
     }
     Files.createDirectories(directory, getPermissions("rwx------"));
-    if (!isPosix) {
-      WindowsFiles.restrictToOwner(directory);
-    }
+
     for (Path path = directory.getParent(); path != null; path = path.getParent()) {
       syncPath(path);
       if (path.equals(existing)) {
@@ -83,15 +75,15 @@ public final class LocalDisk implements Disk {
   @Override
   public DiskFile createFile(String name) throws IOException {
     deleteFile(name);
-    windowsFiles.cancelDeletion(name);
     return new LocalFile(
-        FileChannel.open(
-            directory.resolve(name), Set.of(CREATE_NEW, READ, WRITE), getPermissions("rw-------")));
+        this, name, openChannel(directory.resolve(name), Set.of(CREATE_NEW, READ, WRITE)));
   }
 
   @Override
   public DiskFile openFile(String name, boolean isWritable) throws IOException {
     return new LocalFile(
+        this,
+        name,
         FileChannel.open(directory.resolve(name), isWritable ? Set.of(READ, WRITE) : Set.of(READ)));
   }
 
@@ -106,26 +98,15 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void renameFile(String source, String target) throws IOException {
-    WindowsFiles.Action rename =
-        () ->
-            Files.move(
-                directory.resolve(source),
-                directory.resolve(target),
-                StandardCopyOption.ATOMIC_MOVE);
-    if (isPosix) {
-      rename.run();
-    } else {
-      WindowsFiles.retryWhileInUse(rename);
-    }
+    Files.move(
+        directory.resolve(source), directory.resolve(target), StandardCopyOption.ATOMIC_MOVE);
+    // A table is renamed only to be deleted or set aside.
+    deletedMappings.recordDeletion(source);
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    if (!isPosix && deletedMappings.isMapped(name)) {
-      windowsFiles.deleteWhenUnmapped(name);
-    } else {
-      Files.deleteIfExists(directory.resolve(name));
-    }
+    Files.deleteIfExists(directory.resolve(name));
     deletedMappings.recordDeletion(name);
   }
 
@@ -136,33 +117,25 @@ public final class LocalDisk implements Disk {
 
   @Override
   public @Nullable Closeable tryLock(boolean isShared) throws IOException {
-    Path realDirectory = directory.toRealPath();
-    if (!LOCKED_DIRECTORIES.add(realDirectory)) {
-      return null;
-    }
-    Closeable lock = null;
-    try {
-      Path path = directory.resolve("lock");
-      FileChannel channel =
-          FileChannel.open(
-              path,
-              isShared && Files.exists(path) ? Set.of(READ) : Set.of(CREATE, READ, WRITE),
-              getPermissions("rw-------"));
-      try {
-        if (channel.tryLock(0, Long.MAX_VALUE, isShared) != null) {
-          lock = () -> releaseLock(channel, realDirectory);
+    DirectoryLock lock = DirectoryLock.tryAcquire(this, directory, isShared);
+    if (lock != null && !isShared) {
+      exclusiveLock = lock;
+      if (!isPosix) {
+        try {
+          OwnerOnlyAccess.restrictDirectory(directory, listFiles());
+        } catch (IOException e) {
+          lock.close();
+          throw e;
         }
-      } finally {
-        if (lock == null) {
-          channel.close();
-        }
-      }
-    } finally {
-      if (lock == null) {
-        LOCKED_DIRECTORIES.remove(realDirectory);
       }
     }
     return lock;
+  }
+
+  @Override
+  public boolean renewLock() throws IOException {
+    DirectoryLock lock = exclusiveLock;
+    return lock == null || lock.renew();
   }
 
   @Override
@@ -170,14 +143,31 @@ public final class LocalDisk implements Disk {
     return directory.toString();
   }
 
-  private static void releaseLock(FileChannel channel, Path realDirectory) throws IOException {
-    if (channel.isOpen()) {
-      try {
-        channel.close();
-      } finally {
-        LOCKED_DIRECTORIES.remove(realDirectory);
-      }
+  boolean isPosix() {
+    return isPosix;
+  }
+
+  /** Opens a file; one that it creates is accessible to its owner only. */
+  FileChannel openChannel(Path path, Set<StandardOpenOption> options) throws IOException {
+    try {
+      return FileChannel.open(path, options, getPermissions("rw-------"));
+    } catch (IOException e) {
+      throw classifyWriteFailure(e);
     }
+  }
+
+  /** The JDK reports a full disk only by a message in the system's language. */
+  IOException classifyWriteFailure(IOException failure) {
+    try {
+      // The usable space reflects a quota on Windows, but not on every Unix file system.
+      if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES
+          || String.valueOf(failure.getMessage()).contains("quota")) {
+        return new DiskFullException(failure);
+      }
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+    return failure;
   }
 
   private void syncPath(Path path) throws IOException {
@@ -195,47 +185,5 @@ public final class LocalDisk implements Disk {
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode))
         }
         : new FileAttribute<?>[0];
-  }
-
-  private record LocalFile(FileChannel channel) implements DiskFile {
-    @Override
-    public long getSize() throws IOException {
-      return channel.size();
-    }
-
-    @Override
-    public void readFully(long position, ByteBuffer target) throws IOException {
-      for (long end = position + target.remaining(); target.hasRemaining(); ) {
-        ByteBuffer part =
-            target.slice(target.position(), Math.min(target.remaining(), MAX_TRANSFER_BYTES));
-        if (channel.read(part, end - target.remaining()) < 0) {
-          throw new EOFException("file ends before offset " + end);
-        }
-        target.position(target.position() + part.position());
-      }
-    }
-
-    @Override
-    public void write(long position, byte[] bytes, int length) throws IOException {
-      for (int done = 0; done < length; ) {
-        ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER_BYTES));
-        done += channel.write(part, position + done);
-      }
-    }
-
-    @Override
-    public void truncate(long size) throws IOException {
-      channel.truncate(size);
-    }
-
-    @Override
-    public void sync() throws IOException {
-      channel.force(false);
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
-    }
   }
 }

@@ -44,7 +44,11 @@ final class ArchiveMerger {
 
   /** Writes the merged file. The caller deletes the inputs. */
   static ArchiveSegment mergeRun(Disk disk, List<ArchiveSegment> run) throws IOException {
-    ArchiveSegment merged = new ArchiveSegment(run.getFirst().first(), run.getLast().last());
+    ArchiveSegment merged =
+        new ArchiveSegment(
+            run.getFirst().first(),
+            run.getLast().last(),
+            run.stream().mapToLong(ArchiveSegment::tag).reduce(0, (tag, next) -> tag ^ next));
     List<ArchiveFile> inputs = new ArrayList<>();
     for (ArchiveSegment input : run) {
       inputs.add(input.openBlocks(disk));

@@ -7,6 +7,7 @@ import java.util.List;
 import keel.core.Edit;
 import keel.storage.StorageException;
 import keel.storage.disk.Disk;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.MonitoredDisk;
 import keel.storage.log.LogIndex;
@@ -16,15 +17,32 @@ import keel.storage.segment.EditSegment;
  * A file of the edit archive, which holds the positions from {@code first} to {@code last}. It
  * costs no descriptor, and no heap beyond its name, until it is read. {@link ArchiveWriter} has the
  * layout.
+ *
+ * @param tag a hash of the edits that came from logs, for the {@link FileNames.Numbered name}
  */
-public record ArchiveSegment(Position first, Position last) implements EditSegment {
+public record ArchiveSegment(Position first, Position last, long tag) implements EditSegment {
+
+  public ArchiveSegment(Position first, Position last) {
+    this(first, last, 0);
+  }
+
   public ArchiveSegment(long sequence, int part) {
     this(new Position(sequence, part), new Position(sequence, part));
   }
 
+  static ArchiveSegment forLog(LogIndex.Segment log) {
+    byte[] summary = log.getSummary();
+    return new ArchiveSegment(
+        log.first(),
+        log.last(),
+        Integer.toUnsignedLong(FileFormat.computeChecksum(summary, summary.length)));
+  }
+
   public static ArchiveSegment fromName(FileNames.Numbered name) {
     return new ArchiveSegment(
-        new Position(name.number(), name.part()), new Position(name.lastNumber(), name.lastPart()));
+        new Position(name.number(), name.part()),
+        new Position(name.lastNumber(), name.lastPart()),
+        name.tag());
   }
 
   /** Returns the segments among {@code names} in order, except inputs that a merge has replaced. */
@@ -69,7 +87,7 @@ public record ArchiveSegment(Position first, Position last) implements EditSegme
 
   public String getFileName() {
     return new FileNames.Numbered(
-            FileNames.Kind.EDITS, first.sequence(), first.part(), last.sequence(), last.part())
+            FileNames.Kind.EDITS, first.sequence(), first.part(), last.sequence(), last.part(), tag)
         .toString();
   }
 

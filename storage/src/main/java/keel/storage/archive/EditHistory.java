@@ -112,11 +112,11 @@ public final class EditHistory {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (LogIndex.Segment log : listArchivableLogs(firstLog)) {
       LogFormat format = log.format();
-      ArchiveSegment segment = new ArchiveSegment(format.sequence(), 0);
+      ArchiveSegment segment = ArchiveSegment.forLog(log);
       Failures.IoAction archiveLog =
           () -> {
             segment.writeLog(disk, log);
-            DiskFiles.deleteQuietly(disk, LogMirror.getFileName(format.sequence()));
+            LogMirror.deleteFiles(disk, format.sequence());
             DiskFiles.deleteQuietly(disk, format.getFileName());
           };
       done =

@@ -3,8 +3,11 @@ package keel.storage.checkpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
+import keel.core.Version;
+import keel.core.document.Document;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Encodings;
@@ -45,6 +48,11 @@ public record Checkpoint(
     String name = FileNames.CHECKPOINT;
     ByteReader reader = FileFormat.CHECKPOINT.decodeTwice(name, DiskFiles.readFile(disk, name));
     return Failures.decode(name, () -> decode(opener, reader));
+  }
+
+  /** Returns the edits of the checkpoint, from its header alone. */
+  public Version readVersion() {
+    return Document.open(store, 0, new SplittableRandom(0)).getVersion();
   }
 
   public List<RecordTable> listTables() {

@@ -73,7 +73,7 @@ public final class CheckpointWriter implements AutoCloseable {
     for (RecordTable table : tables) {
       if (!current.contains(table)) {
         table.closeDescriptor();
-        table.releasePages(0, table.getSize());
+        table.releasePages();
         DiskFiles.deleteQuietly(disk, table.getName());
       }
     }

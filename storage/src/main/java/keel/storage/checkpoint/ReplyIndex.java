@@ -1,11 +1,8 @@
 package keel.storage.checkpoint;
 
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -14,9 +11,6 @@ import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
 import keel.storage.EditReceipt;
-import keel.storage.disk.Disk;
-import keel.storage.disk.DiskFile;
-import keel.storage.file.DiskFiles;
 import keel.storage.file.Encodings;
 import keel.storage.table.LiveTable;
 import keel.storage.table.RecordTable;
@@ -43,13 +37,11 @@ public final class ReplyIndex {
   private static final int MAX_INVERSE_BYTES = 1 << 20;
   private static final byte[] NO_INVERSES = {};
 
-  private final Disk disk;
   private final long salt;
-  private final Map<RecordTable, DiskFile> openFiles = new HashMap<>();
+
   private final TreeMap<Long, NodeRecord> recentReplies = new TreeMap<>();
 
-  public ReplyIndex(Disk disk, long salt) {
-    this.disk = disk;
+  public ReplyIndex(long salt) {
     this.salt = salt;
   }
 
@@ -87,14 +79,13 @@ public final class ReplyIndex {
     }
   }
 
-  public @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables)
-      throws IOException {
+  public @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables) {
     Reply reply = findReply(hashKey(key), tables);
     return reply != null && reply.key().equals(key) ? reply.receipt() : null;
   }
 
   /** Implements {@link keel.core.edit.UndoHistory.Store}. */
-  public byte @Nullable [] findInverses(Id edit, List<RecordTable> tables) throws IOException {
+  public byte @Nullable [] findInverses(Id edit, List<RecordTable> tables) {
     Reply reply = findReply(hashEdit(edit), tables);
     return reply != null && reply.receipt().edit().equals(edit) ? reply.inverses() : null;
   }
@@ -121,7 +112,7 @@ public final class ReplyIndex {
     recentReplies.put(hash, new NodeRecord(hash, reply));
   }
 
-  private @Nullable Reply findReply(long hash, List<RecordTable> tables) throws IOException {
+  private @Nullable Reply findReply(long hash, List<RecordTable> tables) {
     NodeRecord recent = recentReplies.get(hash);
     byte[] reply = recent != null ? recent.bytes() : readReply(tables, hash);
     return reply == null ? null : decodeReply(reply);
@@ -139,20 +130,10 @@ public final class ReplyIndex {
     }
   }
 
-  /** Closes the files that lookups have opened; later lookups open those that they need. */
-  public void closeFiles() {
-    openFiles.values().forEach(DiskFiles::closeQuietly);
-    openFiles.clear();
-  }
-
-  private byte @Nullable [] readReply(List<RecordTable> tables, long hash) throws IOException {
+  private static byte @Nullable [] readReply(List<RecordTable> tables, long hash) {
     for (RecordTable table : tables) {
-      DiskFile file = openFiles.get(table);
-      if (file == null) {
-        file = disk.openFile(table.getName(), false);
-        openFiles.put(table, file);
-      }
-      byte[] reply = ((LiveTable) table).readRecord(file, hash);
+
+      byte[] reply = ((LiveTable) table).readRecord(hash);
       if (reply != null) {
         return reply;
       }

@@ -20,6 +20,7 @@ import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
+import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,7 @@ final class Backup {
   private boolean trySnapshot() throws IOException {
     byte[] checkpoint = DiskFiles.readFile(source, FileNames.CHECKPOINT);
     List<String> names = listCopiedNames();
+    StrayFiles.checkAbsent(source, sourceManifest.deviceId());
     // Newest first: a log that has a successor is sealed by the time that it is read.
     for (String name : names.reversed()) {
       FileNames.Numbered file = FileNames.parse(name);

@@ -34,7 +34,6 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.ManifestFile;
 import keel.storage.disk.Disk;
-import keel.storage.disk.LocalDisk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
@@ -46,6 +45,7 @@ import keel.storage.migration.Migration;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.LogTail;
 import keel.storage.recovery.Recovery;
+import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.Repair;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
@@ -69,7 +69,7 @@ public final class DataDirectory {
   private final Disk view;
 
   public DataDirectory(Path path) {
-    this(new LocalDisk(path));
+    this(Disk.forDirectory(path));
   }
 
   public DataDirectory(Disk disk) {
@@ -184,6 +184,7 @@ public final class DataDirectory {
     Closeable lock = acquireLock(false);
     try {
       Migration.migrateFiles(disk);
+      StrayFiles.checkAbsent(disk, manifest.deviceId());
       MonitoredDisk monitored = new MonitoredDisk(disk);
       new LogRestorer(monitored, manifest.deviceId())
           .restoreLogs(() -> Checkpoint.read(monitored, _ -> List.of()).firstLog());
@@ -281,6 +282,7 @@ public final class DataDirectory {
     return callLocked(
         true,
         () -> {
+          StrayFiles.checkAbsent(view, manifest.deviceId());
           Recovery recovery = Recovery.read(view, manifest, new SplittableRandom());
           return new StoredManual(
               manifest,

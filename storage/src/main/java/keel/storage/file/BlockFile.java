@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.MalformedDataException;
-import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 
@@ -37,9 +36,7 @@ public final class BlockFile {
 
   public static BlockFile open(Disk disk, String name, FileFormat format) throws IOException {
     try (DiskFile file = disk.openFile(name, false)) {
-      return Failures.decode(name, () -> readIndex(disk, file, name, format));
-    } catch (StorageException e) {
-      throw MonitoredDisk.reportDamage(disk, e);
+      return MonitoredDisk.readChecked(disk, name, () -> readIndex(disk, file, name, format));
     }
   }
 
@@ -97,12 +94,11 @@ public final class BlockFile {
     return Arrays.hashCode(checksums);
   }
 
-  /** Checks that the bytes of {@code mapping} outside the blocks are still those of the opening. */
-  public void checkHeaderAndFooter(ByteBuffer mapping) {
-    int footerStart = (int) offsets[checksums.length];
+  /** Checks that the bytes before and after the blocks are still those of the opening. */
+  public void checkHeaderAndFooter(byte[] header, byte[] footer) {
     CRC32C outer = new CRC32C();
-    outer.update(mapping.slice(0, FileFormat.HEADER_BYTES));
-    outer.update(mapping.slice(footerStart, mapping.capacity() - footerStart));
+    outer.update(header);
+    outer.update(footer);
     if ((int) outer.getValue() != outerChecksum) {
       throw MonitoredDisk.reportDamage(
           disk, Failures.createCorrupt(name, "checksum mismatch in the header or footer"));
@@ -124,7 +120,8 @@ public final class BlockFile {
   }
 
   byte[] readBlock(DiskFile file, int index) throws IOException {
-    byte[] block = Failures.decode(name, () -> file.read(offsets[index], getLength(index)));
+    byte[] block =
+        MonitoredDisk.readChecked(disk, name, () -> file.read(offsets[index], getLength(index)));
     checkBlock(index, ByteBuffer.wrap(block));
     return block;
   }

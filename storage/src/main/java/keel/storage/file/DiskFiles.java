@@ -2,21 +2,49 @@ package keel.storage.file;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import keel.storage.StorageException;
 import keel.storage.StorageSizes;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
+import keel.storage.disk.FileInUseException;
+import keel.storage.disk.UnreadableDataException;
 import org.jspecify.annotations.Nullable;
 
 /** Whole-file operations on a {@link Disk}. */
 public final class DiskFiles {
+  private static final int SECTOR_BYTES = 512;
+
   private DiskFiles() {}
 
+  /** As {@link #readRange}, for a whole file. */
   public static byte[] readFile(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.openFile(name, false)) {
-      return file.read(0, Math.toIntExact(file.getSize()));
+      return readRange(file, 0, Math.toIntExact(file.getSize()));
     }
+  }
+
+  /**
+   * Reads checksummed data. Each byte of an unreadable sector is 0xff, so that it fails its
+   * checksum and is repaired like any other damage, and the rest of the file stays usable.
+   */
+  public static byte[] readRange(DiskFile file, long position, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    try {
+      file.readFully(position, ByteBuffer.wrap(bytes));
+    } catch (UnreadableDataException e) {
+      for (int start = 0, end; start < length; start = end) {
+        end = (int) Math.min(length, start + SECTOR_BYTES - (position + start) % SECTOR_BYTES);
+        try {
+          file.readFully(position + start, ByteBuffer.wrap(bytes, start, end - start));
+        } catch (UnreadableDataException again) {
+          Arrays.fill(bytes, start, end, (byte) 0xff);
+        }
+      }
+    }
+    return bytes;
   }
 
   public static byte @Nullable [] readFileIfPresent(Disk disk, String name) throws IOException {
@@ -45,12 +73,18 @@ public final class DiskFiles {
     disk.renameFile(temporaryName, name);
   }
 
-  /** Renames durably. A failure is {@code FAILED}, since either name may survive a crash. */
-  public static void commitRename(Disk disk, String source, String target) {
+  /** Renames durably. A failure after which either name may survive a crash is {@code FAILED}. */
+  public static void commitRename(Disk disk, String source, String target)
+      throws FileInUseException {
+    boolean isRenamed = false;
     try {
       disk.renameFile(source, target);
+      isRenamed = true;
       disk.syncDirectory();
     } catch (IOException e) {
+      if (e instanceof FileInUseException inUse && !isRenamed) {
+        throw inUse;
+      }
       throw new StorageException(
           StorageException.Code.FAILED, "committing " + target + " failed: " + e, e);
     }
@@ -92,5 +126,16 @@ public final class DiskFiles {
         sizes[FileNames.Kind.LOG.ordinal()] + sizes[FileNames.Kind.MIRROR.ordinal()],
         sizes[FileNames.Kind.EDITS.ordinal()],
         sizes[FileNames.Kind.REPLIES.ordinal()]);
+  }
+
+  /** Fails with {@code FAILED} if this process no longer has the directory to itself. */
+  public static void requireLock(Disk disk) throws IOException {
+    if (!disk.renewLock()) {
+      throw new StorageException(
+          StorageException.Code.FAILED,
+          "the files of "
+              + disk
+              + " were replaced, and another Keel process has locked it since; run one peer for each directory");
+    }
   }
 }

@@ -2,12 +2,14 @@ package keel.storage.file;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import keel.core.MalformedDataException;
 import keel.storage.StorageException;
 import keel.storage.StorageException.Code;
+import keel.storage.disk.DiskFullException;
+import keel.storage.disk.UnreadableDataException;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link StorageException} for a low-level failure. */
@@ -59,12 +61,17 @@ public final class Failures {
     }
   }
 
-  /** Runs a decoder of the file {@code name}, and reports malformed content as corruption. */
+  /**
+   * Runs a decoder of the file {@code name}, and reports malformed or unreadable content as
+   * corruption.
+   */
   public static <T> T decode(String name, IoSupplier<T> decoder) throws IOException {
     try {
       return decoder.get();
     } catch (MalformedDataException | EOFException e) {
       throw createCorrupt(name, String.valueOf(e.getMessage()));
+    } catch (UnreadableDataException e) {
+      throw translate(e);
     }
   }
 
@@ -80,11 +87,10 @@ public final class Failures {
     if (cause instanceof NoSuchFileException missing) {
       return new StorageException(Code.CORRUPT, missing.getFile() + " is missing", cause);
     }
-    // The JDK exposes ENOSPC and EDQUOT only through the message.
-    String message = String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT);
-    if (message.contains("no space")
-        || message.contains("enough space")
-        || message.contains("quota exceeded")) {
+    if (cause instanceof UnreadableDataException) {
+      return new StorageException(Code.CORRUPT, String.valueOf(cause.getMessage()), cause);
+    }
+    if (cause instanceof DiskFullException) {
       return new StorageException(
           Code.DISK_FULL, "the disk is full; nothing changed. Free some space and retry", cause);
     }
@@ -93,6 +99,9 @@ public final class Failures {
 
   static Throwable unwrap(Throwable thrown) {
     Throwable cause = thrown.getCause();
-    return thrown instanceof CompletionException && cause != null ? cause : thrown;
+    return (thrown instanceof CompletionException || thrown instanceof UncheckedIOException)
+            && cause != null
+        ? cause
+        : thrown;
   }
 }

@@ -1,10 +1,12 @@
 package keel.storage.file;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
+import keel.core.ByteWriter;
 import keel.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public enum FileFormat {
 
   public static final int HEADER_BYTES = 12;
   private static final int VERSION = 2;
+  private static final int SECTOR_BYTES = 4096;
 
   private final int magic;
 
@@ -86,16 +89,24 @@ public enum FileFormat {
     return envelope.putInt(computeChecksum(envelope.array(), envelope.position())).array();
   }
 
-  /** Returns two copies of an envelope, for a small file that nothing else could restore. */
+  /**
+   * Returns two copies of an envelope, for a small file that nothing else could restore. Its
+   * payload is length-prefixed and padded, so that the copies share no sector.
+   */
   public byte[] encodeTwice(byte[] payload) {
-    return repeatBytes(encodeEnvelope(payload));
+    ByteWriter writer = new ByteWriter(payload.length + 8);
+    Encodings.writeField(writer, payload);
+    int paddingBytes = Math.floorMod(-(HEADER_BYTES + writer.size() + Integer.BYTES), SECTOR_BYTES);
+    return repeatBytes(
+        encodeEnvelope(Arrays.copyOf(writer.toByteArray(), writer.size() + paddingBytes)));
   }
 
   /** Returns the payload if both copies are intact. */
-  public ByteReader decodeTwice(String name, byte[] bytes) {
+  public ByteReader decodeTwice(String name, byte[] bytes) throws IOException {
     int half = bytes.length / 2;
     boolean areEqual = Arrays.equals(bytes, 0, half, bytes, half, bytes.length);
-    return decodeEnvelope(name, areEqual ? Arrays.copyOf(bytes, half) : bytes);
+    ByteReader padded = decodeEnvelope(name, areEqual ? Arrays.copyOf(bytes, half) : bytes);
+    return new ByteReader(Failures.decode(name, () -> Encodings.readField(padded)));
   }
 
   /** Returns {@code bytes} with the intact copy in place of the other, or null if neither is. */

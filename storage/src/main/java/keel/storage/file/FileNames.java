@@ -36,10 +36,15 @@ public final class FileNames {
   /**
    * The name {@code NUMBER-PART.EXTENSION}. Only backfilled edit segments have a part above 0. A
    * merged edit segment is {@code NUMBER-PART+LAST_NUMBER-LAST_PART.edits}.
+   *
+   * @param tag unless 0, it precedes the extension in hexadecimal. It tells apart the files that
+   *     two copies of a directory write at one position, so that copying one directory into the
+   *     other overwrites no edit
    */
-  public record Numbered(Kind kind, long number, int part, long lastNumber, int lastPart) {
-    Numbered(Kind kind, long number, int part) {
-      this(kind, number, part, number, part);
+  public record Numbered(
+      Kind kind, long number, int part, long lastNumber, int lastPart, long tag) {
+    public Numbered(Kind kind, long number, long tag) {
+      this(kind, number, 0, number, 0, tag);
     }
 
     @Override
@@ -47,6 +52,7 @@ public final class FileNames {
       boolean isMerged = lastNumber != number || lastPart != part;
       return formatPosition(number, part)
           + (isMerged ? '+' + formatPosition(lastNumber, lastPart) : "")
+          + (tag == 0 ? "" : '.' + Long.toHexString(tag))
           + '.'
           + kind.extension;
     }
@@ -66,11 +72,12 @@ public final class FileNames {
   /** Returns the parts of {@code name}, or null if it is not the name of a numbered file. */
   public static @Nullable Numbered parse(String name) {
     int hyphen = name.indexOf('-');
-    int dot = name.lastIndexOf('.');
+    int dot = name.indexOf('.');
+    int lastDot = name.lastIndexOf('.');
     int plus = name.indexOf('+');
     int lastHyphen = name.lastIndexOf('-');
     for (Kind kind : Kind.values()) {
-      if (hyphen > 0 && dot > hyphen && name.substring(dot + 1).equals(kind.extension)) {
+      if (hyphen > 0 && dot > hyphen && name.substring(lastDot + 1).equals(kind.extension)) {
         try {
           Numbered parsed =
               new Numbered(
@@ -78,7 +85,8 @@ public final class FileNames {
                   Long.parseLong(name, 0, hyphen, 10),
                   Integer.parseInt(name, hyphen + 1, plus < 0 ? dot : plus, 10),
                   Long.parseLong(name, plus + 1, lastHyphen, 10),
-                  Integer.parseInt(name, lastHyphen + 1, dot, 10));
+                  Integer.parseInt(name, lastHyphen + 1, dot, 10),
+                  dot == lastDot ? 0 : Long.parseUnsignedLong(name, dot + 1, lastDot, 16));
           return parsed.toString().equals(name) ? parsed : null;
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
           return null;

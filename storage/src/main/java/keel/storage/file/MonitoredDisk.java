@@ -30,6 +30,16 @@ public final class MonitoredDisk extends ForwardingDisk {
     return cause;
   }
 
+  /** As {@link Failures#decode}, and reports the damage that {@code reader} meets. */
+  public static <T> T readChecked(Disk disk, String name, Failures.IoSupplier<T> reader)
+      throws IOException {
+    try {
+      return Failures.decode(name, reader);
+    } catch (StorageException e) {
+      throw reportDamage(disk, e);
+    }
+  }
+
   /** Returns a future of the first damage, which completes on the thread that meets it. */
   public CompletableFuture<StorageException> getDamage() {
     return damage;

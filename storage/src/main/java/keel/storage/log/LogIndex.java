@@ -63,7 +63,8 @@ public final class LogIndex {
       int length = Math.toIntExact(endOffsets.get(index) - start);
       byte[] bytes;
       try (DiskFile file = disk.openFile(format.getFileName(), false)) {
-        bytes = Failures.decode(format.getFileName(), () -> file.read(start, length));
+        bytes =
+            MonitoredDisk.readChecked(disk, format.getFileName(), () -> file.read(start, length));
       }
       List<Edit> edits = new ArrayList<>();
       for (int position = 0; position < length; ) {

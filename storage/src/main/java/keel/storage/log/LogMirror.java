@@ -1,27 +1,25 @@
 package keel.storage.log;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import keel.storage.StorageEnvironment;
 import keel.storage.disk.Disk;
-import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
-import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a second copy of each log, from which {@link LogRestorer} replaces damaged records. An
- * unsent edit would otherwise exist once, and all later edits of its site depend on it.
+ * Writes a second copy of each log, from which a start replaces damaged records. An unsent edit
+ * would otherwise exist once, and all later edits of its site depend on it.
  *
  * <p>A mirror has the format and the offsets of its log. It holds only records that are durable in
  * the log, so a record that the log lacks proves damage and never a torn write. A save waits for
- * neither the write nor the fsync of a mirror, and an I/O error only leaves a range without a copy.
+ * neither the write nor the fsync of a mirror. What an I/O error leaves out is copied from the log
+ * later.
+ *
+ * <p>The tag in a mirror's name is the device id and a number that changes at each start and stop.
+ * So another copy of the directory can overwrite the log, but not the mirror.
  *
  * <p>The owner thread collects records, the sync executor writes them, and a worker syncs them.
  */
@@ -35,6 +33,7 @@ public final class LogMirror {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final Disk disk;
+  private final long tag;
 
   // Used on the owner thread.
   private List<Extent> extents = new ArrayList<>();
@@ -42,46 +41,43 @@ public final class LogMirror {
   private boolean hasLocalEdit;
 
   // Guarded by this.
-  private final Set<Long> unsyncedSequences = new TreeSet<>();
-  private @Nullable DiskFile file;
-  private long fileSequence;
-  private boolean hasUnsyncedName;
+  private final TreeMap<Long, MirrorFile> files = new TreeMap<>();
   private boolean isClosed;
 
   /** Remote edits alone need no sync: until a local edit follows them, they can be fetched. */
-  private volatile boolean hasUnsyncedLocalEdit;
+  private volatile boolean needsSync;
 
-  LogMirror(Disk disk) {
+  LogMirror(Disk disk, int deviceId, int runId) {
     this.disk = disk;
-  }
-
-  public static String getFileName(long sequence) {
-    return FileNames.format(FileNames.Kind.MIRROR, sequence);
+    tag = (long) deviceId << Integer.SIZE | Integer.toUnsignedLong(runId);
   }
 
   /**
-   * Makes a mirror equal to the first {@code byteCount} bytes of its log, which are durable, or
-   * else deletes it. A record beyond them must not survive, since the log reuses its offset.
+   * Returns the format of the records in the mirror {@code name} of the device {@code deviceId} or
+   * of another.
    */
-  public static void resetFile(Disk disk, LogFormat log, int byteCount) throws IOException {
-    String name = getFileName(log.sequence());
-    byte[] actual = DiskFiles.readFileIfPresent(disk, name);
-    if (actual == null && byteCount <= FileFormat.HEADER_BYTES) {
-      return;
+  public static LogFormat getFormat(FileNames.Numbered name, int deviceId) {
+    return new LogFormat(
+        name.tag() == 0 ? deviceId : (int) (name.tag() >>> Integer.SIZE), name.number());
+  }
+
+  /** Returns the mirrors of one log, of which an undisturbed directory has at most one. */
+  public static List<String> listNames(Disk disk, long sequence) throws IOException {
+    return FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
+        .filter(name -> name.number() == sequence)
+        .map(Object::toString)
+        .toList();
+  }
+
+  public static void deleteFiles(Disk disk, long sequence) throws IOException {
+    listNames(disk, sequence).forEach(name -> DiskFiles.deleteQuietly(disk, name));
+  }
+
+  /** Takes over the mirror of a recovered log, whose first {@code byteCount} bytes are durable. */
+  synchronized void adoptFile(long sequence, int byteCount) throws IOException {
+    if (!getFile(sequence).adoptContent(byteCount)) {
+      needsSync = true;
     }
-    byte[] expected = Arrays.copyOf(DiskFiles.readFile(disk, log.getFileName()), byteCount);
-    int start = actual == null ? 0 : Arrays.mismatch(expected, actual);
-    try (DiskFile mirror = actual == null ? disk.createFile(name) : disk.openFile(name, true)) {
-      if (start >= 0) {
-        mirror.truncate(byteCount);
-        mirror.write(start, Arrays.copyOfRange(expected, start, byteCount), byteCount - start);
-      }
-      mirror.sync();
-    } catch (IOException e) {
-      // A peer starts on a full disk.
-      disk.deleteFile(name);
-    }
-    disk.syncDirectory();
   }
 
   /** Collects a record that has been appended to the log {@code sequence} at {@code offset}. */
@@ -108,89 +104,60 @@ public final class LogMirror {
     return batch;
   }
 
-  /** Runs on the sync executor, after the fsync that covers {@code batch} has succeeded. */
+  /** Runs after the fsync that covers {@code batch} has succeeded. A second call does nothing. */
   synchronized void writeBatch(Batch batch) {
     if (isClosed) {
       return;
     }
     for (Extent extent : batch.extents) {
       try {
-        DiskFile mirror = selectFile(extent.sequence);
-        unsyncedSequences.add(extent.sequence);
-        long offset = extent.offset;
-        for (byte[] record : extent.records) {
-          mirror.write(offset, record, record.length);
-          offset += record.length;
-        }
-      } catch (IOException ignored) {
-        // The log has the records, and the next start copies them.
+        getFile(extent.sequence).appendRecords(extent.offset, extent.records);
+      } catch (IOException e) {
+        needsSync = true;
       }
     }
     if (batch.hasLocalEdit) {
-      hasUnsyncedLocalEdit = true;
+      needsSync = true;
     }
   }
 
-  /** Syncs the mirrors on a worker, if they have an unsynced local edit. */
+  /** Completes and syncs the mirrors on a worker, if they have a gap or an unsynced local edit. */
   void requestSync(StorageEnvironment environment) {
-    if (hasUnsyncedLocalEdit) {
-      hasUnsyncedLocalEdit = false;
+    if (needsSync) {
+      needsSync = false;
       environment.worker().execute(this::syncFiles);
     }
   }
 
   synchronized void close() {
     isClosed = true;
-    closeFile();
+    files.forEach((sequence, file) -> file.closeAndRename(formatName(sequence, tag ^ 1)));
+    files.clear();
   }
 
   private void syncFiles() {
-    List<Long> sequences;
-    boolean syncsDirectory;
+    List<MirrorFile> current;
     synchronized (this) {
-      sequences = List.copyOf(unsyncedSequences);
-      unsyncedSequences.clear();
-      syncsDirectory = hasUnsyncedName;
-      hasUnsyncedName = false;
+      current = List.copyOf(files.values());
     }
-    try {
-      for (long sequence : sequences) {
-        try (DiskFile mirror = disk.openFile(getFileName(sequence), true)) {
-          mirror.sync();
-        } catch (NoSuchFileException ignored) {
-          // The log has been archived.
-        }
+    for (MirrorFile file : current) {
+      try {
+        file.sync();
+      } catch (IOException e) {
+        needsSync = true;
       }
-      if (syncsDirectory) {
-        disk.syncDirectory();
-      }
-    } catch (IOException ignored) {
-      // No acknowledgement depends on this sync, and the log's next one reports a failing disk.
     }
   }
 
-  private DiskFile selectFile(long sequence) throws IOException {
-    if (file != null && fileSequence == sequence) {
-      return file;
+  private MirrorFile getFile(long sequence) {
+    if (!files.containsKey(sequence)) {
+      files.values().removeIf(MirrorFile::closeIfArchived);
     }
-    closeFile();
-    DiskFile opened;
-    try {
-      opened = disk.openFile(getFileName(sequence), true);
-    } catch (NoSuchFileException e) {
-      opened = disk.createFile(getFileName(sequence));
-      hasUnsyncedName = true;
-    }
-    file = opened;
-    fileSequence = sequence;
-    opened.write(0, FileFormat.LOG.encodeHeader(), FileFormat.HEADER_BYTES);
-    return opened;
+    return files.computeIfAbsent(
+        sequence, _ -> new MirrorFile(disk, sequence, formatName(sequence, tag)));
   }
 
-  private void closeFile() {
-    if (file != null) {
-      DiskFiles.closeQuietly(file);
-      file = null;
-    }
+  private static String formatName(long sequence, long tag) {
+    return new FileNames.Numbered(FileNames.Kind.MIRROR, sequence, tag).toString();
   }
 }

@@ -38,11 +38,11 @@ public final class WriteAheadLog {
   private final Consumer<StorageException> failureListener;
 
   /** Sealed files that no finished sync has covered, oldest first. */
-  private final List<DiskFile> sealedFiles = new ArrayList<>();
+  private final List<LogFile> sealedFiles = new ArrayList<>();
 
   private final LogMirror mirror;
 
-  private DiskFile file;
+  private LogFile file;
   private LogIndex index;
   private long position;
   private long allocatedBytes;
@@ -51,14 +51,19 @@ public final class WriteAheadLog {
   private long lastTicket;
   private long requestedTicket;
   private long durableTicket;
+
+  /** Durable records that the sync executor is about to mirror. */
+  private volatile LogMirror.@Nullable Batch unmirroredBatch;
+
   private boolean isSyncing;
   private boolean isClosed;
 
-  /** Continues the last recovered log: cuts its torn tail, durably. */
+  /** Continues the last recovered log: cuts its torn tail, durably. {@code runId} is random. */
   public WriteAheadLog(
       Disk disk,
       StorageEnvironment environment,
-      LogContent content,
+      List<LogContent> logs,
+      int runId,
       LongConsumer durabilityListener,
       Consumer<StorageException> failureListener)
       throws IOException {
@@ -66,16 +71,27 @@ public final class WriteAheadLog {
     this.environment = environment;
     this.durabilityListener = durabilityListener;
     this.failureListener = failureListener;
-    mirror = new LogMirror(disk);
+    LogContent content = logs.getLast();
     index = content.index();
+    mirror = new LogMirror(disk, index.getFormat().deviceId(), runId);
     position = content.endOffset();
     allocatedBytes = position;
-    file = disk.openFile(index.getFormat().getFileName(), true);
+    String name = index.getFormat().getFileName();
+    DiskFile opened = disk.openFile(name, true);
     try {
-      file.truncate(position);
-      file.sync();
+      for (LogContent log : logs) {
+        // The last log continues, so it loses its end record.
+        long sequence = log.index().getFormat().sequence();
+        mirror.adoptFile(
+            sequence,
+            (int) log.endOffset() + (sequence == getSequence() ? 0 : LogFormat.END_BYTES));
+      }
+      opened.truncate(position);
+      opened.sync();
+      file = new LogFile(disk, name, opened, position);
     } catch (IOException e) {
-      DiskFiles.closeQuietly(file);
+      mirror.close();
+      DiskFiles.closeQuietly(opened);
       throw e;
     }
   }
@@ -108,7 +124,7 @@ public final class WriteAheadLog {
         requiredBytes + Math.clamp(position, MIN_EXTENSION_BYTES, MAX_EXTENSION_BYTES);
     try {
       while (allocatedBytes < targetBytes) {
-        file.write(allocatedBytes, ZEROS, ZEROS.length);
+        file.writeZeros(allocatedBytes, ZEROS);
         allocatedBytes += ZEROS.length;
       }
     } catch (IOException e) {
@@ -140,12 +156,14 @@ public final class WriteAheadLog {
   public LogIndex.Segment rotate() throws IOException {
     reserveSpace(List.of(), 0);
     LogFormat next = new LogFormat(index.getFormat().deviceId(), getSequence() + 1);
-    DiskFile nextFile = disk.createFile(next.getFileName());
+    DiskFile created = disk.createFile(next.getFileName());
+    LogFile nextFile;
     try {
-      nextFile.write(0, FileFormat.LOG.encodeHeader(), FileFormat.HEADER_BYTES);
+      created.write(0, FileFormat.LOG.encodeHeader(), FileFormat.HEADER_BYTES);
+      nextFile = new LogFile(disk, next.getFileName(), created, FileFormat.HEADER_BYTES);
       writeRecord(new byte[] {LogFormat.END});
     } catch (IOException | StorageException e) {
-      DiskFiles.closeQuietly(nextFile);
+      DiskFiles.closeQuietly(created);
       DiskFiles.deleteQuietly(disk, next.getFileName());
       throw e;
     }
@@ -165,13 +183,38 @@ public final class WriteAheadLog {
     startSync();
   }
 
-  /** Starts to sync the mirror if a local edit needs it. Call it about once a second. */
-  public void requestMirrorSync() {
+  /** Has the next sync restore the log if another program has replaced or changed it. */
+  public void checkFile() {
+    try {
+      if (!isClosed && !isSyncing && file.isDisturbed()) {
+        lastTicket++;
+      }
+    } catch (IOException e) {
+      lastTicket++; // The sync repeats the check, and reports a failure that lasts.
+    }
+  }
+
+  /** Checks and syncs the log, its mirror and the directory's lock. Call it about once a second. */
+  public void runMaintenance() {
+    try {
+      DiskFiles.requireLock(disk);
+    } catch (StorageException e) {
+      failureListener.accept(e);
+      return;
+    } catch (IOException ignored) {
+      // If the directory is gone, so is the log.
+    }
+    checkFile();
+    requestSync();
     mirror.requestSync(environment);
   }
 
   public void close() {
     isClosed = true;
+    LogMirror.Batch batch = unmirroredBatch;
+    if (batch != null) {
+      mirror.writeBatch(batch);
+    }
     mirror.close();
     sealedFiles.forEach(DiskFiles::closeQuietly);
     DiskFiles.closeQuietly(file);
@@ -182,8 +225,8 @@ public final class WriteAheadLog {
       return;
     }
     isSyncing = true;
-    List<DiskFile> sealed = List.copyOf(sealedFiles);
-    DiskFile current = file;
+    List<LogFile> sealed = List.copyOf(sealedFiles);
+    LogFile current = file;
     long ticket = lastTicket;
     long offset = position;
     LogMirror.Batch batch = mirror.takeBatch();
@@ -192,9 +235,9 @@ public final class WriteAheadLog {
 
   /** Runs on the sync executor. */
   private void syncFiles(
-      List<DiskFile> sealed, DiskFile current, long ticket, long offset, LogMirror.Batch batch) {
+      List<LogFile> sealed, LogFile current, long ticket, long offset, LogMirror.Batch batch) {
     try {
-      for (DiskFile sealedFile : sealed) {
+      for (LogFile sealedFile : sealed) {
         sealedFile.sync();
         sealedFile.close();
       }
@@ -206,8 +249,10 @@ public final class WriteAheadLog {
       environment.owner().execute(() -> failureListener.accept(createFailure("fsync", e)));
       return;
     }
+    unmirroredBatch = batch;
     environment.owner().execute(() -> finishSync(sealed.size(), ticket, offset));
     mirror.writeBatch(batch);
+    unmirroredBatch = null;
   }
 
   private void finishSync(int sealedCount, long ticket, long offset) {
@@ -233,7 +278,7 @@ public final class WriteAheadLog {
   private void writeRecord(byte[] payload) {
     byte[] record = index.getFormat().encodeRecord(position, payload);
     try {
-      file.write(position, record, record.length);
+      file.writeRecord(position, record);
     } catch (IOException e) {
       throw createFailure("write", e);
     }
@@ -242,6 +287,9 @@ public final class WriteAheadLog {
   }
 
   private StorageException createFailure(String operation, Exception cause) {
+    if (cause instanceof StorageException failure) {
+      return failure;
+    }
     return new StorageException(
         StorageException.Code.FAILED,
         operation

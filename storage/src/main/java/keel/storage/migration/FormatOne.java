@@ -7,6 +7,7 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
 import keel.storage.file.Encodings;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
@@ -60,7 +61,7 @@ final class FormatOne {
 
   private static @Nullable FileFormat matchHeader(DiskFile file, long offset) throws IOException {
     if (offset + FileFormat.HEADER_BYTES <= file.getSize()) {
-      byte[] header = file.read(offset, FileFormat.HEADER_BYTES);
+      byte[] header = DiskFiles.readRange(file, offset, FileFormat.HEADER_BYTES);
       for (FileFormat format : FileFormat.values()) {
         if (Arrays.equals(header, format.encodeHeader(VERSION))) {
           return format;

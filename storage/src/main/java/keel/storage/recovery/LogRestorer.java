@@ -29,13 +29,14 @@ public record LogRestorer(Disk disk, int deviceId) {
       LogFormat format = new LogFormat(deviceId, mirror.number());
       byte[] log = DiskFiles.readFileIfPresent(disk, format.getFileName());
       if (log != null || format.sequence() >= firstLog.get()) {
-        restoreLog(format, log, DiskFiles.readFile(disk, mirror.toString()));
+        restoreLog(format, log, mirror.toString());
       }
     }
   }
 
-  private void restoreLog(LogFormat format, byte @Nullable [] log, byte[] mirror)
+  private void restoreLog(LogFormat format, byte @Nullable [] log, String mirrorName)
       throws IOException {
+    byte[] mirror = DiskFiles.readFile(disk, mirrorName);
     byte[] stored = log == null ? new byte[0] : log;
     if (stored.length >= mirror.length
         && Arrays.equals(stored, 0, mirror.length, mirror, 0, mirror.length)) {
@@ -52,7 +53,7 @@ public record LogRestorer(Disk disk, int deviceId) {
         name
             + (log == null ? " is missing" : " is corrupt: invalid data at offset " + offset)
             + "; restored from "
-            + LogMirror.getFileName(format.sequence()));
+            + mirrorName);
     if (log != null) {
       quarantine.copyFile(name);
     }
@@ -64,7 +65,7 @@ public record LogRestorer(Disk disk, int deviceId) {
   private static byte[] mergeCopies(LogFormat format, byte[] log, byte[] mirror) {
     byte[] merged = Arrays.copyOf(log, Math.max(log.length, mirror.length));
     int end = log.length;
-    if (FileFormat.LOG.hasHeader(LogMirror.getFileName(format.sequence()), mirror)
+    if (FileFormat.LOG.hasHeader(format.getFileName(), mirror)
         && !FileFormat.LOG.hasHeader(format.getFileName(), log)) {
       System.arraycopy(mirror, 0, merged, 0, FileFormat.HEADER_BYTES);
       end = Math.max(end, FileFormat.HEADER_BYTES);

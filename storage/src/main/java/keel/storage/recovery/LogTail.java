@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
@@ -75,7 +76,9 @@ public record LogTail(Disk disk) {
   private byte[] readTail(String name, long offset) throws IOException {
     try (DiskFile file = disk.openFile(name, false)) {
       long byteCount = file.getSize() - offset;
-      return byteCount <= 0 ? new byte[0] : file.read(offset, Math.toIntExact(byteCount));
+      return byteCount <= 0
+          ? new byte[0]
+          : DiskFiles.readRange(file, offset, Math.toIntExact(byteCount));
     }
   }
 }

@@ -21,7 +21,6 @@ import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
-import keel.storage.log.LogMirror;
 import keel.storage.segment.EditSegment;
 import keel.storage.table.RecordTable;
 
@@ -30,7 +29,8 @@ import keel.storage.table.RecordTable;
  *
  * @param logs the logs from the checkpoint's first; the last is the current one
  * @param garbage the files that nothing references
- * @param lastFileNumber the highest number that a table has
+ * @param lastFileNumber above that of each table by a random amount, so that two copies of a
+ *     directory do not give one name to different tables
  */
 public record Recovery(
     Manifest manifest,
@@ -42,6 +42,8 @@ public record Recovery(
     long lastFileNumber) {
   /** A batch is one transaction, whose nodes each garbage collection copies until it ends. */
   public static final int REPLAY_BATCH_BYTES = 32 << 10;
+
+  private static final int MAX_FILE_NUMBER_STEP = 1 << 28;
 
   /** Reads the directory without changing it. */
   public static Recovery read(Disk disk, Manifest manifest, RandomGenerator random)
@@ -110,7 +112,14 @@ public record Recovery(
     for (LogContent log : logs.subList(0, logs.size() - 1)) {
       history.addSegment(log.index().createSegment());
     }
-    return new Recovery(manifest, checkpoint, document, history, logs, garbage, lastFileNumber);
+    return new Recovery(
+        manifest,
+        checkpoint,
+        document,
+        history,
+        logs,
+        garbage,
+        lastFileNumber + random.nextInt(MAX_FILE_NUMBER_STEP));
   }
 
   /**
@@ -129,8 +138,6 @@ public record Recovery(
         file.write(log.durableOffset(), unsynced, unsynced.length);
         file.sync();
       }
-      // The last log continues, so it loses its end record.
-      LogMirror.resetFile(disk, format, (int) (log.equals(logs.getLast()) ? log.endOffset() : end));
     }
     for (String name : garbage) {
       disk.deleteFile(name);

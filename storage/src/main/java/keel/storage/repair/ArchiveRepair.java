@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.storage.HistoryGap;
@@ -103,25 +102,24 @@ final class ArchiveRepair {
   void forEachBlock(Failures.IoConsumer<List<Step>> consumer) throws IOException {
     for (Piece piece : pieces) {
       if (piece.segment != null) {
-        EditSegment.Blocks blocks = piece.segment.openBlocks(disk);
-        for (int index = 0, count = blocks.readSummaries(disk).size(); index < count; index++) {
-          List<Step> steps = new ArrayList<>();
-          for (Edit edit : blocks.readBlock(disk, index)) {
-            steps.add(new Salvaged(edit));
-          }
-          consumer.accept(steps);
-        }
+        forEachBlock(disk, piece.segment, consumer);
       } else if (piece.gap != null) {
         consumer.accept(List.of(new Barrier(SiteRanges.decode(piece.gap.ranges()))));
       }
     }
   }
 
+  static void forEachBlock(Disk disk, EditSegment segment, Failures.IoConsumer<List<Step>> consumer)
+      throws IOException {
+    EditSegment.Blocks blocks = segment.openBlocks(disk);
+    for (int index = 0, count = blocks.readSummaries(disk).size(); index < count; index++) {
+      consumer.accept(blocks.readBlock(disk, index).stream().<Step>map(Salvaged::new).toList());
+    }
+  }
+
   /** Supersedes the replaced files, once a checkpoint holds {@link #listGaps}. */
   void replaceFiles(Quarantine quarantine) throws IOException {
-    for (String name : replacedFiles) {
-      quarantine.copyFile(name);
-    }
+    quarantine.moveFiles(replacedFiles);
     for (ArchiveSegment segment : emptySegments) {
       segment.writeEdits(disk, List.of());
     }

@@ -45,6 +45,11 @@ final class LogSalvage {
     }
   }
 
+  /** Reads the one log or mirror that has the content {@code bytes}. */
+  LogSalvage(byte[] bytes, LogFormat format) {
+    readLog(bytes, format);
+  }
+
   /** Returns the edits in stored order, with a barrier for each damaged range. */
   List<Step> listSteps() {
     List<Step> reversed = new ArrayList<>();

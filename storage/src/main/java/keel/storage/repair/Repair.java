@@ -3,10 +3,9 @@ package keel.storage.repair;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import keel.core.RecordScan;
-import keel.core.document.Document;
+import keel.core.Version;
 import keel.storage.Manifest;
 import keel.storage.StorageException;
 import keel.storage.archive.ArchiveSegment;
@@ -97,8 +96,10 @@ public final class Repair {
 
   private void repairManual(Manifest manifest) throws IOException {
     Checkpoint checkpoint = readCheckpoint();
-    Document header =
-        checkpoint == null ? null : Document.open(checkpoint.store(), 0, new SplittableRandom(0));
+    if (checkpoint != null) {
+      new StrayFileSalvage(disk, manifest, checkpoint).salvageFiles();
+    }
+    Version version = checkpoint == null ? null : checkpoint.readVersion();
     long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
     new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
     List<RecordTable> replyTables = checkpoint == null ? List.of() : checkpoint.replyTables();
@@ -108,12 +109,12 @@ public final class Repair {
             manifest.deviceId(),
             firstLog,
             checkpoint == null ? List.of() : checkpoint.gaps(),
-            header == null ? null : header.getVersion());
+            version);
     addNotes(archive.problems, "its edits are fetched again if another peer stores them");
     addNotes(replyProblems, "a retry with one of its idempotency keys makes a new edit");
     TableStore store = checkpoint == null || !nodeProblems.isEmpty() ? null : checkpoint.store();
     if (store == null && archive.problems.isEmpty()) {
-      store = new TableRebuild(disk).replayArchive(archive, header);
+      store = new TableRebuild(disk).replayArchive(archive, version);
     }
     if (store == null) {
       prepareRejoin(manifest, archive, firstLog, replyTables);

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
+import keel.core.Version;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.checkpoint.CheckpointWriter;
@@ -43,9 +44,9 @@ final class TableRebuild {
   /**
    * Returns the new tables, or null if the archive cannot reproduce the old ones.
    *
-   * @param expected the old state, of which only the header is read; null if it is lost
+   * @param expected the edits of the old tables; null if the checkpoint is lost
    */
-  @Nullable TableStore replayArchive(ArchiveRepair archive, @Nullable Document expected)
+  @Nullable TableStore replayArchive(ArchiveRepair archive, @Nullable Version expected)
       throws IOException {
     try {
       archive.forEachBlock(this::replayBlock);
@@ -53,11 +54,7 @@ final class TableRebuild {
       return null;
     }
     long digest = document.getVersion().getDigest();
-    if (hasGap
-        || digest == 0
-        || (expected != null
-            && (digest != expected.getVersion().getDigest()
-                || document.getTreeHash() != expected.getTreeHash()))) {
+    if (hasGap || digest == 0 || (expected != null && digest != expected.getDigest())) {
       return null;
     }
     writeTables();

@@ -25,6 +25,7 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.recovery.Recovery;
+import keel.storage.recovery.StrayFiles;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
@@ -49,6 +50,7 @@ public final class Verifier {
     fileCount = 2;
     runCheck(
         () -> {
+          StrayFiles.checkAbsent(disk, manifest.deviceId());
           Recovery recovery = Recovery.read(disk, manifest, new SplittableRandom(0));
           fileCount++;
           // First, because a running peer deletes logs, while mapped tables stay readable.

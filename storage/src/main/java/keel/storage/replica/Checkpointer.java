@@ -351,7 +351,7 @@ final class Checkpointer {
     checkpoint = next;
     logBytes -= cut.logBytes();
     replies.removeReplies(cut.replies());
-    replies.closeFiles();
+
     mayHaveUnarchivedLogs = true;
     try {
       switchDocument.run();

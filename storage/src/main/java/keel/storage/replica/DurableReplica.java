@@ -92,13 +92,18 @@ public final class DurableReplica implements Replica {
     manifest = recovery.manifest();
     document = recovery.document();
     history = recovery.history();
-    replies = new ReplyIndex(disk, manifest.deviceId());
+    replies = new ReplyIndex(manifest.deviceId());
     commits = new CommitQueue(() -> getDocument().getVersion());
     fileNumbers.accumulateAndGet(recovery.lastFileNumber(), Math::max);
     recovery.prepareForWriting(disk);
     log =
         new WriteAheadLog(
-            disk, environment, recovery.logs().getLast(), this::completeCommits, this::fail);
+            disk,
+            environment,
+            recovery.logs(),
+            (int) recovery.lastFileNumber(),
+            this::completeCommits,
+            this::fail);
     checkpointer =
         new Checkpointer(
             this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
@@ -156,11 +161,7 @@ public final class DurableReplica implements Replica {
 
   @Override
   public @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) {
-    try {
-      return appender.findReceipt(idempotencyKey);
-    } catch (IOException e) {
-      throw Failures.translate(e);
-    }
+    return appender.findReceipt(idempotencyKey);
   }
 
   @Override
@@ -313,8 +314,7 @@ public final class DurableReplica implements Replica {
         secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
         var _ = scrubFiles();
       }
-      log.requestSync();
-      log.requestMirrorSync();
+      log.runMaintenance();
       server.expireImages();
       checkpointer.startCheckpointIfDue();
     }
@@ -382,6 +382,7 @@ public final class DurableReplica implements Replica {
     }
     CompletableFuture<Void> result = new CompletableFuture<>();
     closed = result;
+    log.checkFile();
     CompletableFuture<Void> downloadClosed =
         download == null ? CompletableFuture.completedFuture(null) : download.closeAndDrain();
     var _ =
@@ -390,7 +391,7 @@ public final class DurableReplica implements Replica {
             .whenComplete(
                 (_, cause) -> {
                   log.close();
-                  replies.closeFiles();
+
                   DiskFiles.closeQuietly(lock);
                   if (cause == null) {
                     result.complete(null);

@@ -77,7 +77,7 @@ final class EditAppender {
   }
 
   /** Implements {@link Replica#findReceipt}. */
-  @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) throws IOException {
+  @Nullable CompletableFuture<EditReceipt> findReceipt(String idempotencyKey) {
     replica.checkOpen();
     EditReceipt first =
         replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
@@ -90,11 +90,7 @@ final class EditAppender {
 
   /** Implements {@link keel.core.edit.UndoHistory.Store}. */
   byte @Nullable [] findInverses(Id edit) {
-    try {
-      return replies.findInverses(edit, checkpointer.getCheckpoint().replyTables());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return replies.findInverses(edit, checkpointer.getCheckpoint().replyTables());
   }
 
   /** Implements {@link Replica#submitEdit}. */

@@ -29,6 +29,11 @@ public final class SiteRanges {
     }
   }
 
+  /** Receives the counters above {@code from}, up to and including {@code to}. */
+  public interface RangeConsumer {
+    void accept(long site, int from, int to);
+  }
+
   private final Long2ObjectOpenHashMap<Range> ranges = new Long2ObjectOpenHashMap<>();
 
   /** Returns the edits that are in {@code to} and not in {@code from}. */
@@ -74,6 +79,10 @@ public final class SiteRanges {
       writer.writeVarint(entry.getValue().to - entry.getValue().from);
     }
     return writer.toByteArray();
+  }
+
+  public void forEachRange(RangeConsumer consumer) {
+    ranges.forEach((site, range) -> consumer.accept(site, range.from, range.to));
   }
 
   public boolean isEmpty() {

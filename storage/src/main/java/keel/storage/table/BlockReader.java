@@ -3,17 +3,26 @@ package keel.storage.table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.BlockFile;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
+import keel.storage.file.MonitoredDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the blocks of a live table through a descriptor while lookups are few. A page fault maps 64
- * KB, so the scattered lookups of ordinary editing would otherwise make the whole table resident
- * within seconds. A merge exceeds the quota and uses the mapping, which is three times as fast.
- * Thread-safe; a race only miscounts the quota. See journal/history-memory.md.
+ * Copies the bytes of a table through a descriptor, which reports an unreadable page as an error.
+ * In a mapping, such a page raises SIGBUS, and that ends the process if it is computing a checksum.
+ * Only a table whose file is deleted is copied from its mapping.
+ *
+ * <p>Lookups use the descriptor while they are few. A page fault maps 64 KB, so the scattered
+ * lookups of ordinary editing would otherwise make the whole table resident within seconds. A merge
+ * exceeds the quota and searches the mapping, which is three times as fast. Thread-safe; a race
+ * only miscounts the quota. See journal/history-memory.md.
  */
 final class BlockReader {
   private static final int MAX_READS_PER_INTERVAL = 4096;
@@ -24,66 +33,66 @@ final class BlockReader {
 
   private final Disk disk;
   private final BlockFile file;
+  private final ByteBuffer mapping;
   private volatile @Nullable DiskFile descriptor;
   private boolean isClosed;
   private int lookupCount;
 
-  /** The mapping serves every lookup until the first interval, and after a busy one. */
-  private int quota;
+  /** The mapping serves every lookup after a busy interval. */
+  private int quota = MAX_READS_PER_INTERVAL;
 
-  BlockReader(Disk disk, BlockFile file) {
+  BlockReader(Disk disk, BlockFile file, ByteBuffer mapping) {
     this.disk = disk;
     this.file = file;
+    this.mapping = mapping;
   }
 
-  /**
-   * Returns a checked block that is valid until this thread's next call, or null if the caller is
-   * to use the mapping.
-   */
-  @Nullable ByteBuffer readBlock(int index) {
-    if (++lookupCount > quota) {
-      return null;
-    }
-    DiskFile source = descriptor;
-    if (source == null || file.getLength(index) > BUFFER_BYTES) {
-      return null;
-    }
-    try {
-      return readBlock(source, index);
-    } catch (IOException e) {
-      closeDescriptor(); // The mapping outlives the descriptor, and reports damage itself.
-      return null;
-    }
+  /** Counts a lookup, and returns whether it is to use {@link #readBlock} and not the mapping. */
+  boolean admitLookup() {
+    return mapping.isDirect() && lookupCount <= MAX_READS_PER_INTERVAL && ++lookupCount <= quota;
   }
 
-  /** As {@link #readBlock(int)}, but from {@code source} and regardless of the quota. */
-  ByteBuffer readBlock(DiskFile source, int index) throws IOException {
+  /** Renews the quota, and returns whether the mapping is not expected to be used meanwhile. */
+  boolean startInterval() {
+    quota = lookupCount <= MAX_READS_PER_INTERVAL ? MAX_READS_PER_INTERVAL : 0;
+    lookupCount = 0;
+    return quota > 0;
+  }
+
+  /** Returns a checked block that is valid until this thread's next call. */
+  ByteBuffer readBlock(int index) {
     int length = file.getLength(index);
     ByteBuffer block =
         length <= BUFFER_BYTES
             ? BUFFERS.get().clear().limit(length)
             : ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    source.readFully(file.getOffset(index), block);
+    readFully(file.getOffset(index), block);
     file.checkBlock(index, block.flip());
     return block;
   }
 
-  /** Renews the quota, and returns whether the mapping is not expected to be used meanwhile. */
-  synchronized boolean startInterval() {
-    if (descriptor == null && !isClosed) {
-      try {
-        descriptor = disk.openFile(file.getName(), false);
-      } catch (IOException e) {
-        isClosed = true;
+  /** Fills {@code target}, whose position is 0, with unchecked bytes from {@code offset} on. */
+  void readFully(long offset, ByteBuffer target) {
+    try {
+      if (!MonitoredDisk.readChecked(disk, file.getName(), () -> readDescriptor(offset, target))) {
+        target.rewind().put(mapping.slice((int) offset, target.limit()));
       }
+    } catch (IOException e) {
+      throw Failures.translate(e);
+    } catch (InternalError e) {
+      throw reportFault(e);
     }
-    quota =
-        descriptor != null && lookupCount <= MAX_READS_PER_INTERVAL ? MAX_READS_PER_INTERVAL : 0;
-    lookupCount = 0;
-    return quota > 0;
   }
 
-  /** Leaves all later lookups to the mapping. */
+  /** Reports the error into which the JVM turns a SIGBUS in a plain read of the mapping. */
+  StorageException reportFault(InternalError fault) {
+    return MonitoredDisk.reportDamage(
+        disk,
+        new StorageException(
+            StorageException.Code.CORRUPT, file.getName() + " has an unreadable page", fault));
+  }
+
+  /** Leaves all later reads to the mapping. */
   synchronized void closeDescriptor() {
     isClosed = true;
     DiskFile source = descriptor;
@@ -91,5 +100,32 @@ final class BlockReader {
     if (source != null) {
       DiskFiles.closeQuietly(source);
     }
+  }
+
+  private boolean readDescriptor(long offset, ByteBuffer target) throws IOException {
+    DiskFile source = descriptor;
+    if (source == null) {
+      source = openDescriptor();
+    }
+    try {
+      if (source != null) {
+        source.readFully(offset, target);
+      }
+      return source != null;
+    } catch (ClosedChannelException e) {
+      closeDescriptor();
+      return false;
+    }
+  }
+
+  private synchronized @Nullable DiskFile openDescriptor() {
+    if (descriptor == null && !isClosed) {
+      try {
+        descriptor = disk.openFile(file.getName(), false);
+      } catch (IOException e) {
+        isClosed = e instanceof NoSuchFileException;
+      }
+    }
+    return descriptor;
   }
 }

@@ -7,8 +7,6 @@ import java.util.Arrays;
 import keel.core.NodeStore;
 import keel.core.RecordScan;
 import keel.storage.disk.Disk;
-import keel.storage.disk.DiskFile;
-import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class LiveTable extends RecordTable {
   public static final int BLOCK_BYTES = 4 << 10;
 
-  /** A smaller table may as well be resident. */
-  private static final long MIN_RELEASED_BYTES = 1 << 20;
-
   /** The record count of each block whose checksum has passed, else 0. Races only repeat work. */
   private final int[] recordCounts;
-
-  private final BlockReader reader;
 
   /** Whether a lookup has used the mapping since its pages were released. */
   private boolean hasResidentPages;
@@ -34,7 +27,6 @@ public final class LiveTable extends RecordTable {
     super(disk, name, FileFormat.LIVE_TABLE);
     mapping.order(ByteOrder.LITTLE_ENDIAN);
     recordCounts = new int[firstKeys.length];
-    reader = new BlockReader(disk, file);
   }
 
   @Override
@@ -44,27 +36,19 @@ public final class LiveTable extends RecordTable {
 
   @Override
   public void limitResidentPages() {
-    if (mapping.isDirect()
-        && getSize() >= MIN_RELEASED_BYTES
-        && reader.startInterval()
-        && hasResidentPages) {
+    if (reader.startInterval() && hasResidentPages) {
       hasResidentPages = false;
-      releasePages(0, getSize());
+      releasePages();
     }
   }
 
-  @Override
-  public void closeDescriptor() {
-    reader.closeDescriptor();
-  }
-
-  /** As {@link #findRecord}, but reads {@code source}, so that no page becomes resident. */
-  public byte @Nullable [] readRecord(DiskFile source, long key) throws IOException {
+  /** As {@link #findRecord}, but never uses the mapping, so that no page becomes resident. */
+  public byte @Nullable [] readRecord(long key) {
     int blockIndex = findBlock(key);
     if (blockIndex < 0) {
       return null;
     }
-    ByteBuffer block = Failures.decode(getName(), () -> reader.readBlock(source, blockIndex));
+    ByteBuffer block = reader.readBlock(blockIndex);
     return searchSlots(block, 0, block.getInt(0), blockIndex, key);
   }
 
@@ -94,31 +78,24 @@ public final class LiveTable extends RecordTable {
 
   @Override
   byte @Nullable [] searchBlock(int blockIndex, long key) {
-    ByteBuffer block = reader.readBlock(blockIndex);
-    if (block != null) {
+    int recordCount = recordCounts[blockIndex];
+    if (reader.admitLookup() || recordCount == 0) {
+      ByteBuffer block = reader.readBlock(blockIndex);
+      recordCounts[blockIndex] = block.getInt(0);
       return searchSlots(block, 0, block.getInt(0), blockIndex, key);
     }
-    int start = (int) file.getOffset(blockIndex);
-    int recordCount = recordCounts[blockIndex];
-    if (recordCount == 0) {
-      file.checkBlock(blockIndex, mapping.slice(start, file.getLength(blockIndex)));
-      recordCount = mapping.getInt(start);
-      recordCounts[blockIndex] = recordCount;
-      hasResidentPages = true;
+    hasResidentPages = true;
+    try {
+      return searchSlots(mapping, (int) file.getOffset(blockIndex), recordCount, blockIndex, key);
+    } catch (InternalError e) {
+      throw reader.reportFault(e);
     }
-    return searchSlots(mapping, start, recordCount, blockIndex, key);
   }
 
   /** Returns a checked copy of a block at the start of {@code buffer}, or of a larger array. */
   byte[] copyBlock(int blockIndex, byte[] buffer) {
     byte[] block = reserveBlock(blockIndex, buffer);
-    ByteBuffer checked = reader.readBlock(blockIndex);
-    if (checked != null) {
-      checked.get(0, block, 0, file.getLength(blockIndex));
-    } else {
-      hasResidentPages = true;
-      readBlock(blockIndex, block);
-    }
+    readBlock(blockIndex, block);
     return block;
   }
 

@@ -15,15 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class MemorySegmentTable extends RecordTable {
   static final int BLOCK_BYTES = 8 << 10;
 
-  /** Each read maps up to 64 KB, so this bounds the resident pages of a segment. */
-  private static final int MAX_UNRELEASED_READ_COUNT = 128;
-
   /** Guards the fields below. No thread waits for it, so a worker cannot delay the event loop. */
   private final ReentrantLock cacheLock = new ReentrantLock();
 
   private final DecodedBlockCache cache = new DecodedBlockCache();
   private byte[] encodedBlock = {};
-  private int unreleasedReadCount;
 
   MemorySegmentTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.MEMORY_SEGMENT);
@@ -40,17 +36,9 @@ public final class MemorySegmentTable extends RecordTable {
       try {
         cache.endInterval();
         encodedBlock = new byte[0];
-        releaseReadPages();
       } finally {
         cacheLock.unlock();
       }
-    }
-  }
-
-  private void releaseReadPages() {
-    if (unreleasedReadCount > 0) {
-      unreleasedReadCount = 0;
-      releasePages(0, getSize());
     }
   }
 
@@ -94,9 +82,7 @@ public final class MemorySegmentTable extends RecordTable {
     if (block == null) {
       encodedBlock = reserveBlock(blockIndex, encodedBlock);
       readBlock(blockIndex, encodedBlock);
-      if (++unreleasedReadCount >= MAX_UNRELEASED_READ_COUNT) {
-        releaseReadPages();
-      }
+
       int length = file.getLength(blockIndex);
       if (!CompressedRecords.containsKey(new ByteReader(encodedBlock, 0, length), key)) {
         return null;

@@ -16,17 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, memory-mapped file of records in ascending order of key; {@link TableWriter} has
- * the layout. Thread-safe. It needs no descriptor, and stays readable after its file is deleted, so
- * snapshots may outlive a compaction. No block is used before its checksum is checked.
+ * the layout. Thread-safe. It stays readable after its file is deleted, so snapshots may outlive a
+ * compaction. No block is used before its checksum is checked.
  */
 public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
-  private static final int FAULT_AROUND_BYTES = 64 << 10;
-
-  /** The largest unit of Linux's page cache, at whose multiples in the file such units start. */
-  private static final int MAX_FOLIO_BYTES = 2 << 20;
 
   public final BlockFile file;
   final ByteBuffer mapping;
+  final BlockReader reader;
   public final long[] firstKeys;
   public final long[] lastKeys;
   private final TableIndex recordIndex;
@@ -35,6 +32,7 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   RecordTable(Disk disk, String name, FileFormat format) throws IOException {
     file = BlockFile.open(disk, name, format);
     mapping = disk.mapFile(name);
+    reader = new BlockReader(disk, file, mapping);
     ByteReader metadata = file.takeMetadata();
     firstKeys = new long[metadata.readInt(file.getBlockCount())];
     lastKeys = new long[firstKeys.length];
@@ -70,7 +68,9 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   /** Is called once a second on the tables of a replica, until {@link #closeDescriptor}. */
   public void limitResidentPages() {}
 
-  public void closeDescriptor() {}
+  public final void closeDescriptor() {
+    reader.closeDescriptor();
+  }
 
   /** Tells a memory-area segment that its store has {@code segmentCount} of them. */
   void shareCacheCapacity(int segmentCount) {}
@@ -100,9 +100,6 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
 
   public final void forEachIndexed(int mask, long value, NodeStore.IndexConsumer consumer) {
     recordIndex.forEachEntry(mask, value, block -> readBlock(firstKeys.length + block), consumer);
-    if (value == NodeStore.ANY_VALUE) {
-      releasePages(file.getOffset(firstKeys.length), getSize());
-    }
   }
 
   final byte[] readBlock(int blockIndex) {
@@ -120,7 +117,7 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   /** Copies a block to the start of {@code target}, and checks it. */
   final void readBlock(int blockIndex, byte[] target) {
     int length = file.getLength(blockIndex);
-    mapping.get((int) file.getOffset(blockIndex), target, 0, length);
+    reader.readFully(file.getOffset(blockIndex), ByteBuffer.wrap(target, 0, length));
     file.checkBlock(blockIndex, ByteBuffer.wrap(target, 0, length));
   }
 
@@ -131,12 +128,12 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   public final byte[] copyFileRange(int firstBlock, int endBlock) {
     long start = firstBlock == 0 ? 0 : file.getOffset(firstBlock);
     long end = endBlock == file.getBlockCount() ? getSize() : file.getOffset(endBlock);
-    byte[] bytes = new byte[(int) (end - start)];
-    mapping.get((int) start, bytes);
+    byte[] bytes = readRange(start, end);
     if (firstBlock == 0 || endBlock == file.getBlockCount()) {
-      file.checkHeaderAndFooter(mapping);
+      file.checkHeaderAndFooter(
+          readRange(0, file.getOffset(0)),
+          readRange(file.getOffset(file.getBlockCount()), getSize()));
     }
-    releasePages(start, end);
     for (int index = firstBlock; index < endBlock; index++) {
       int offset = (int) (file.getOffset(index) - start);
       file.checkBlock(index, ByteBuffer.wrap(bytes, offset, file.getLength(index)));
@@ -144,37 +141,34 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
     return bytes;
   }
 
-  /** Reports at least the records that {@code visitor} selects, and leaves no page resident. */
+  /** Reports at least the records that {@code visitor} selects. */
   final void visitCandidates(NodeStore.RecordVisitor visitor) {
     byte[] block = {};
-    long releasedBytes = 0;
+
     for (int blockIndex = 0; blockIndex < firstKeys.length; blockIndex++) {
       block = reserveBlock(blockIndex, block);
       readBlock(blockIndex, block);
       if (!visitBlock(block, visitor)) {
         break;
       }
-      long offset = file.getOffset(blockIndex + 1);
-      if (offset - releasedBytes >= TableScan.RELEASE_INTERVAL_BYTES) {
-        releasePages(releasedBytes, offset);
-        releasedBytes = offset;
-      }
     }
-    releasePages(0, getSize());
   }
 
   public final RecordScan scanRecords() {
     return scanRecords(0, Long.MAX_VALUE);
   }
 
-  /** Removes a range from the resident set. It stays in the page cache, and readable. */
-  public final void releasePages(long start, long end) {
-    if (mapping.isDirect() && end > start) {
+  private byte[] readRange(long start, long end) {
+    ByteBuffer bytes = ByteBuffer.allocate((int) (end - start));
+    reader.readFully(start, bytes);
+    return bytes.array();
+  }
+
+  /** Removes the mapping from the resident set. It stays in the page cache, and readable. */
+  public final void releasePages() {
+    if (mapping.isDirect()) {
       try {
-        // A page fault also maps the neighbouring pages, or a whole folio.
-        long from = Math.max(0, start - FAULT_AROUND_BYTES) & -MAX_FOLIO_BYTES;
-        long to = Math.min(getSize(), ((end + FAULT_AROUND_BYTES) | (MAX_FOLIO_BYTES - 1)) + 1);
-        MemorySegment.ofBuffer(mapping).asSlice(from, to - from).unload();
+        MemorySegment.ofBuffer(mapping).unload();
       } catch (UncheckedIOException ignored) {
         // The pages only stay resident for longer.
       }

@@ -96,7 +96,7 @@ class HistoryTest {
     runtime.await(replica.writeCheckpoint());
     Version from = FixedVersion.copyOf(replica.getSendableVersion());
     saveInserts(runtime, replica, 4);
-    disk.deleteFile(new ArchiveSegment(1, 0).getFileName());
+    disk.deleteFile(ArchiveSegment.selectCurrent(disk.listFiles()).get(1).getFileName());
     assertThat(readMissing(runtime, replica, from)).hasSize(4);
   }
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 
 class LogMirrorTest {
   private static final String LOG = "00000001-0.wal";
-  private static final String MIRROR = "00000001-0.mirror";
 
   private final TestRuntime runtime = new TestRuntime(1);
   private final MemoryDisk disk = new MemoryDisk();
@@ -65,7 +64,7 @@ class LogMirrorTest {
   void copiesThatAreDamagedInDifferentRecordsCompleteEachOther() throws IOException {
     saveInserts(runtime, replica, 3);
     MemoryDisk damaged = disk.copyAfterKill();
-    damaged.flipBit(MIRROR, 30 * 8);
+    damaged.flipBit(getMirrorName(damaged), 30 * 8);
     damaged.flipBit(LOG, (getMirroredByteCount(disk) - 5) * 8L);
     assertRestored(damaged);
   }
@@ -75,9 +74,9 @@ class LogMirrorTest {
     saveInserts(runtime, replica, 3);
     for (boolean isMissing : List.of(false, true)) {
       MemoryDisk first = disk.copyAfterKill();
-      first.flipBit(MIRROR, 30 * 8);
+      first.flipBit(getMirrorName(first), 30 * 8);
       if (isMissing) {
-        first.deleteFile(MIRROR);
+        first.deleteFile(getMirrorName(first));
       }
       assertThat(open(runtime, first).getRepairStatus().notes()).isEmpty();
       MemoryDisk second = first.copyAfterPowerLoss(runtime.random);
@@ -98,11 +97,32 @@ class LogMirrorTest {
   }
 
   @Test
-  void mirrorIsDeletedWithItsLog() {
+  void mirrorIsDeletedWithItsLog() throws IOException {
     saveInserts(runtime, replica, 1);
-    assertThat(disk.listFiles()).contains(LOG, MIRROR);
+    String mirror = getMirrorName(disk);
     runtime.await(replica.writeCheckpoint());
-    assertThat(disk.listFiles()).doesNotContain(LOG, MIRROR);
+    assertThat(disk.listFiles()).doesNotContain(LOG, mirror);
+  }
+
+  @Test
+  void gapFromAFullDiskIsFilledOnceThereIsSpace() throws IOException {
+    saveInserts(runtime, replica, 6);
+    int gapStart = getMirroredByteCount(disk);
+    disk.setCapacityBytes(disk.getUsedBytes());
+    saveInserts(runtime, replica, 25);
+    assertThat(getMirroredByteCount(disk)).isEqualTo(gapStart);
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    replica.runMaintenance();
+    runtime.runAllTasks();
+
+    MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
+    damaged.flipBit(LOG, (gapStart + 100) * 8L);
+    assertRestored(damaged);
+  }
+
+  private static String getMirrorName(MemoryDisk target) throws IOException {
+    return LogMirror.listNames(target, 1).getFirst();
   }
 
   private Replica assertRestored(MemoryDisk damaged) {
@@ -111,12 +131,12 @@ class LogMirrorTest {
     assertThat(restored.getRepairStatus().notes())
         .singleElement()
         .asString()
-        .contains(LOG, "restored from " + MIRROR);
+        .contains(LOG, "restored from 00000001-0.", ".mirror");
     assertVerifies(damaged);
     return restored;
   }
 
   private static int getMirroredByteCount(MemoryDisk target) throws IOException {
-    return DiskFiles.readFile(target, MIRROR).length;
+    return DiskFiles.readFile(target, getMirrorName(target)).length;
   }
 }

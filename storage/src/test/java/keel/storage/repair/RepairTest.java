@@ -76,14 +76,44 @@ class RepairTest {
   }
 
   @Test
+  void unreadableSectorOfAnyFileIsRepaired() throws IOException {
+    save(runtime, replica, new Operation.Delete(getChapter(replica, 1)));
+    runtime.await(submitInsert(replica, "a", "key"));
+    runtime.await(replica.writeCheckpoint());
+    saveInserts(runtime, replica, 20);
+    for (String name : disk.listFiles()) {
+      for (boolean isRunning : List.of(false, true)) {
+        MemoryDisk damaged = disk.copyAfterKill();
+        Replica running = isRunning && !name.endsWith(".mirror") ? openOrRepair(damaged) : null;
+        damaged.makeUnreadable(name, 0);
+        if (running != null) {
+          var _ = running.scrubFiles();
+          runtime.runAllTasks();
+          assertThat(RepairRequest.exists(damaged)).as(name).isTrue();
+          runtime.await(running.close());
+        } else {
+          RepairRequest.create(damaged);
+        }
+
+        assertThat(dump(openOrRepair(damaged).getDocument()))
+            .as(name)
+            .isEqualTo(dump(replica.getDocument()));
+        runtime.runAllTasks();
+        assertVerifies(damaged);
+      }
+    }
+  }
+
+  @Test
   void damagedArchiveFileIsFetchedAgain() throws IOException {
     saveInserts(runtime, replica, 3);
     runtime.await(replica.writeCheckpoint());
+    String name = FileNames.listNumbered(disk, FileNames.Kind.EDITS).getLast().toString();
     for (boolean isMissing : List.of(false, true)) {
       MemoryDisk damaged = disk.copyAfterKill();
-      damaged.flipBit("00000001-0.edits", 20 * 8);
+      damaged.flipBit(name, 20 * 8);
       if (isMissing) {
-        damaged.deleteFile("00000001-0.edits");
+        damaged.deleteFile(name);
       }
       RepairRequest.create(damaged);
       Replica repaired = openOrRepair(damaged);

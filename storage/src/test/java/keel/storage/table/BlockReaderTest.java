@@ -49,19 +49,31 @@ class BlockReaderTest {
 
   @Test
   void leavesBusyIntervalsToTheMapping() {
-    BlockReader reader = new BlockReader(disk, table.file);
-    assertThat(reader.readBlock(0)).isNull();
-    assertThat(reader.startInterval()).isTrue();
-    assertThat(reader.readBlock(1).rewind()).isEqualTo(ByteBuffer.wrap(table.readBlock(1)));
-    for (int index = 0; index < RECORD_COUNT; index++) {
-      reader.readBlock(0);
-    }
-    assertThat(reader.readBlock(0)).isNull();
+    BlockReader reader = table.reader;
+    assertThat(reader.admitLookup()).isTrue();
+    assertAllRecords();
+    assertThat(reader.admitLookup()).isFalse();
     assertThat(reader.startInterval()).isFalse();
-    assertThat(reader.readBlock(0)).isNull();
+    assertThat(reader.admitLookup()).isFalse();
     assertThat(reader.startInterval()).isTrue();
-    assertThat(reader.readBlock(0)).isNotNull();
+    assertThat(reader.admitLookup()).isTrue();
     reader.closeDescriptor();
+  }
+
+  /** A mapped page beyond the end of its file raises SIGBUS, as an unreadable one does. */
+  @Test
+  void reportsUnreadablePageAlsoInABusyInterval() throws IOException {
+    assertAllRecords();
+    table.limitResidentPages();
+    table.expireChecks();
+    try (DiskFile file = disk.openFile(table.getName(), true)) {
+      file.truncate(0);
+    }
+
+    assertFails(StorageException.Code.CORRUPT, table.getName(), () -> table.findRecord(2));
+    assertFails(
+        StorageException.Code.CORRUPT, table.getName(), () -> table.scanRecords().advance());
+    table.closeDescriptor();
   }
 
   @Test

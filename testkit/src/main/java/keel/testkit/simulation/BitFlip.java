@@ -29,7 +29,10 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
       String log = machine.readFile(fileName);
       if (!disk.mayLackMirroredRecords
           || log.isEmpty()
-          || machine.readFile(fileName.replace(".wal", ".mirror")).startsWith(content, offset)) {
+          || machine.disk.listFiles().stream()
+              .filter(
+                  name -> name.startsWith(fileName.replace("wal", "")) && name.endsWith(".mirror"))
+              .anyMatch(name -> machine.readFile(name).startsWith(content, offset))) {
         return;
       }
       simulation.countBranch(Branch.DAMAGED_RECORD_NOT_MIRRORED);

@@ -98,7 +98,7 @@ record FinalChecker(Simulation simulation) {
       throw new Violation("storage", String.join("; ", problems));
     }
     for (String name : machine.disk.listFiles()) {
-      if (name.endsWith("-0.edits") && !name.contains("+") && !name.equals("00000000-0.edits")) {
+      if (name.matches("\\d+-0\\.\\w+\\.edits")) {
         simulation.countBranch(Branch.LOG_ARCHIVED);
       } else if (name.contains("+")) {
         simulation.countBranch(Branch.ARCHIVE_FILES_MERGED);

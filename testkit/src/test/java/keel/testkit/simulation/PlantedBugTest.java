@@ -33,7 +33,7 @@ public class PlantedBugTest {
   void missingFsyncIsCaught() throws Exception {
     assertCaught(
         "P1",
-        "keel.storage.log.WriteAheadLog",
+        "keel.storage.log.LogFile",
         "sync",
         (code, call) -> {
           if (call.owner().asInternalName().endsWith("DiskFile")) {

@@ -1,0 +1,94 @@
+package keel.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The operating system's lock on the file {@code lock} of a {@link LocalDisk}. Thread-safe. */
+final class DirectoryLock implements Closeable {
+  /** Closing any descriptor of a file drops its POSIX lock, so a process opens it only once. */
+  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  private final LocalDisk disk;
+  private final Path path;
+  private @Nullable FileChannel channel;
+  private @Nullable Object fileKey;
+
+  private DirectoryLock(LocalDisk disk, Path path) {
+    this.disk = disk;
+    this.path = path;
+  }
+
+  /** Returns null if a conflicting lock is held. */
+  static @Nullable DirectoryLock tryAcquire(LocalDisk disk, Path directory, boolean isShared)
+      throws IOException {
+    DirectoryLock lock = new DirectoryLock(disk, directory.toRealPath().resolve("lock"));
+    if (!LOCKED_PATHS.add(lock.path)) {
+      return null;
+    }
+    try {
+      return lock.lockFile(isShared) ? lock : null;
+    } finally {
+      if (lock.channel == null) {
+        LOCKED_PATHS.remove(lock.path);
+      }
+    }
+  }
+
+  /** Implements {@link Disk#renewLock}. */
+  synchronized boolean renew() throws IOException {
+    try {
+      return channel == null || Objects.equals(fileKey, readFileKey()) || lockFile(false);
+    } catch (NoSuchFileException e) {
+      return lockFile(false);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (channel != null) {
+      try {
+        channel.close();
+      } finally {
+        channel = null;
+        LOCKED_PATHS.remove(path);
+      }
+    }
+  }
+
+  private boolean lockFile(boolean isShared) throws IOException {
+    FileChannel opened =
+        disk.openChannel(
+            path, isShared && Files.exists(path) ? Set.of(READ) : Set.of(CREATE, READ, WRITE));
+    FileChannel unused = opened;
+    try {
+      if (opened.tryLock(0, Long.MAX_VALUE, isShared) == null) {
+        return false;
+      }
+      fileKey = readFileKey();
+      unused = channel;
+      channel = opened;
+      return true;
+    } finally {
+      if (unused != null) {
+        unused.close();
+      }
+    }
+  }
+
+  private @Nullable Object readFileKey() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+}

@@ -1,0 +1,181 @@
+package keel.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+
+/**
+ * Gives a Windows directory the semantics of {@link Disk}. Thread-safe. It is tested on a simulated
+ * disk only; see journal/windows-disk.md.
+ *
+ * <ul>
+ *   <li>Java can neither sync a directory nor rename with write-through there. But a name is
+ *       metadata of its file, and flushing a file stores its metadata.
+ *   <li>A mapped file cannot be deleted, though it can be renamed.
+ *   <li>Calls on one handle run one at a time, so a write would wait for a flush.
+ *   <li>A program that has a file open can keep others from renaming or writing it.
+ * </ul>
+ */
+public final class WindowsDisk extends ForwardingDisk {
+  private static final String DELETED_PREFIX = "keel-deleted-";
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+  private static final Duration IN_USE_TIMEOUT = Duration.ofSeconds(30);
+
+  private interface FileOperation<T> {
+    T run() throws IOException;
+  }
+
+  private final LongConsumer sleeper;
+
+  /** The names that were created or renamed to, and whose file has not been flushed since. */
+  private final Set<String> unflushedNames = new ConcurrentSkipListSet<>();
+
+  private final Object flushLock = new Object();
+  private final AtomicLong deletionCount = new AtomicLong();
+
+  /** {@code sleeper} blocks the calling thread for a number of nanoseconds. */
+  public WindowsDisk(Disk disk, LongConsumer sleeper) {
+    super(disk);
+    this.sleeper = sleeper;
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return disk.listFiles().stream().filter(name -> !name.startsWith(DELETED_PREFIX)).toList();
+  }
+
+  @Override
+  public DiskFile createFile(String name) throws IOException {
+    deleteFile(name);
+    DiskFile file = addFlushHandle(disk.createFile(name), name);
+    unflushedNames.add(name);
+    return file;
+  }
+
+  @Override
+  public DiskFile openFile(String name, boolean isWritable) throws IOException {
+    DiskFile file = openHandle(name, isWritable);
+    return isWritable ? addFlushHandle(file, name) : file;
+  }
+
+  @Override
+  public ByteBuffer mapFile(String name) throws IOException {
+    return retryWhileInUse(() -> disk.mapFile(name));
+  }
+
+  @Override
+  public void renameFile(String source, String target) throws IOException {
+    retryWhileInUse(
+        () -> {
+          disk.renameFile(source, target);
+          return target;
+        });
+    unflushedNames.add(target);
+  }
+
+  /** Frees the name durably, and the space once the file is no longer mapped. */
+  @Override
+  public void deleteFile(String name) throws IOException {
+    List<String> names = disk.listFiles();
+    if (!names.contains(name)) {
+      return;
+    }
+    String deletedName;
+    do {
+      deletedName = DELETED_PREFIX + deletionCount.incrementAndGet();
+    } while (names.contains(deletedName));
+    try {
+      renameFile(name, deletedName);
+    } catch (NoSuchFileException e) {
+      return;
+    }
+    syncDirectory();
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    // A second caller must not return while the first still flushes its name.
+    synchronized (flushLock) {
+      List<String> names = disk.listFiles();
+      for (String name : List.copyOf(unflushedNames)) {
+        unflushedNames.remove(name);
+        try {
+          flushFile(name);
+        } catch (IOException e) {
+          unflushedNames.add(name);
+          throw e;
+        }
+      }
+      for (String name : names) {
+        if (name.startsWith(DELETED_PREFIX)) {
+          purgeFile(name);
+        }
+      }
+    }
+  }
+
+  private void flushFile(String name) throws IOException {
+    try (DiskFile file = openHandle(name, true)) {
+      file.sync();
+    } catch (NoSuchFileException ignored) {
+      // The file has a newer name, which is flushed instead.
+    }
+  }
+
+  private void purgeFile(String name) {
+    try {
+      disk.deleteFile(name);
+    } catch (IOException ignored) {
+      // The file is still mapped, and a later call deletes it.
+    }
+  }
+
+  private DiskFile addFlushHandle(DiskFile file, String name) throws IOException {
+    DiskFile flushHandle;
+    try {
+      flushHandle = openHandle(name, true);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+    return new ForwardingFile(file) {
+      @Override
+      public void sync() throws IOException {
+        flushHandle.sync();
+      }
+
+      @Override
+      public void close() throws IOException {
+        try (flushHandle) {
+          file.close();
+        }
+      }
+    };
+  }
+
+  private DiskFile openHandle(String name, boolean isWritable) throws IOException {
+    return retryWhileInUse(() -> disk.openFile(name, isWritable));
+  }
+
+  private <T> T retryWhileInUse(FileOperation<T> operation) throws IOException {
+    for (long retryCount = IN_USE_TIMEOUT.dividedBy(RETRY_INTERVAL); ; retryCount--) {
+      try {
+        return operation.run();
+      } catch (NoSuchFileException e) {
+        throw e;
+      } catch (FileSystemException e) {
+        if (retryCount == 0) {
+          throw new FileInUseException(e);
+        }
+        sleeper.accept(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package keel.storage;
+
+import static keel.storage.Fixtures.assertFails;
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.open;
+import static keel.storage.Fixtures.submitInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.directory.DataDirectory;
+import org.junit.jupiter.api.Test;
+
+/** Other programs copy, replace and delete the files of a data directory. */
+class DisturbedDirectoryTest {
+  private TestRuntime runtime = new TestRuntime(1);
+  private final Map<String, EditReceipt> acknowledged = new LinkedHashMap<>();
+
+  @Test
+  void editsSurviveTheReplacementOfEveryFileByAnEarlierCopy() throws IOException {
+    for (int seed = 0; seed < 60; seed++) {
+      MemoryDisk disk = beginSeed(seed);
+      Replica replica = createAndOpen(runtime, disk);
+      editRandomly(replica);
+      MemoryDisk copy = disk.copyAfterKill();
+      editRandomly(replica);
+
+      copyFiles(copy, disk, _ -> true);
+      if (seed % 3 == 0) {
+        editRandomly(replica);
+      } else if (seed % 3 == 1) {
+        replica.runMaintenance();
+      } else {
+        runtime.await(replica.close());
+      }
+      runtime.runAllTasks();
+
+      assertKeepsAcknowledgedEdits(disk.copyAfterKill());
+    }
+  }
+
+  @Test
+  void saveIsRefusedOnceTheDirectoryIsGone() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    Replica replica = createAndOpen(runtime, disk);
+    for (String name : disk.listFiles()) {
+      disk.deleteFile(name);
+    }
+
+    assertFails(
+        StorageException.Code.FAILED,
+        "start the peer on the new location",
+        () -> editRandomly(replica));
+  }
+
+  @Test
+  void oldCopyOverAStoppedPeerLosesNoEdit() throws IOException {
+    for (int seed = 0; seed < 60; seed++) {
+      MemoryDisk disk = runSession(createDirectory(seed));
+      MemoryDisk copy = seed % 2 == 0 ? disk.copyAfterKill() : createBackup(disk);
+      disk = runSession(runSession(disk));
+
+      copyFiles(copy, disk, _ -> true);
+
+      assertThat(new DataDirectory(disk).verify().problems())
+          .singleElement()
+          .asString()
+          .contains("two copies");
+      assertKeepsAcknowledgedEdits(disk);
+    }
+  }
+
+  @Test
+  void copiesThatAreMergedFileByFileKeepTheEditsOfBoth() throws IOException {
+    for (int seed = 0; seed < 200; seed++) {
+      assertKeepsAcknowledgedEdits(mergeDivergedCopies(seed));
+    }
+  }
+
+  @Test
+  void mergeOfCopiesSurvivesACrashAtEachStep() throws IOException {
+    for (int seed = 0; seed < 4; seed++) {
+      MemoryDisk merged = new MemoryDisk();
+      copyFiles(mergeDivergedCopies(seed), merged, _ -> true);
+      boolean hasCrashed = true;
+      for (int stepCount = 0; hasCrashed; stepCount++) {
+        MemoryDisk disk = merged.copyAfterKill();
+        disk.crashAfterSteps(stepCount);
+        try {
+          new DataDirectory(disk).openOrRepair(runtime.createEnvironment());
+        } catch (StorageException e) {
+          assertThat(disk.hasCrashed()).as("%s", e).isTrue();
+        }
+        runtime.runAllTasks();
+        hasCrashed = disk.hasCrashed();
+        assertKeepsAcknowledgedEdits(disk.copyAfterPowerLoss(runtime.random));
+      }
+    }
+  }
+
+  private MemoryDisk beginSeed(int seed) {
+    runtime = new TestRuntime(seed);
+    acknowledged.clear();
+    return new MemoryDisk();
+  }
+
+  private MemoryDisk createDirectory(int seed) {
+    MemoryDisk disk = beginSeed(seed);
+    Fixtures.create(runtime, disk, Fixtures.createManual(2, 2));
+    return disk;
+  }
+
+  private MemoryDisk mergeDivergedCopies(int seed) throws IOException {
+    MemoryDisk original = runSession(createDirectory(seed));
+    MemoryDisk first = runSession(original.copyAfterKill());
+    MemoryDisk second = runSession(original.copyAfterKill());
+    copyFiles(
+        second, first, name -> !first.listFiles().contains(name) || runtime.random.nextBoolean());
+    return first;
+  }
+
+  /** Starts a peer, edits, and stops or kills it. */
+  private MemoryDisk runSession(MemoryDisk disk) {
+    Replica replica = open(runtime, disk);
+    editRandomly(replica);
+    if (runtime.random.nextBoolean()) {
+      runtime.await(replica.close());
+    }
+    runtime.runAllTasks();
+    return disk.copyAfterKill();
+  }
+
+  /** Sometimes writes enough checkpoints for a merge of archive files. */
+  private void editRandomly(Replica replica) {
+    for (int count = runtime.random.nextInt(8) == 0 ? 60 : runtime.random.nextInt(1, 5);
+        count > 0;
+        count--) {
+      String text = "step " + acknowledged.size();
+      acknowledged.put(text, runtime.await(submitInsert(replica, text, text)));
+      if (runtime.random.nextInt(3) == 0) {
+        runtime.await(replica.writeCheckpoint());
+      }
+    }
+    runtime.runAllTasks();
+  }
+
+  private void assertKeepsAcknowledgedEdits(MemoryDisk disk) {
+    Replica replica = new DataDirectory(disk).openOrRepair(runtime.createEnvironment()).replica();
+    acknowledged.forEach(
+        (text, receipt) -> {
+          assertThat(replica.getDocument().getNode(receipt.created().getFirst()).text())
+              .isEqualTo(text);
+          assertThat(runtime.await(replica.findEdit(receipt.edit()))).as(text).isNotNull();
+        });
+    runtime.runAllTasks();
+    runtime.await(replica.close());
+    assertVerifies(createBackup(disk));
+  }
+
+  private static MemoryDisk createBackup(MemoryDisk disk) {
+    MemoryDisk backup = new MemoryDisk();
+    new DataDirectory(disk).copyTo(new DataDirectory(backup), List.of());
+    return backup;
+  }
+
+  private static void copyFiles(MemoryDisk source, MemoryDisk target, Predicate<String> isCopied)
+      throws IOException {
+    for (String name : source.listFiles()) {
+      if (isCopied.test(name)) {
+        target.copyFileFrom(source, name);
+      }
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package keel.storage;
+
+import static keel.storage.Fixtures.assertFails;
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.open;
+import static keel.storage.Fixtures.saveInserts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.AclEntry;
+import java.nio.file.attribute.AclFileAttributeView;
+import java.util.List;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.directory.DataDirectory;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.disk.ForwardingDisk;
+import keel.storage.disk.ForwardingFile;
+import keel.storage.disk.WindowsDisk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileNames;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Storage on simulated disks that behave as Windows is documented to. */
+class WindowsTest {
+  private static final Configuration NTFS =
+      Configuration.windows().toBuilder()
+          .setAttributeViews("basic", "acl")
+          .setMaxSize(1 << 20)
+          .build();
+
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final MemoryDisk disk = new MemoryDisk();
+
+  @BeforeEach
+  void emulateWindows() {
+    disk.emulateWindows();
+  }
+
+  @Test
+  void renamesSurviveAPowerLossOnlyBecauseTheirFilesAreFlushed() {
+    Replica replica = createAndOpen(runtime, disk);
+    MemoryDisk unadapted = disk.copyAfterKill();
+    for (Replica peer :
+        List.of(replica, new DataDirectory(unadapted).open(runtime.createEnvironment()))) {
+      saveInserts(runtime, peer, 1);
+      runtime.await(peer.writeCheckpoint());
+      saveInserts(runtime, peer, 1);
+    }
+
+    MemoryDisk recovered = disk.copyAfterPowerLoss(runtime.random);
+
+    assertThat(recovered.listFiles()).noneMatch(name -> name.endsWith(".tmp"));
+    assertThat(dump(open(runtime, recovered).getDocument())).isEqualTo(dump(replica.getDocument()));
+    assertThat(unadapted.copyAfterPowerLoss(runtime.random).listFiles()).contains("checkpoint.tmp");
+  }
+
+  @Test
+  void tableThatIsStillMappedDoesNotPreventARestartAndIsDeletedLater() throws IOException {
+    Replica replica = createAndOpen(runtime, disk);
+    saveInserts(runtime, replica, 1);
+    runtime.await(replica.writeCheckpoint());
+    runtime.await(replica.close());
+    disk.flipBit(FileNames.listNumbered(disk, FileNames.Kind.LIVE).getFirst().toString(), 8);
+
+    Replica repaired =
+        Fixtures.openDirectory(disk).openOrRepair(runtime.createEnvironment()).replica();
+
+    assertThat(repaired.getDocument().getNodeCount())
+        .isEqualTo(replica.getDocument().getNodeCount());
+    assertThat(disk.listFiles()).anyMatch(name -> name.startsWith("keel-deleted-"));
+    MemoryDisk nextRun = disk.copyAfterKill();
+    open(runtime, nextRun);
+    assertThat(nextRun.listFiles()).noneMatch(name -> name.startsWith("keel-deleted-"));
+  }
+
+  @Test
+  void scannerThatHoldsAFileDelaysOnlyTheCheckpoint() throws IOException {
+    Replica replica = createAndOpen(runtime, disk);
+    saveInserts(runtime, replica, 1);
+    disk.holdFile("checkpoint", 500);
+    runtime.await(replica.writeCheckpoint());
+
+    saveInserts(runtime, replica, 1);
+    disk.holdFile("checkpoint", Integer.MAX_VALUE);
+    assertFails(
+        StorageException.Code.IO_ERROR,
+        "virus scanner",
+        () -> runtime.await(replica.writeCheckpoint()));
+    saveInserts(runtime, replica, 1);
+    disk.holdFile("checkpoint", 0);
+    runtime.await(replica.writeCheckpoint());
+
+    assertVerifies(disk);
+  }
+
+  @Test
+  void fileIsFlushedThroughAnotherHandleThanItIsWrittenThrough() throws IOException {
+    Disk refusing =
+        new ForwardingDisk(disk) {
+          @Override
+          public DiskFile createFile(String name) throws IOException {
+            return new ForwardingFile(super.createFile(name)) {
+              @Override
+              public void sync() {
+                throw new AssertionError("a write would wait for this flush");
+              }
+            };
+          }
+        };
+    try (DiskFile file = new WindowsDisk(refusing, _ -> {}).createFile("log")) {
+      file.write(0, new byte[] {7}, 1);
+      file.sync();
+    }
+
+    assertThat(DiskFiles.readFile(disk.copyAfterPowerLoss(runtime.random), "log"))
+        .containsExactly(7);
+  }
+
+  @Test
+  void existingDirectoryAndItsFilesBecomeOwnerOnly() throws IOException {
+    try (FileSystem system = Jimfs.newFileSystem(NTFS)) {
+      Path directory = Files.createDirectory(system.getPath("C:\\keel"));
+      Path manifest = Files.createFile(directory.resolve("manifest"));
+
+      Disk.forDirectory(directory).tryLock(false).close();
+
+      for (Path path : List.of(directory, manifest)) {
+        assertThat(Files.getFileAttributeView(path, AclFileAttributeView.class).getAcl())
+            .extracting(AclEntry::principal)
+            .containsExactly(Files.getOwner(path));
+      }
+    }
+  }
+
+  @Test
+  void fullDiskIsRecognizedWhateverItsMessage() throws IOException {
+    try (FileSystem system = Jimfs.newFileSystem(NTFS)) {
+      DataDirectory directory =
+          new DataDirectory(Files.createDirectory(system.getPath("C:\\keel")));
+
+      assertFails(
+          StorageException.Code.DISK_FULL,
+          "Free some space",
+          () -> directory.writeSideFile("peers", new byte[2 << 20]));
+    }
+  }
+}
