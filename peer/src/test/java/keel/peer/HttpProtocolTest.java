@@ -1,5 +1,6 @@
 package keel.peer;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,32 @@ class HttpProtocolTest {
                 + formatHead("GET", "/nodes/root", CLOSE));
     assertThat(replies)
         .containsSubsequence("unknown_edit", "\"created\"", "not_found", "\"items\"", "\"Piped\"");
+  }
+
+  @Test
+  void pipelinedSavesAndTheirErrorsAreAnsweredInOrder() throws Exception {
+    String node = peer.insertNode("root", "{'type':'para'}").getFirst();
+    StringBuilder requests = new StringBuilder();
+    StringBuilder text = new StringBuilder();
+    List<String> expectedStatuses = new ArrayList<>();
+    for (int index = 0; index < 600; index++) {
+      boolean isValid = index < 300 || index % 7 != 0;
+      String body =
+          "{'operations':[{'op':'text','node':'%s','offset':%d,'delete':0,'insert':'%d '}]}"
+              .formatted(node, text.length() + (isValid ? 0 : 1), index)
+              .replace('\'', '"');
+      requests.append(formatHead("POST", "/edits", "Content-Length: " + body.length() + "\r\n"));
+      requests.append(body);
+      text.append(isValid ? index + " " : "");
+      expectedStatuses.add(isValid ? "200" : "400");
+    }
+    expectedStatuses.add("200");
+
+    String replies = exchangeText(requests + formatHead("GET", "/nodes/" + node, CLOSE));
+
+    assertThat(Pattern.compile("HTTP/1.1 (\\d+)").matcher(replies).results().map(match -> match.group(1)))
+        .containsExactlyElementsOf(expectedStatuses);
+    assertThat(replies).contains("\"text\":\"" + text + "\"");
   }
 
   @Test

@@ -57,6 +57,7 @@ public final class Exchange {
   private boolean isStreaming;
   private boolean isFinished;
   private @Nullable Recovery recovery;
+  private @Nullable Runnable heldReply;
   private @Nullable Runnable closeListener;
   private @Nullable Runnable writabilityListener;
 
@@ -162,6 +163,17 @@ public final class Exchange {
         });
   }
 
+  /**
+   * Declares that the request has taken effect and only waits to be durable. Pipelined requests
+   * with the same method and URL may then start, and so share its {@code fsync}. Their replies
+   * follow this one; no reply may be streamed.
+   */
+  public void allowOverlap() {
+    if (isKeepAlive) {
+      connection.allowOverlap(this);
+    }
+  }
+
   /** Replies with status 200 and a JSON object. */
   public void sendJson(JsonFields fields) {
     byte[] json = JsonFields.encodeObject(fields);
@@ -246,6 +258,17 @@ public final class Exchange {
     channel.close();
   }
 
+  boolean hasSameTarget(HttpRequest other) {
+    return request.method().equals(other.method()) && request.uri().equals(other.uri());
+  }
+
+  /** Writes the reply, if it was ready before those of the earlier requests. */
+  void sendHeldReply() {
+    if (heldReply != null) {
+      heldReply.run();
+    }
+  }
+
   HttpMethod getMethod() {
     return request.method();
   }
@@ -304,15 +327,20 @@ public final class Exchange {
       closeConnection();
       return;
     }
+    if (!connection.isNextToReply(this)) {
+      if (heldReply == null) {
+        heldReply = () -> writeReply(status, mediaType, bytes);
+      }
+      return;
+    }
     isFinished = true;
     addStandardHeaders(mediaType);
     replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
     ByteBuf content =
         getMethod().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(bytes);
-    channel.writeAndFlush(
+    connection.writeReply(
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, content, replyHeaders, EmptyHttpHeaders.INSTANCE));
-    connection.finishExchange(isKeepAlive);
+            HttpVersion.HTTP_1_1, status, content, replyHeaders, EmptyHttpHeaders.INSTANCE), isKeepAlive);
   }
 
   private void addStandardHeaders(String mediaType) {

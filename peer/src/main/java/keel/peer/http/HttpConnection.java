@@ -1,5 +1,6 @@
 package keel.peer.http;
 
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the requests of one connection one at a time, so that pipelined requests take effect and
- * are answered in order. Access, route and declared size are checked before the body is stored.
+ * are answered in order. Only the wait for durability overlaps; see {@link Exchange#allowOverlap}. Access, route and declared size are checked before the body is stored.
  * Reading stops while decoded input waits, which bounds {@link #backlog} by one read. Owned by the
  * event loop.
  */
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int BODY_TIMEOUT_SECONDS = 60;
   private static final int DISCARD_TIMEOUT_SECONDS = 5;
+
+
+  /** With {@link #MAX_OVERLAPPING_BODY_BYTES}, bounds the memory outside the body budget. */
+  private static final int MAX_OVERLAPPING_COUNT = 256;
+
+  private static final int MAX_OVERLAPPING_BODY_BYTES = 4 << 10;
 
   private enum State {
     /** Between requests. */
@@ -53,8 +60,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final BodyBudget budget;
   private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>(2);
 
+  /** The earlier requests that have taken effect and still owe their reply, oldest first. */
+  private final ArrayDeque<Exchange> overlapping = new ArrayDeque<>(1);
+
   private State state = State.IDLE;
   private boolean isDraining;
+  private boolean isDrainScheduled;
   private @Nullable Exchange exchange;
   private @Nullable Handler handler;
   private @Nullable Future<?> timeout;
@@ -92,6 +103,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.CLOSED;
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
+    overlapping.forEach(Exchange::notifyClosed);
+    overlapping.clear();
     Exchange abandoned = exchange;
     releaseRequest();
     if (abandoned != null) {
@@ -105,6 +118,37 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       System.getLogger("keel.http").log(Level.WARNING, "closing an HTTP connection", error);
     }
     channel.close();
+  }
+
+  void allowOverlap(Exchange current) {
+    if (current.equals(exchange) && state == State.HANDLING && bodySize <= MAX_OVERLAPPING_BODY_BYTES) {
+      overlapping.add(current);
+      finishExchange(true);
+    }
+  }
+
+  /** Returns whether all requests before {@code candidate} have their reply. */
+  boolean isNextToReply(Exchange candidate) {
+    return overlapping.isEmpty() || candidate.equals(overlapping.peek());
+  }
+
+  /** Writes the reply of the oldest request, and then that of the next if it is ready. */
+  void writeReply(FullHttpResponse reply, boolean isKeepAlive) {
+    if (overlapping.poll() == null) {
+      channel.writeAndFlush(reply);
+      finishExchange(isKeepAlive);
+      return;
+    }
+    channel.write(reply);
+    Exchange next = overlapping.isEmpty() ? exchange : overlapping.peek();
+    if (next == null && backlog.isEmpty()) {
+      channel.flush();
+      return;
+    }
+    scheduleDrain(); // The replies of one fsync then share a packet.
+    if (next != null) {
+      next.sendHeldReply();
+    }
   }
 
   /** Ends the current exchange, whose reply has been written, and starts the next. */
@@ -125,7 +169,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** A reply may be sent from a callback of the replica, which the next request must not enter. */
   private void scheduleDrain() {
-    channel.eventLoop().execute(this::drainBacklog);
+    if (!isDrainScheduled) {
+      isDrainScheduled = true;
+      channel.eventLoop().execute(() -> {
+        isDrainScheduled = false;
+        channel.flush();
+        drainBacklog();
+      });
+    }
   }
 
   private void drainBacklog() {
@@ -150,10 +201,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private boolean canConsumeInput() {
     return switch (state) {
-      case IDLE -> channel.isWritable();
+      case IDLE -> channel.isWritable() && (overlapping.isEmpty() || canOverlapNextRequest());
       case RECEIVING, DISCARDING -> true;
       case HANDLING, CLOSED -> false;
     };
+  }
+
+  private boolean canOverlapNextRequest() {
+    return overlapping.size() < MAX_OVERLAPPING_COUNT
+        && backlog.peek() instanceof HttpRequest request
+        && overlapping.getLast().hasSameTarget(request)
+        && !HttpUtil.is100ContinueExpected(request);
   }
 
   private void consumeMessage(HttpObject message) {
