@@ -675,7 +675,7 @@ components:
       required: [version, treeHash, nodeCount, manualId, deviceId, online, connectedPeerCount, catchingUp, pendingEditCount, unsentEditCount, transfer, hasMemoryArea, hasHistory, sentBytes, receivedBytes, repairs, waitingSalvagedEditCount, divergence]
       properties:
         version: { type: string }
-        treeHash: { type: string }
+        treeHash: { type: [string, "null"] }
         nodeCount: { type: integer }
         manualId: { type: string }
         deviceId: { type: integer }

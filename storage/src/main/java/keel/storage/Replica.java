@@ -3,6 +3,7 @@ package keel.storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Version;
@@ -54,6 +55,29 @@ public interface Replica {
    */
   void appendRemoteEdits(List<Edit> edits);
 
+  /**
+   * Merges and logs the bytes of a {@link Difference.Composition}, of which the document may hold a
+   * part. Edits go on meanwhile. It becomes visible at once, with {@link
+   * ReplicaListener#onDocumentReplaced}, and leaves one of the {@link #listHistoryGaps}. The future
+   * fails as {@link #appendRemoteEdits} does, and then nothing has changed.
+   */
+  CompletableFuture<Void> mergeComposition(byte[] bytes);
+
+  /**
+   * Returns the sendable edits of {@code range} for another peer, composed where that pays. The
+   * range is copied now.
+   *
+   * @param maySendState what to do if some of them came with a join and have no history yet:
+   *     whether to start with the composition of the whole state, or to return null
+   */
+  @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState);
+
+  /** Returns the edits that the document reflects but the edit archive lacks, oldest first. */
+  List<EditRange> listHistoryGaps();
+
+  /** Returns the edits that a checkpoint must hold to raise {@link Document#getCompleteness}. */
+  Version getRequiredVersion();
+
   /** Returns a live view of the document's version without the local edits that await fsync. */
   Version getSendableVersion();
 
@@ -87,7 +111,7 @@ public interface Replica {
   boolean hasHistory();
 
   /** Returns a range of edits that the edit archive lacks, or null if it has them all. */
-  @Nullable HistoryGap getHistoryGap();
+  @Nullable EditRange getHistoryGap();
 
   /**
    * Archives a causally ordered prefix of {@link #getHistoryGap}, as another peer's {@link
@@ -122,7 +146,7 @@ public interface Replica {
 
   /**
    * Starts to replace the stored state by another peer's checkpoint plus the edits that it lacks.
-   * Local edits continue meanwhile. If the checkpoint lacks edits of a {@link HistoryGap}, the two
+   * Local edits continue meanwhile. If the checkpoint lacks edits of a {@link EditRange}, the two
    * states are merged; without {@link #hasMemoryArea}, that fails with {@code HISTORY_UNAVAILABLE}.
    * Closes any earlier receiver of this replica.
    */

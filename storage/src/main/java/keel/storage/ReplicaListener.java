@@ -13,8 +13,8 @@ public interface ReplicaListener {
   default void onEditsSendable(List<Edit> edits, boolean isLocal) {}
 
   /**
-   * Reports that a received checkpoint replaced {@link Replica#getDocument}. The new document has
-   * no change listener, and the versions have advanced without {@link #onEditsSendable}.
+   * Reports that the versions have advanced without {@link #onEditsSendable} or a change listener:
+   * by a composition, or by a checkpoint, which also replaces {@link Replica#getDocument}.
    */
   default void onDocumentReplaced() {}
 

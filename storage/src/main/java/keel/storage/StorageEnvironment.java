@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param owner the single thread that owns the document; every future completes on it
  * @param sync runs the log's fsync and nothing slower
- * @param worker runs checkpoints, compression and archive reads; two threads are enough
+ * @param worker runs merges, checkpoints, compression and archive reads; two threads are enough
  * @param random used on the owner thread; must differ between processes, as it yields site ids
  */
 public record StorageEnvironment(
@@ -19,9 +19,10 @@ public record StorageEnvironment(
     Executor worker,
     InstantSource clock,
     RandomGenerator random,
-    CheckpointPolicy checkpointPolicy) {
+    CheckpointPolicy checkpointPolicy,
+    CompositionPolicy compositionPolicy) {
   public StorageEnvironment(
       Executor owner, Executor sync, Executor worker, InstantSource clock, RandomGenerator random) {
-    this(owner, sync, worker, clock, random, CheckpointPolicy.DEFAULT);
+    this(owner, sync, worker, clock, random, CheckpointPolicy.DEFAULT, CompositionPolicy.DEFAULT);
   }
 }

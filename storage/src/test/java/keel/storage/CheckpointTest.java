@@ -96,26 +96,6 @@ class CheckpointTest {
   }
 
   @Test
-  void postponesAnUrgentCheckpointOverGapsInABacklog() {
-    CheckpointSchedule schedule = new CheckpointSchedule(runtime.createEnvironment());
-    List<Boolean> results = new ArrayList<>();
-    for (long logMegabytes : new long[] {0, 10, 10, 10, 20, 20, 20, 20}) {
-      results.add(schedule.pollDue(0, logMegabytes << 20));
-      runtime.nowMillis += 1000;
-    }
-    assertThat(results).containsExactly(false, false, false, false, false, false, false, true);
-  }
-
-  @Test
-  void postponesAnUrgentCheckpointAfterOneBatchButNotAfterLiveEdits() {
-    CheckpointSchedule schedule = new CheckpointSchedule(runtime.createEnvironment());
-    schedule.recordMerge(CheckpointSchedule.BATCH_EDIT_COUNT);
-    assertThat(schedule.pollDue(100_000, 100)).isFalse();
-    schedule.recordMerge(CheckpointSchedule.BATCH_EDIT_COUNT - 1);
-    assertThat(schedule.pollDue(100_000, 200)).isTrue();
-  }
-
-  @Test
   void checkpointsWhenIdleAndAtClose() {
     Fixtures.create(runtime, disk, createManual(2, 2));
     Replica replica =

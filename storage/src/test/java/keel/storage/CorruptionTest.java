@@ -161,6 +161,8 @@ class CorruptionTest {
             Code.MANUAL_EXISTS,
             "no manifest",
             () -> Fixtures.create(runtime, damaged, createManual(1, 1)));
+      } else if (name.endsWith(".composed")) {
+        assertVerifies(damaged);
       } else {
         assertThat(new DataDirectory(damaged).verify().problems()).as(name).isNotEmpty();
       }

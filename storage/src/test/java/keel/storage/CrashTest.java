@@ -141,7 +141,10 @@ class CrashTest {
           runtime.await(replica.appendHistory(history.subList(8, 9)));
         },
         (runtime, disk) -> {
-          mergedFileCounts.add(disk.listFiles().stream().filter(n -> n.contains("+")).count());
+          mergedFileCounts.add(
+              disk.listFiles().stream()
+                  .filter(n -> n.contains("+") && !n.contains(".composed"))
+                  .count());
           Replica replica = open(runtime, disk);
           runtime.await(replica.appendHistory(history));
           assertThat(readMissing(runtime, replica, FixedVersion.EMPTY))

@@ -16,6 +16,7 @@ public final class TestRuntime {
   final ArrayDeque<Runnable> syncTasks = new ArrayDeque<>();
   public final List<Runnable> workerTasks = new ArrayList<>();
   public final SplittableRandom random;
+  public CompositionPolicy compositionPolicy = CompositionPolicy.DEFAULT;
   public long nowMillis = 1_800_000_000_000L;
 
   public TestRuntime(long seed) {
@@ -33,7 +34,8 @@ public final class TestRuntime {
         workerTasks::add,
         () -> Instant.ofEpochMilli(nowMillis),
         random.split(),
-        policy);
+        policy,
+        compositionPolicy);
   }
 
   /** Runs one task; returns false if there is none. */

@@ -94,6 +94,7 @@ class ArchitectureTest {
         "table",
         "checkpoint",
         "log",
+        "composition",
         "archive",
         "transfer",
         "recovery",

@@ -19,6 +19,7 @@ public final class Composer {
   private final StepComposer steps = new StepComposer();
   private final Int2ObjectOpenHashMap<CounterRange> ranges = new Int2ObjectOpenHashMap<>();
   private int editCount;
+  private long editBytes;
   private long clock;
 
   public static EncodedComposition composeEdits(List<Edit> edits) {
@@ -40,6 +41,7 @@ public final class Composer {
     decoder.open(edit, siteIndex);
     decoder.readSteps(steps);
     editCount++;
+    editBytes += edit.bytes().length;
     clock = Math.max(clock, edit.timestamp());
   }
 
@@ -52,6 +54,15 @@ public final class Composer {
     }
     editCount += composition.getEditCount();
     clock = Math.max(clock, composition.getClock());
+  }
+
+  public int getEditCount() {
+    return editCount;
+  }
+
+  /** Returns the size of the edits that were added one by one. */
+  public long getEditBytes() {
+    return editBytes;
   }
 
   public EncodedComposition encode() {

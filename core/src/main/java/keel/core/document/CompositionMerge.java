@@ -36,9 +36,6 @@ final class CompositionMerge {
   /** By site index, the composed edits that the state held before. */
   private final Int2ObjectMap<CounterRange> held = new Int2ObjectOpenHashMap<>();
 
-  /** For each site, the last new edit whose steps on deleted nodes the composition omits. */
-  private final LongArrayList omittedIds = new LongArrayList();
-
   private final @Nullable MergedBlock[] mergedBlocks;
 
   /** Advances the version. {@link #declareSites} must have accepted {@code composition}. */
@@ -47,6 +44,7 @@ final class CompositionMerge {
     this.composition = composition;
     header = transaction.header;
     mergedBlocks = new MergedBlock[composition.getBlockCount()];
+    LongArrayList omittedIds = new LongArrayList();
     composition.getSymbols().forEach(header.symbols::intern); // Threads then only read the table.
     for (EncodedComposition.Site site : composition.getSites()) {
       int index = header.sites.findIndex(site.id());
@@ -62,6 +60,7 @@ final class CompositionMerge {
         header.version.setCounterAt(index, site.to());
       }
     }
+    header.addPartialEdits(omittedIds);
   }
 
   /**
@@ -132,7 +131,7 @@ final class CompositionMerge {
     }
     checkDistinct(nodeIds);
     transaction.applySteps(deltas);
-    header.addPartialEdits(omittedIds);
+
     return composition.getClock();
   }
 

@@ -35,7 +35,7 @@ final class Header {
   boolean hasPendingSteps;
 
   /** For each site, the last edit of which the state may lack the steps on deleted nodes. */
-  private long[] partialIds = {};
+  long[] partialIds = {};
 
   Header(SiteTable sites) {
     this(sites, new SymbolTable(), new VersionVector(sites));

@@ -29,9 +29,13 @@ final class Transaction {
   final IndexedIntegrator steps;
   final CompositionIntegrator compositions;
 
-  /** What a rollback restores: the summary, and each advanced counter as a packed id. */
+  /**
+   * What a rollback restores: the summary, the partial edits, and each advanced counter as a packed
+   * id.
+   */
   private final TreeSummary committedSummary = new TreeSummary();
 
+  private long[] committedPartialIds = {};
   private final LongArrayList previousCounters = new LongArrayList();
 
   Transaction(Header header, NodeRecords records, @Nullable Consumer<Step> observer) {
@@ -41,7 +45,7 @@ final class Transaction {
     tree = new TreeResolver(nodes, header.summary);
     steps = new IndexedIntegrator(nodes, tree, observer);
     compositions = new CompositionIntegrator(nodes, steps);
-    committedSummary.assignFrom(header.summary);
+    rememberCommittedState();
   }
 
   /** Call it before the version's counter of {@code siteIndex} changes. */
@@ -86,7 +90,7 @@ final class Transaction {
     header.summary.treeHash += nodes.pendingStates.getHashChange();
     nodes.commit();
     header.clock = Math.max(header.clock, timestamp);
-    committedSummary.assignFrom(header.summary);
+    rememberCommittedState();
     previousCounters.clear();
   }
 
@@ -94,6 +98,7 @@ final class Transaction {
     tree.discardPending();
     nodes.rollBack();
     header.summary.assignFrom(committedSummary);
+    header.partialIds = committedPartialIds;
     while (!previousCounters.isEmpty()) {
       long id = previousCounters.popLong();
       header.version.setCounterAt(PackedIds.getSiteIndex(id), PackedIds.getCounter(id));
@@ -115,6 +120,11 @@ final class Transaction {
     header.assignFrom(fork.header);
     fork.header.assignFrom(own);
     records.exchangeChanges(fork.records);
+    rememberCommittedState();
+  }
+
+  private void rememberCommittedState() {
     committedSummary.assignFrom(header.summary);
+    committedPartialIds = header.partialIds;
   }
 }

@@ -10,7 +10,6 @@ import keel.core.EditRange;
 import keel.core.Version;
 import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
-import keel.storage.HistoryGap;
 import keel.storage.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +78,7 @@ final class StorageAdapter implements keel.replication.Replica {
 
   @Override
   public boolean hasDeferredEdits() {
-    return false;
+    return getReplica().getDocument().hasPendingSteps();
   }
 
   @Override
@@ -114,7 +113,7 @@ final class StorageAdapter implements keel.replication.Replica {
 
   @Override
   public @Nullable EditRange getHistoryGap() {
-    HistoryGap gap = getReplica().getHistoryGap();
+    keel.core.EditRange gap = getReplica().getHistoryGap();
     return gap == null ? null : new EditRange(gap.from(), gap.to());
   }
 

@@ -2,12 +2,18 @@ package keel.storage.archive;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import keel.core.Edit;
+import keel.core.codec.EncodedComposition;
+import keel.storage.CompositionPolicy;
 import keel.storage.StorageEnvironment;
 import keel.storage.StoredEdits;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.KeptComposition;
+import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -30,10 +36,16 @@ public final class EditHistory {
   private final Disk disk;
   private final List<EditSegment> segments = new ArrayList<>();
   private final List<Checkpoint.Gap> gaps = new ArrayList<>();
+  private final KeptCompositions compositions;
   private int countAfterMerge;
 
   public EditHistory(Disk disk) {
     this.disk = disk;
+    compositions = new KeptCompositions(disk);
+  }
+
+  public KeptCompositions getCompositions() {
+    return compositions;
   }
 
   /** Adds a segment, in place of those whose positions it includes. */
@@ -96,6 +108,36 @@ public final class EditHistory {
     return new SegmentSearch(disk, all, gaps);
   }
 
+  /** Returns the edits that are stored in no form but as part of the state. */
+  public List<Checkpoint.Gap> listUncomposedGaps() {
+    List<KeptComposition> kept = compositions.listCompositions();
+    return gaps.stream()
+        .filter(gap -> kept.stream().noneMatch(composition -> composition.fillsGap(gap.sequence())))
+        .toList();
+  }
+
+  /**
+   * Returns a reader of {@code requested}, which starts with {@code state} if that has one of the
+   * {@link #listUncomposedGaps}.
+   */
+  public DifferenceReader openDifference(
+      SiteRanges requested,
+      LogIndex currentLog,
+      CompositionPolicy policy,
+      Supplier<EncodedComposition> state) {
+    List<EditSegment> all = listSegments();
+    gaps.forEach(gap -> all.add(new GapSegment(gap)));
+    all.sort(Comparator.comparing(EditSegment::last));
+    all.add(currentLog.createSegment());
+    return new DifferenceReader(
+        disk,
+        policy,
+        all,
+        compositions.listCompositions(),
+        requested,
+        overlapsGap(requested, listUncomposedGaps()) ? state : null);
+  }
+
   /** Returns the logs before {@code firstLog} that are not yet archived. */
   List<LogIndex.Segment> listArchivableLogs(long firstLog) {
     List<LogIndex.Segment> logs = new ArrayList<>();
@@ -113,8 +155,10 @@ public final class EditHistory {
     for (LogIndex.Segment log : listArchivableLogs(firstLog)) {
       LogFormat format = log.format();
       ArchiveSegment segment = ArchiveSegment.forLog(log);
+      boolean followsGap = followsGap(format.sequence());
       Failures.IoAction archiveLog =
           () -> {
+            compositions.addLog(log, followsGap, environment.compositionPolicy());
             segment.writeLog(disk, log);
             LogMirror.deleteFiles(disk, format.sequence());
             DiskFiles.deleteQuietly(disk, format.getFileName());
@@ -123,7 +167,18 @@ public final class EditHistory {
           done.thenCompose(_ -> Tasks.runOnWorker(environment, archiveLog))
               .thenRun(() -> addSegment(segment));
     }
-    return done.thenCompose(_ -> mergeSegmentsIfDue(environment));
+    List<Checkpoint.Gap> openGaps = listGaps();
+    return done.thenCompose(
+            _ -> Tasks.runOnWorker(environment, () -> compositions.deleteOldFiles(openGaps)))
+        .thenCompose(_ -> mergeSegmentsIfDue(environment));
+  }
+
+  /** Returns whether a gap, open or filled, lies directly before the log {@code sequence}. */
+  private boolean followsGap(long sequence) {
+    return gaps.stream().anyMatch(gap -> gap.sequence() == sequence - 1)
+        || segments.stream()
+            .map(EditSegment::last)
+            .anyMatch(last -> last.sequence() == sequence - 1 && last.part() > 0);
   }
 
   /** Archives the edits that come next in a gap, and skips others. Calls must not overlap. */

@@ -39,29 +39,60 @@ public final class HistoryReader {
   /** Returns at least one edit, or none at the end. */
   public List<Edit> readBatch(int maxBytes) throws IOException {
     List<Edit> batch = new ArrayList<>();
-    int attemptCount = 0;
-    for (long bytes = 0; batch.isEmpty() || bytes < maxBytes; ) {
-      Edit edit = buffered.poll();
-      if (edit != null) {
-        batch.add(edit);
-        bytes += edit.bytes().length;
-      } else if (remaining.isEmpty()) {
-        break;
-      } else {
-        try {
-          readNextBlock();
-        } catch (NoSuchFileException e) {
-          if (++attemptCount == MAX_ATTEMPT_COUNT) {
-            throw e;
-          }
-          // The file was archived or merged. Edits that were read do not match again.
-          segments = ArchiveSegment.relocateSegments(disk, segments);
-          segmentIndex = -1;
-          blocks = null;
-        }
-      }
+    for (long bytes = 0; (batch.isEmpty() || bytes < maxBytes) && peekEdit() != null; ) {
+      batch.add(takeEdit());
+      bytes += batch.getLast().bytes().length;
     }
     return batch;
+  }
+
+  /** Returns the next edit, or null at the end or at a {@link GapSegment} with requested edits. */
+  @Nullable Edit peekEdit() throws IOException {
+    int attemptCount = 0;
+    while (buffered.isEmpty() && !remaining.isEmpty()) {
+      try {
+        if (segmentIndex < 0) {
+          segmentIndex = findFirstSegment();
+        }
+        if (segmentIndex == segments.size()) {
+          throw createUnavailable(remaining.countCounters());
+        }
+        if (getSegment() instanceof GapSegment gap
+            && remaining.countOverlap(gap.getSummary()) > 0) {
+          return null;
+        }
+        readNextBlock();
+      } catch (NoSuchFileException e) {
+        if (++attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        // The file was archived or merged. Edits that were read do not match again.
+        segments = ArchiveSegment.relocateSegments(disk, segments);
+        segmentIndex = -1;
+        blocks = null;
+      }
+    }
+    return buffered.peek();
+  }
+
+  /** Consumes the edit that {@link #peekEdit} has returned. */
+  Edit takeEdit() {
+    return buffered.remove();
+  }
+
+  boolean isAtEnd() {
+    return buffered.isEmpty() && remaining.isEmpty();
+  }
+
+  /** Returns the segment at which {@link #peekEdit} has stopped, unless that is the end. */
+  EditSegment getSegment() {
+    return segments.get(segmentIndex);
+  }
+
+  /** Leaves out the edits of each site up to its last one in {@code ranges}. */
+  void skipEdits(SiteRanges ranges) {
+    remaining.removePrefixes(ranges);
+    buffered.removeIf(edit -> edit.lastCounter() <= ranges.getLastCounter(edit.site()));
   }
 
   private int findFirstSegment() throws IOException {
@@ -76,12 +107,6 @@ public final class HistoryReader {
   }
 
   private void readNextBlock() throws IOException {
-    if (segmentIndex < 0) {
-      segmentIndex = findFirstSegment();
-    }
-    if (segmentIndex == segments.size()) {
-      throw createUnavailable(remaining.countCounters());
-    }
     if (blocks == null) {
       blocks = segments.get(segmentIndex).openBlocks(disk);
       boolean isNeeded = remaining.countOverlap(blocks.getSummary()) > 0;

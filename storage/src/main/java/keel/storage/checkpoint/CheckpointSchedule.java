@@ -8,18 +8,6 @@ public final class CheckpointSchedule {
   private static final double URGENT_LOAD = 8;
   private static final double MINIMUM_LOAD = 1.0 / 32;
 
-  /** A log that grows by this load between two polls is receiving a backlog. */
-  private static final int BACKLOG_LOAD = 3;
-
-  /** A backlog from many peers arrives with gaps, so it counts as going on for this many polls. */
-  private static final int BACKLOG_POLL_COUNT = 3;
-
-  /** A merge of this many edits is a batch of a backlog; a round of live load has far fewer. */
-  public static final int BATCH_EDIT_COUNT = 200;
-
-  /** Polls are a second apart, so this covers the longest heal that is promised. */
-  private static final int MAX_POSTPONEMENT_COUNT = 10;
-
   private static final long RETRY_DELAY_MILLIS = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -29,8 +17,6 @@ public final class CheckpointSchedule {
   private long lastLogBytes = -1;
   private long dueMillis = NEVER;
   private long retryMillis;
-  private int postponementCount;
-  private int remainingBacklogPollCount;
 
   public CheckpointSchedule(StorageEnvironment environment) {
     this.environment = environment;
@@ -39,15 +25,6 @@ public final class CheckpointSchedule {
   /** Returns whether a checkpoint is worth writing when the replica is idle or closing. */
   public boolean isWorthwhile(int changedNodeCount, long logBytes) {
     return computeLoad(changedNodeCount, logBytes) >= MINIMUM_LOAD;
-  }
-
-  /**
-   * Makes the next poll count as within a backlog, if the log has not yet grown enough to show it.
-   */
-  public void recordMerge(int editCount) {
-    if (editCount >= BATCH_EDIT_COUNT) {
-      remainingBacklogPollCount = Math.max(remainingBacklogPollCount, 2);
-    }
   }
 
   /** Returns whether to start a checkpoint now. */
@@ -61,10 +38,7 @@ public final class CheckpointSchedule {
       lastActivityMillis = nowMillis;
     }
     lastPollMillis = nowMillis;
-    remainingBacklogPollCount =
-        lastLogBytes >= 0 && logBytes - lastLogBytes > BACKLOG_LOAD * policy.logBytes()
-            ? BACKLOG_POLL_COUNT
-            : Math.max(0, remainingBacklogPollCount - 1);
+
     if (logBytes != lastLogBytes) {
       lastLogBytes = logBytes;
       lastActivityMillis = nowMillis;
@@ -82,11 +56,7 @@ public final class CheckpointSchedule {
     if (load < URGENT_LOAD && nowMillis < dueMillis) {
       return false;
     }
-    // A checkpoint in the middle of a merge would compete with it and be out of date at once.
-    if (remainingBacklogPollCount > 0 && postponementCount++ < MAX_POSTPONEMENT_COUNT) {
-      return false;
-    }
-    postponementCount = 0;
+
     dueMillis = NEVER;
     return true;
   }

@@ -124,7 +124,7 @@ public final class DiskFiles {
         sizes[FileNames.Kind.LIVE.ordinal()],
         sizes[FileNames.Kind.MEMORY.ordinal()],
         sizes[FileNames.Kind.LOG.ordinal()] + sizes[FileNames.Kind.MIRROR.ordinal()],
-        sizes[FileNames.Kind.EDITS.ordinal()],
+        sizes[FileNames.Kind.EDITS.ordinal()] + sizes[FileNames.Kind.COMPOSED.ordinal()],
         sizes[FileNames.Kind.REPLIES.ordinal()]);
   }
 

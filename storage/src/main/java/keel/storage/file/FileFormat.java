@@ -23,6 +23,7 @@ public enum FileFormat {
   LIVE_TABLE("KLLT"),
   MEMORY_SEGMENT("KLMS"),
   EDIT_SEGMENT("KLED"),
+  COMPOSITION("KLCO"),
   TRANSFER_CHUNK("KLCH");
 
   public static final int HEADER_BYTES = 12;

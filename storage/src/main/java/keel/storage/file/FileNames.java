@@ -24,7 +24,8 @@ public final class FileNames {
     EDITS("edits"),
     LIVE("live"),
     MEMORY("memory"),
-    REPLIES("replies");
+    REPLIES("replies"),
+    COMPOSED("composed");
 
     private final String extension;
 

@@ -10,6 +10,7 @@ import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.MonitoredDisk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The valid prefix of a log file.
@@ -21,6 +22,7 @@ import keel.storage.file.MonitoredDisk;
  */
 public record LogContent(
     LogIndex index,
+    @Nullable LoggedComposition composition,
     List<Edit> edits,
     List<byte[]> replies,
     long endOffset,
@@ -56,6 +58,7 @@ public record LogContent(
 
   private static LogContent decode(byte[] bytes, LogFormat format) {
     LogIndex index = new LogIndex(format);
+    LoggedComposition composition = null;
     List<Edit> edits = new ArrayList<>();
     List<byte[]> replies = new ArrayList<>();
     long durableOffset = 0;
@@ -68,12 +71,16 @@ public record LogContent(
           break;
         }
         if (entry.type() == LogFormat.END) {
-          return new LogContent(index, edits, replies, offset, true, durableOffset);
+          return new LogContent(index, composition, edits, replies, offset, true, durableOffset);
         }
         durableOffset = Math.max(durableOffset, entry.durableOffset());
         offset += entry.byteCount();
         index.addRecord(entry.edits(), offset);
         edits.addAll(entry.edits());
+        if (entry.composition() != null) {
+          composition = entry.composition();
+          index.addComposition(offset);
+        }
         if (entry.reply() != null) {
           replies.add(entry.reply());
         }
@@ -83,6 +90,6 @@ public record LogContent(
     if (durableOffset > offset) {
       throw createCorrupt(format, offset);
     }
-    return new LogContent(index, edits, replies, offset, false, durableOffset);
+    return new LogContent(index, composition, edits, replies, offset, false, durableOffset);
   }
 }

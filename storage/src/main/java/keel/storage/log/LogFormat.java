@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link #LOCAL_EDIT}: three length-prefixed fields. They are the {@link SiteRanges} of the
  *       previous local edit and all later ones, for {@link LogSalvage}; a {@link ReplyIndex} reply,
  *       which is empty without an idempotency key; and the edit.
+ *   <li>{@link #COMPOSITION}: the components of a {@link LoggedComposition}, length-prefixed.
  *   <li>{@link #SYNC_MARKER}: the offset (8 bytes) up to which a finished fsync covered the file.
  *   <li>{@link #END}: nothing; the log continues in the next file.
  * </ul>
@@ -38,6 +39,7 @@ public record LogFormat(int deviceId, long sequence) {
   static final int LOCAL_EDIT = 2;
   static final int SYNC_MARKER = 3;
   public static final int END = 4;
+  static final int COMPOSITION = 5;
   private static final int MARKER_PAYLOAD_BYTES = 9;
   public static final int MARKER_BYTES = FRAME_BYTES + MARKER_PAYLOAD_BYTES;
   public static final int END_BYTES = FRAME_BYTES + 1;
@@ -54,7 +56,8 @@ public record LogFormat(int deviceId, long sequence) {
       List<Edit> edits,
       byte @Nullable [] dependencies,
       byte @Nullable [] reply,
-      long durableOffset) {}
+      long durableOffset,
+      @Nullable LoggedComposition composition) {}
 
   public String getFileName() {
     return FileNames.format(FileNames.Kind.LOG, sequence);
@@ -79,6 +82,15 @@ public record LogFormat(int deviceId, long sequence) {
     for (Edit edit : edits) {
       Encodings.writeField(writer, edit.bytes());
     }
+    return writer.toByteArray();
+  }
+
+  public static byte[] encodeComposition(LoggedComposition composition) {
+    ByteWriter writer =
+        new ByteWriter(composition.gained().length + composition.bytes().length + 32);
+    writer.writeByte(COMPOSITION);
+    Encodings.writeField(writer, composition.gained());
+    Encodings.writeField(writer, composition.bytes());
     return writer.toByteArray();
   }
 
@@ -132,16 +144,21 @@ public record LogFormat(int deviceId, long sequence) {
     if (reply != null) {
       ReplyIndex.decodeReceipt(reply); // Refuses a malformed one here, not at a later retry.
     }
+    LoggedComposition composition =
+        type == COMPOSITION
+            ? new LoggedComposition(Encodings.readField(reader), Encodings.readField(reader))
+            : null;
     List<Edit> edits = new ArrayList<>(1);
     if (type == EDITS || type == LOCAL_EDIT) {
       Encodings.readEdits(reader, edits);
-    } else if (type != SYNC_MARKER && type != END) {
+    } else if (type != SYNC_MARKER && type != END && type != COMPOSITION) {
       throw Failures.createCorrupt(
           getFileName(), "record type " + type + " at offset " + (baseOffset + position));
     }
     long durableOffset =
         type == SYNC_MARKER && length == MARKER_PAYLOAD_BYTES ? buffer.getLong(start + 1) : 0;
-    return new Entry(type, FRAME_BYTES + length, edits, dependencies, reply, durableOffset);
+    return new Entry(
+        type, FRAME_BYTES + length, edits, dependencies, reply, durableOffset, composition);
   }
 
   /** Returns the highest offset that a marker at or after {@code position} reports, or 0. */

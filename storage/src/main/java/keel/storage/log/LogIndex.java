@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.Position;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.Failures;
@@ -98,6 +99,14 @@ public final class LogIndex {
 
   public boolean hasEdits() {
     return openBlockEnd > 0;
+  }
+
+  /** Gives the log's first record a block without edits, which readers of later edits skip. */
+  void addComposition(long endOffset) {
+    endOffsets.add(endOffset);
+    summaries.add(new byte[0]);
+    openBlockStart = endOffset;
+    openBlockEnd = endOffset;
   }
 
   void addRecord(List<Edit> edits, long endOffset) {

@@ -152,6 +152,14 @@ public final class WriteAheadLog {
     }
   }
 
+  /** Appends the first record of a new file, for which space is reserved. A failure is final. */
+  public void appendComposition(byte[] payload) {
+    writeRecord(payload);
+    index.addComposition(position);
+    lastTicket++;
+    requestSync();
+  }
+
   /** Seals the file and starts the next. An {@link IOException} changes nothing. */
   public LogIndex.Segment rotate() throws IOException {
     reserveSpace(List.of(), 0);

@@ -4,16 +4,20 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
+import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
 import keel.storage.Manifest;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.Encodings;
@@ -22,6 +26,7 @@ import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
 import keel.storage.segment.EditSegment;
+import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
 
 /**
@@ -76,6 +81,8 @@ public record Recovery(
         }
       } else if (file.kind() == FileNames.Kind.MIRROR) {
         mirrors.add(file);
+      } else if (file.kind() == FileNames.Kind.COMPOSED) {
+        history.getCompositions().addFile(file);
       } else {
         lastFileNumber = Math.max(lastFileNumber, file.number());
         if (!tableNames.contains(name)) {
@@ -89,7 +96,9 @@ public record Recovery(
       if (archived.stream().anyMatch(segment -> segment.includes(position))) {
         garbage.add(format.getFileName());
       } else {
-        history.addSegment(LogContent.readSealed(disk, format).index().createSegment());
+        LogContent log = LogContent.readSealed(disk, format);
+        history.addSegment(log.index().createSegment());
+        var _ = Failures.decode(format.getFileName(), () -> keepComposition(history, log));
       }
     }
     for (Checkpoint.Gap gap : checkpoint.gaps()) {
@@ -107,7 +116,11 @@ public record Recovery(
             FileNames.CHECKPOINT,
             () -> Document.open(checkpoint.store(), manifest.deviceId(), random));
     for (LogContent log : logs) {
-      replayLog(document, log);
+      replayLog(document, history, log);
+      if (log.composition() != null) {
+        history.recoverGap(
+            new Checkpoint.Gap(log.index().getFormat().sequence() - 1, log.composition().gained()));
+      }
     }
     for (LogContent log : logs.subList(0, logs.size() - 1)) {
       history.addSegment(log.index().createSegment());
@@ -179,9 +192,26 @@ public record Recovery(
     return logs;
   }
 
-  private static void replayLog(Document document, LogContent log) {
+  private static Optional<EncodedComposition> keepComposition(EditHistory history, LogContent log) {
+    return Optional.ofNullable(log.composition())
+        .map(
+            logged -> {
+              EncodedComposition composition = CompositionCodec.decompress(logged.bytes());
+              history
+                  .getCompositions()
+                  .addReceived(
+                      log.index().getFormat().sequence() - 1,
+                      SiteRanges.decode(logged.gained()),
+                      new Difference.Composition(
+                          composition.getRange(), composition.getEditCount(), logged.bytes()));
+              return composition;
+            });
+  }
+
+  private static void replayLog(Document document, EditHistory history, LogContent log) {
     List<Edit> edits = log.edits();
     try {
+      keepComposition(history, log).ifPresent(document::merge);
       for (int start = 0, end; start < edits.size(); start = end) {
         end = Encodings.findRunEnd(edits, start, REPLAY_BATCH_BYTES);
         document.integrate(edits.subList(start, end));

@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.Version;
-import keel.storage.HistoryGap;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
@@ -39,7 +39,7 @@ final class ArchiveRepair {
     Checkpoint.@Nullable Gap gap;
 
     /** Null if unknown. */
-    @Nullable HistoryGap ranges;
+    @Nullable EditRange ranges;
 
     boolean isReplaced;
 
@@ -129,7 +129,7 @@ final class ArchiveRepair {
     Position position = new Position(gap.sequence(), Integer.MAX_VALUE);
     Piece piece = new Piece(position, position);
     piece.gap = gap;
-    piece.ranges = SiteRanges.decode(gap.ranges()).toHistoryGap();
+    piece.ranges = SiteRanges.decode(gap.ranges()).toEditRange();
     return piece;
   }
 
@@ -150,8 +150,7 @@ final class ArchiveRepair {
         Failures.findDamage(
             () -> {
               EditSegment segment = opener.get();
-              piece.ranges =
-                  SiteRanges.decode(segment.openBlocks(disk).getSummary()).toHistoryGap();
+              piece.ranges = SiteRanges.decode(segment.openBlocks(disk).getSummary()).toEditRange();
               Scrubber.checkSegment(disk, segment);
               piece.segment = segment;
             });
@@ -189,7 +188,7 @@ final class ArchiveRepair {
       piece.isReplaced = true;
       piece.ranges = null;
     }
-    pieces.get(start).ranges = new HistoryGap(FixedVersion.EMPTY, createVersion(counters));
+    pieces.get(start).ranges = new EditRange(FixedVersion.EMPTY, createVersion(counters));
   }
 
   private boolean isComplete(Version version) {
@@ -252,7 +251,7 @@ final class ArchiveRepair {
   }
 
   private static void forEachRange(Piece piece, RangeConsumer consumer) {
-    HistoryGap ranges = piece.ranges;
+    EditRange ranges = piece.ranges;
     if (ranges != null) {
       ranges
           .to()

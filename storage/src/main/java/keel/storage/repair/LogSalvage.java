@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
@@ -60,7 +61,16 @@ final class LogSalvage {
         byte[] dependencies = record.dependencies();
         if (dependencies != null) {
           counters = new HashMap<>();
-          SiteRanges.decode(dependencies).toHistoryGap().to().forEachSite(counters::put);
+          SiteRanges.decode(dependencies).toEditRange().to().forEachSite(counters::put);
+        }
+        if (record.composition() != null) {
+          // Like any remote edit it is fetched again, and the later edits wait for that.
+          reversed.add(new Barrier(SiteRanges.decode(record.composition().gained())));
+          EditRange gained = SiteRanges.decode(record.composition().gained()).toEditRange();
+          Map<Long, Integer> earlier = counters;
+          if (earlier != null) {
+            gained.to().forEachSite((site, _) -> earlier.put(site, gained.from().getCounter(site)));
+          }
         }
         for (Edit edit : record.edits().reversed()) {
           reversed.add(new Salvaged(edit));

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks every file of a locked directory, and turns each damage into a state that recovery and
- * replication complete. It deletes nothing. The request file exists from before its first change
- * until after its last, so a repair that a crash interrupts runs again. One use.
+ * replication complete. It deletes only kept compositions, which are copies. The request file
+ * exists from before its first change until after its last, so a repair that a crash interrupts
+ * runs again. One use.
  */
 public final class Repair {
 
@@ -95,6 +96,7 @@ public final class Repair {
   }
 
   private void repairManual(Manifest manifest) throws IOException {
+    removeCompositions();
     Checkpoint checkpoint = readCheckpoint();
     if (checkpoint != null) {
       new StrayFileSalvage(disk, manifest, checkpoint).salvageFiles();
@@ -102,6 +104,7 @@ public final class Repair {
     Version version = checkpoint == null ? null : checkpoint.readVersion();
     long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
     new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
+
     List<RecordTable> replyTables = checkpoint == null ? List.of() : checkpoint.replyTables();
     ArchiveRepair archive =
         new ArchiveRepair(
@@ -229,6 +232,19 @@ public final class Repair {
   private void addNotes(List<String> problems, String remedy) throws IOException {
     for (String problem : problems) {
       quarantine.addNote(problem + "; " + remedy);
+    }
+  }
+
+  /** They rely on the stored order of their edits, which a repair may change. */
+  private void removeCompositions() throws IOException {
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
+      String problem = Failures.findDamage(() -> Scrubber.checkComposition(disk, file.toString()));
+      if (problem != null) {
+        quarantine.addNote(problem + "; it was a copy for other peers, so nothing is lost");
+        quarantine.moveFiles(List.of(file.toString()));
+      } else {
+        disk.deleteFile(file.toString());
+      }
     }
   }
 }

@@ -11,6 +11,7 @@ import keel.storage.file.BlockFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
 import keel.storage.file.MonitoredDisk;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
@@ -29,6 +30,9 @@ public final class Scrubber {
   public static void checkFiles(Disk disk, List<EditSegment> segments) {
     try {
       ManifestFile.read(disk);
+      for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
+        checkComposition(disk, file.toString());
+      }
       for (RecordTable table : Checkpoint.read(disk).listTables()) {
         checkBlocks(disk, table.file);
       }
@@ -56,6 +60,14 @@ public final class Scrubber {
       FileFormat.LOG.checkHeader(log.getFileName(), DiskFiles.readFile(disk, log.getFileName()));
     } else {
       LogContent.readSealed(disk, log);
+    }
+  }
+
+  /** A kept composition may be deleted at any time. */
+  static void checkComposition(Disk disk, String name) throws IOException {
+    byte[] bytes = DiskFiles.readFileIfPresent(disk, name);
+    if (bytes != null) {
+      FileFormat.COMPOSITION.decodeEnvelope(name, bytes);
     }
   }
 

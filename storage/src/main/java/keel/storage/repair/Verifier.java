@@ -24,6 +24,7 @@ import keel.storage.archive.ArchiveFile;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
+import keel.storage.file.FileNames;
 import keel.storage.recovery.Recovery;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.segment.EditSegment;
@@ -55,6 +56,10 @@ public final class Verifier {
           fileCount++;
           // First, because a running peer deletes logs, while mapped tables stay readable.
           checkHistory(recovery);
+          for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
+            fileCount++;
+            runCheck(() -> Scrubber.checkComposition(disk, file.toString()));
+          }
           for (RecordTable table : recovery.checkpoint().listTables()) {
             fileCount++;
             runCheck(() -> checkTable(table));

@@ -1,35 +1,31 @@
 package keel.storage.replica;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import keel.core.Difference;
 import keel.core.Edit;
-import keel.core.Id;
 import keel.core.NodeRecord;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
-import keel.storage.HistoryGap;
-import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.StorageException.Code;
+import keel.storage.archive.DifferenceReader;
 import keel.storage.archive.EditHistory;
-import keel.storage.archive.HistoryReader;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointSchedule;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.log.WriteAheadLog;
-import keel.storage.recovery.Recovery;
-import keel.storage.segment.EditSegment;
 import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
@@ -71,7 +67,7 @@ final class Checkpointer {
   private long logBytes;
 
   private boolean mayHaveUnarchivedLogs = true;
-  private @Nullable String blockedJoinNote;
+
   private volatile @Nullable CheckpointWriter runningWriter;
 
   Checkpointer(
@@ -109,10 +105,6 @@ final class Checkpointer {
 
   void addLogBytes(long byteCount) {
     logBytes += byteCount;
-  }
-
-  void recordMerge(int editCount) {
-    schedule.recordMerge(editCount);
   }
 
   /** Queues a job, which fails without starting if the replica is closed by its turn. */
@@ -173,6 +165,30 @@ final class Checkpointer {
         : checkpoint(checkpoint.store(), maxMergeBytes);
   }
 
+  /** The body of a job. The archive holds only edits of the checkpoint, so that may come first. */
+  CompletableFuture<Void> fillGap(List<Edit> edits) {
+    CompletableFuture<Void> covered =
+        isCheckpointed(edits)
+            ? CompletableFuture.completedFuture(null)
+            : checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES);
+    return covered.thenCompose(
+        _ -> {
+          if (!isCheckpointed(edits)) {
+            throw new StorageException(
+                Code.HISTORY_UNAVAILABLE, "recent history is stored after the memory area");
+          }
+          return history.fillGap(environment, edits);
+        });
+  }
+
+  private boolean isCheckpointed(List<Edit> edits) {
+    SiteRanges ranges = new SiteRanges();
+    edits.forEach(ranges::addEdit);
+    List<Checkpoint.Gap> gaps = history.listGaps();
+    gaps.removeIf(gap -> gap.sequence() < checkpoint.firstLog());
+    return !EditHistory.overlapsGap(ranges, gaps);
+  }
+
   private CompletableFuture<Void> archiveLogs() {
     return history
         .archiveLogs(environment, checkpoint.firstLog())
@@ -180,6 +196,17 @@ final class Checkpointer {
   }
 
   private CompletableFuture<Void> checkpoint(TableStore base, long maxMergeBytes) {
+    // Pending steps stay in the log, from which they are merged again with their nodes.
+    return replica
+        .getForks()
+        .startBetweenForks(
+            () ->
+                replica.getDocument().hasPendingSteps()
+                    ? CompletableFuture.completedFuture(null)
+                    : startCheckpoint(base, maxMergeBytes));
+  }
+
+  private CompletableFuture<Void> startCheckpoint(TableStore base, long maxMergeBytes) {
     Cut cut = cutLog(log.getIndex().hasEdits());
     Document document = replica.getDocument();
     DocumentSnapshot snapshot = document.createSnapshot();
@@ -197,8 +224,12 @@ final class Checkpointer {
           if (checkpoint.store().hasMemoryArea()) {
             throw new StorageException(Code.CLOSED, "another checkpoint was installed");
           }
-          return checkpoint(checkpoint.store().withFetchedMemoryArea(segments), Long.MAX_VALUE)
-              .thenRun(() -> replica.notifyListeners(ReplicaListener::onRemoteEditsUnblocked));
+          TableStore whole = checkpoint.store().withFetchedMemoryArea(segments);
+          if (replica.getDocument().hasPendingSteps()) {
+            return installCheckpoint(whole);
+          }
+          replica.beginInstall();
+          return checkpoint(whole, Long.MAX_VALUE).whenComplete((_, _) -> replica.endInstall());
         });
   }
 
@@ -216,15 +247,22 @@ final class Checkpointer {
    * meanwhile, so that none is both in the log and in the gap that the checkpoint leaves.
    */
   private CompletableFuture<Void> installCheckpoint(TableStore received) {
-    requireRebasePossible(received);
-    Cut cut = cutLog(true);
-    DocumentSnapshot ownState = replica.getDocument().createSnapshot();
-    boolean canMergeState = checkpoint.store().hasMemoryArea();
-    List<EditSegment> segments = history.listSegments();
+    return replica.getForks().startBetweenForks(() -> startInstallation(received));
+  }
+
+  private CompletableFuture<Void> startInstallation(TableStore received) {
     RandomGenerator random = new SplittableRandom(environment.random().nextLong());
+    Document document = Document.open(received, replica.getManifest().deviceId(), random);
+    requireRebasePossible(document.getVersion());
+    Cut cut = cutLog(true);
+    Version own = replica.getDocument().getVersion();
+    cut.gaps()
+        .add(
+            new Checkpoint.Gap(
+                cut.firstLog() - 1, SiteRanges.subtract(document.getVersion(), own).encode()));
+    DifferenceReader lacking = openDifference(SiteRanges.subtract(own, document.getVersion()));
     replica.beginInstall();
-    return callAfterFlush(
-            () -> rebaseEdits(cut, received, ownState, canMergeState, segments, random))
+    return callAfterFlush(() -> rebaseEdits(cut, received, document, lacking))
         .thenCompose(
             result ->
                 switchCheckpoint(
@@ -241,69 +279,47 @@ final class Checkpointer {
         .whenComplete((_, _) -> replica.endInstall());
   }
 
-  /**
-   * Refuses {@code received} if it lacks edits that this replica can neither replay, because they
-   * are in a history gap, nor merge as a state, because it has no memory area.
-   */
-  private void requireRebasePossible(TableStore received) {
-    if (checkpoint.store().hasMemoryArea()) {
-      return;
-    }
-    Version receivedVersion = Document.open(received, 0, new SplittableRandom(0)).getVersion();
-    List<String> missingRanges = new ArrayList<>();
-    for (Checkpoint.Gap gap : history.listGaps()) {
-      HistoryGap bounds = SiteRanges.decode(gap.ranges()).toHistoryGap();
-      bounds
-          .to()
-          .forEachSite(
-              (site, last) -> {
-                int held =
-                    Math.max(bounds.from().getCounter(site), receivedVersion.getCounter(site));
-                if (held < last) {
-                  missingRanges.add(new Id(site, held + 1) + " to " + new Id(site, last));
-                }
-              });
-    }
-    if (!missingRanges.isEmpty()) {
-      blockedJoinNote =
-          "the join is blocked: the last checkpoint offered lacks the edits "
-              + String.join(", ", missingRanges)
-              + ", which this peer shows but does not store. Edits saved here stay in this data"
-              + " directory until a peer that has those edits connects. Do not delete the"
-              + " directory; see docs/repair.md";
-      throw new StorageException(Code.HISTORY_UNAVAILABLE, blockedJoinNote);
+  /** Refuses a checkpoint that lacks edits whose steps this replica holds only in part. */
+  private void requireRebasePossible(Version received) {
+    long missingCount = SiteRanges.subtract(replica.getRequiredVersion(), received).countCounters();
+    if (missingCount > 0) {
+      throw new StorageException(
+          Code.HISTORY_UNAVAILABLE,
+          "the checkpoint lacks "
+              + missingCount
+              + " counters of the edits that this peer holds only in part");
     }
   }
 
-  /** Returns why the memory area cannot be installed, or null if no checkpoint was refused. */
-  @Nullable String getBlockedJoinNote() {
-    return checkpoint.store().hasMemoryArea() ? null : blockedJoinNote;
+  /** Returns a reader of {@code requested} whose last resort is the state of the checkpoint. */
+  DifferenceReader openDifference(SiteRanges requested) {
+    TableStore store = checkpoint.store();
+    Version unstored = replica.getRequiredVersion();
+    return history.openDifference(
+        requested,
+        log.getIndex(),
+        environment.compositionPolicy(),
+        () ->
+            Document.open(store, 0, new SplittableRandom(0))
+                .createSnapshot()
+                .composeState(unstored));
   }
 
   /** Runs on a worker. */
   private Installation rebaseEdits(
-      Cut cut,
-      TableStore received,
-      DocumentSnapshot ownState,
-      boolean canMergeState,
-      List<EditSegment> segments,
-      RandomGenerator random)
+      Cut cut, TableStore received, Document document, DifferenceReader lacking)
       throws IOException {
-    Document document = Document.open(received, replica.getManifest().deviceId(), random);
-    SiteRanges gained = SiteRanges.subtract(document.getVersion(), ownState.getVersion());
-    SiteRanges lacking = SiteRanges.subtract(ownState.getVersion(), document.getVersion());
-    if (canMergeState && EditHistory.overlapsGap(lacking, cut.gaps())) {
-      // Neither peer stores the edits between the two states.
-      document.mergeState(ownState);
-    } else {
-      HistoryReader reader = new HistoryReader(disk, segments, lacking);
-      List<Edit> edits = reader.readBatch(Recovery.REPLAY_BATCH_BYTES);
-      while (!edits.isEmpty()) {
-        document.integrate(edits);
-        edits = reader.readBatch(Recovery.REPLAY_BATCH_BYTES);
+    for (Difference next = lacking.readNext(); next != null; next = lacking.readNext()) {
+      switch (next) {
+        case Difference.Edits edits -> document.integrate(edits.edits());
+        case Difference.Composition composition ->
+            document.merge(CompositionCodec.decompress(composition.bytes()));
       }
     }
-    cut.gaps().add(new Checkpoint.Gap(cut.firstLog() - 1, gained.encode()));
+    if (document.hasPendingSteps()) {
+      throw new StorageException(
+          Code.HISTORY_UNAVAILABLE, "the checkpoint lacks nodes that later edits have changed");
+    }
     DocumentSnapshot snapshot = document.createSnapshot();
     // Remote edits wait for this commit, so it does not merge tables.
     return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot, 0));
@@ -346,6 +362,11 @@ final class Checkpointer {
 
   /** Moves the owner thread's state to a committed checkpoint, and deletes the obsolete tables. */
   private CompletableFuture<Void> switchCheckpoint(
+      Cut cut, TableStore base, Checkpoint next, Runnable switchDocument) {
+    return replica.getForks().startBetweenForks(() -> switchState(cut, base, next, switchDocument));
+  }
+
+  private CompletableFuture<Void> switchState(
       Cut cut, TableStore base, Checkpoint next, Runnable switchDocument) {
     List<RecordTable> previous = TableStore.concatenate(checkpoint.listTables(), base.listTables());
     checkpoint = next;

@@ -2,22 +2,25 @@ package keel.storage.replica;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import keel.core.Difference;
 import keel.core.Edit;
+import keel.core.EditRange;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
+import keel.storage.DifferenceCursor;
 import keel.storage.EditCursor;
 import keel.storage.EditReceipt;
-import keel.storage.HistoryGap;
 import keel.storage.Manifest;
 import keel.storage.RepairStatus;
 import keel.storage.Replica;
@@ -27,6 +30,7 @@ import keel.storage.StorageException;
 import keel.storage.StorageException.Code;
 import keel.storage.StorageSizes;
 import keel.storage.StoredEdits;
+import keel.storage.archive.DifferenceReader;
 import keel.storage.archive.EditHistory;
 import keel.storage.archive.HistoryReader;
 import keel.storage.checkpoint.Checkpoint;
@@ -65,6 +69,8 @@ public final class DurableReplica implements Replica {
   private final CheckpointServer server;
   private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
   private final EditAppender appender;
+  private final CompositionAppender compositions;
+  private final ForkQueue forks = new ForkQueue();
   private final SalvageQueue salvage;
 
   /** The first scrub is early, because a laptop may never run for a whole interval. */
@@ -109,9 +115,13 @@ public final class DurableReplica implements Replica {
             this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
     server = new CheckpointServer(environment, manifest, checkpointer);
     appender = new EditAppender(this, environment, log, replies, commits, checkpointer);
+    compositions = new CompositionAppender(this, environment, log, history, appender);
     document.getUndoHistory().setStore(appender::findInverses);
     for (LogContent content : recovery.logs()) {
       content.replies().forEach(replies::addReply);
+      if (content.composition() != null) {
+        appender.countComposition(content.composition());
+      }
       appender.countEdits(content.edits());
     }
     salvage = new SalvageQueue(this, disk, environment, this::addSalvagedReply);
@@ -167,6 +177,42 @@ public final class DurableReplica implements Replica {
   @Override
   public void appendRemoteEdits(List<Edit> edits) {
     appender.appendRemoteEdits(edits);
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeComposition(byte[] bytes) {
+    return forks.enqueue(() -> compositions.mergeComposition(bytes));
+  }
+
+  @Override
+  public @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState) {
+    SiteRanges requested = selectSendable(range.from(), range.to());
+    if (!maySendState && EditHistory.overlapsGap(requested, history.listUncomposedGaps())) {
+      return null;
+    }
+    DifferenceReader reader = checkpointer.openDifference(requested);
+    return () ->
+        Tasks.callOnWorker(environment, () -> Optional.ofNullable(reader.readNext()))
+            .<@Nullable Difference>thenApply(next -> next.orElse(null));
+  }
+
+  @Override
+  public List<EditRange> listHistoryGaps() {
+    return history.listGaps().stream()
+        .map(gap -> SiteRanges.decode(gap.ranges()).toEditRange())
+        .toList();
+  }
+
+  @Override
+  public Version getRequiredVersion() {
+    FixedVersion.Builder required = new FixedVersion.Builder();
+    document.getPartialEdits().forEachSite(required);
+    if (!hasMemoryArea()) {
+      for (Checkpoint.Gap gap : history.listUncomposedGaps()) {
+        SiteRanges.decode(gap.ranges()).toEditRange().to().forEachSite(required);
+      }
+    }
+    return required.build();
   }
 
   @Override
@@ -233,19 +279,19 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public @Nullable HistoryGap getHistoryGap() {
+  public @Nullable EditRange getHistoryGap() {
     List<Checkpoint.Gap> gaps = history.listGaps();
     // The gaps take turns, so that one which no peer can fill does not block the others.
     return gaps.isEmpty()
         ? null
         : SiteRanges.decode(gaps.get((int) (gapRequestCount++ % gaps.size())).ranges())
-            .toHistoryGap();
+            .toEditRange();
   }
 
   @Override
   public CompletableFuture<Void> appendHistory(List<Edit> edits) {
     List<Edit> copy = List.copyOf(edits);
-    return checkpointer.enqueueJob(() -> history.fillGap(environment, copy));
+    return checkpointer.enqueueJob(() -> checkpointer.fillGap(copy));
   }
 
   @Override
@@ -280,6 +326,10 @@ public final class DurableReplica implements Replica {
     if (closed != null) {
       next.close();
     }
+  }
+
+  ForkQueue getForks() {
+    return forks;
   }
 
   Checkpointer getCheckpointer() {
@@ -360,14 +410,7 @@ public final class DurableReplica implements Replica {
 
   @Override
   public RepairStatus getRepairStatus() {
-    RepairStatus status = salvage.getStatus();
-    String blockedJoinNote = checkpointer.getBlockedJoinNote();
-    if (blockedJoinNote == null) {
-      return status;
-    }
-    List<String> notes = new ArrayList<>(status.notes());
-    notes.add(blockedJoinNote);
-    return new RepairStatus(notes, status.waitingEditCount());
+    return salvage.getStatus();
   }
 
   @Override

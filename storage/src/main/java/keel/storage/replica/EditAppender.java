@@ -3,13 +3,17 @@ package keel.storage.replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Version;
+import keel.core.document.BulkEdit;
 import keel.core.document.PendingEdit;
 import keel.storage.EditReceipt;
 import keel.storage.StorageEnvironment;
@@ -18,8 +22,10 @@ import keel.storage.StorageException.Code;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.file.Failures;
 import keel.storage.log.LogFormat;
+import keel.storage.log.LoggedComposition;
 import keel.storage.log.WriteAheadLog;
 import keel.storage.segment.SiteRanges;
+import keel.storage.task.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +45,9 @@ final class EditAppender {
 
   /** While a checkpoint is being installed: the local edits that the new document will need. */
   private @Nullable List<Edit> editsDuringInstall;
+
+  /** By idempotency key, the large edits that are still being built. */
+  private final Map<String, CompletableFuture<EditReceipt>> unbuiltEdits = new HashMap<>();
 
   // The observed size of a counter, starting from a guess.
   private long observedBytes = 40_000;
@@ -82,7 +91,7 @@ final class EditAppender {
     EditReceipt first =
         replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
     if (first == null) {
-      return null;
+      return unbuiltEdits.get(idempotencyKey);
     }
     // The first request may still be waiting for its fsync.
     return commits.isEmpty() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
@@ -114,8 +123,56 @@ final class EditAppender {
   private CompletableFuture<EditReceipt> applyLocalEdit(
       String author, List<Operation> operations, @Nullable String idempotencyKey)
       throws IOException {
+    if (isLargeInsert(operations)) {
+      return enqueueLargeInsert(author, operations, idempotencyKey);
+    }
     long nowMillis = environment.clock().millis();
     PendingEdit pending = replica.getDocument().prepareEdit(author, operations, nowMillis);
+    return logLocalEdit(pending, idempotencyKey, nowMillis);
+  }
+
+  private boolean isLargeInsert(List<Operation> operations) {
+    List<NodeContent> nodes = new ArrayList<>();
+    for (Operation operation : operations) {
+      if (!(operation instanceof Operation.Insert insert)) {
+        return false;
+      }
+      nodes.add(insert.content());
+    }
+    int minCount = environment.compositionPolicy().minWorkerNodeCount();
+    for (int index = 0; index < nodes.size() && nodes.size() < minCount; index++) {
+      nodes.addAll(nodes.get(index).children());
+    }
+    return nodes.size() >= minCount;
+  }
+
+  private CompletableFuture<EditReceipt> enqueueLargeInsert(
+      String author, List<Operation> operations, @Nullable String idempotencyKey) {
+    CompletableFuture<EditReceipt> receipt =
+        replica.getForks().enqueue(() -> buildOnWorker(author, operations, idempotencyKey));
+    if (idempotencyKey != null) {
+      unbuiltEdits.put(idempotencyKey, receipt);
+      var _ = receipt.whenComplete((_, _) -> unbuiltEdits.keySet().remove(idempotencyKey));
+    }
+    return receipt;
+  }
+
+  private CompletableFuture<EditReceipt> buildOnWorker(
+      String author, List<Operation> operations, @Nullable String idempotencyKey) {
+    replica.checkOpen();
+    long nowMillis = environment.clock().millis();
+    BulkEdit pending = replica.getDocument().startBulkEdit(nowMillis);
+    return Tasks.runOnWorker(environment, () -> pending.build(author, operations))
+        .thenCompose(
+            _ -> {
+              replica.checkOpen();
+              return Failures.call(() -> logLocalEdit(pending, idempotencyKey, nowMillis));
+            })
+        .whenComplete((_, _) -> pending.abort());
+  }
+
+  private CompletableFuture<EditReceipt> logLocalEdit(
+      PendingEdit pending, @Nullable String idempotencyKey, long nowMillis) throws IOException {
     Edit edit = pending.getEdit();
     List<Edit> edits = List.of(edit);
     EditReceipt receipt = new EditReceipt(edit.getId(), pending.getCreated());
@@ -157,9 +214,7 @@ final class EditAppender {
     if (newEdits.isEmpty()) {
       return;
     }
-    if (editsDuringInstall != null) {
-      throw new ArchiveUnavailableException("a checkpoint is being installed; retry after it");
-    }
+    checkAcceptsRemoteEdits();
     try {
       log.reserveSpace(newEdits, 0);
     } catch (IOException e) {
@@ -201,8 +256,21 @@ final class EditAppender {
       throw e;
     }
     countEdits(edits);
-    checkpointer.recordMerge(edits.size());
+
     replica.notifyListeners(listener -> listener.onEditsSendable(edits, false));
+  }
+
+  void checkAcceptsRemoteEdits() {
+    replica.checkOpen();
+    if (editsDuringInstall != null) {
+      throw new ArchiveUnavailableException("a checkpoint is being installed; retry after it");
+    }
+  }
+
+  /** Accounts for a logged or replayed composition. */
+  void countComposition(LoggedComposition composition) {
+    dependencies.addEncoded(composition.gained());
+    checkpointer.addLogBytes(composition.bytes().length);
   }
 
   /** Accounts for logged or replayed edits. */

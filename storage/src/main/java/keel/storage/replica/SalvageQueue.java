@@ -86,8 +86,8 @@ final class SalvageQueue {
 
   private String describeBarrier(String name, Barrier barrier) {
     List<String> ranges = new ArrayList<>();
-    SiteRanges.subtract(barrier.required().toHistoryGap().to(), getVersion())
-        .toHistoryGap()
+    SiteRanges.subtract(barrier.required().toEditRange().to(), getVersion())
+        .toEditRange()
         .to()
         .forEachSite(
             (site, last) ->

@@ -6,10 +6,10 @@ import java.util.NavigableSet;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Version;
-import keel.storage.HistoryGap;
 
 /**
  * A set of edits, as one non-empty counter range for each site. Not thread-safe.
@@ -41,6 +41,10 @@ public final class SiteRanges {
     SiteRanges difference = new SiteRanges();
     to.forEachSite((site, counter) -> difference.addRange(site, from.getCounter(site), counter));
     return difference;
+  }
+
+  public static SiteRanges of(EditRange range) {
+    return subtract(range.to(), range.from());
   }
 
   public static SiteRanges decode(byte[] encoded) {
@@ -119,6 +123,23 @@ public final class SiteRanges {
     addRange(edit.site(), edit.firstCounter() - 1, edit.lastCounter());
   }
 
+  /** Returns whether {@code site} has no range, or one that ends at {@code counter}. */
+  public boolean isContinuedAt(long site, int counter) {
+    Range range = ranges.get(site);
+    return range == null || range.to == counter;
+  }
+
+  /** Returns whether the union with {@code next} has no gap in any site. */
+  public boolean isContinuedBy(SiteRanges next) {
+    return next.ranges.long2ObjectEntrySet().stream()
+        .allMatch(entry -> isContinuedAt(entry.getLongKey(), entry.getValue().from));
+  }
+
+  public boolean contains(Edit edit) {
+    Range range = ranges.get(edit.site());
+    return range != null && range.from < edit.lastCounter() && edit.lastCounter() <= range.to;
+  }
+
   /** Returns the last counter of {@code site}, or 0. */
   public int getLastCounter(long site) {
     Range range = ranges.get(site);
@@ -162,7 +183,7 @@ public final class SiteRanges {
     return counterCount;
   }
 
-  public HistoryGap toHistoryGap() {
+  public EditRange toEditRange() {
     FixedVersion.Builder from = new FixedVersion.Builder();
     FixedVersion.Builder to = new FixedVersion.Builder();
     ranges.forEach(
@@ -170,7 +191,7 @@ public final class SiteRanges {
           from.accept(site, range.from);
           to.accept(site, range.to);
         });
-    return new HistoryGap(from.build(), to.build());
+    return new EditRange(from.build(), to.build());
   }
 
   private void removePrefix(long site, int counter) {

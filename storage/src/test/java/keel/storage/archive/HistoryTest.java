@@ -18,13 +18,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditCursor;
-import keel.storage.HistoryGap;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageException.Code;
@@ -147,7 +147,7 @@ class HistoryTest {
     assertFails(
         Code.HISTORY_UNAVAILABLE, "lacks", () -> readMissing(runtime, joined, FixedVersion.EMPTY));
 
-    HistoryGap gap = joined.getHistoryGap();
+    EditRange gap = joined.getHistoryGap();
     runtime.await(
         joined.appendHistory(
             readAll(runtime, replica.readEdits(gap.from(), gap.to())).subList(0, 3)));

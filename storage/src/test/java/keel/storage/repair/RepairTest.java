@@ -17,11 +17,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.EditRange;
 import keel.core.Operation;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
-import keel.storage.HistoryGap;
 import keel.storage.OpenedManual;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
@@ -117,7 +117,7 @@ class RepairTest {
       }
       RepairRequest.create(damaged);
       Replica repaired = openOrRepair(damaged);
-      HistoryGap gap = repaired.getHistoryGap();
+      EditRange gap = repaired.getHistoryGap();
       runtime.await(
           repaired.appendHistory(readAll(runtime, replica.readEdits(gap.from(), gap.to()))));
       assertThat(repaired.hasHistory()).isTrue();

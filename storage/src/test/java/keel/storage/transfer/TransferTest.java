@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.Operation;
@@ -32,7 +33,6 @@ import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
-import keel.storage.HistoryGap;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageException.Code;
@@ -121,32 +121,6 @@ class TransferTest {
   }
 
   @Test
-  void reportsBlockedJoinAndKeepsItsEditsUntilTheSourceReturns() {
-    Replica outdated = join(runtime, origin, new MemoryDisk());
-    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
-    int liveChunkCount = runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount();
-    MemoryDisk joinedDisk = new MemoryDisk();
-    CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
-    sendChunks(runtime, readChunks(runtime, origin).subList(0, liveChunkCount), receiver);
-    Replica joined = runtime.await(receiver.getReplica());
-    Id created = runtime.await(Fixtures.submitInsert(joined, "own", null)).created().getFirst();
-    List<String> expectedFiles = joinedDisk.listFiles();
-
-    assertFails(
-        Code.HISTORY_UNAVAILABLE,
-        "the join is blocked",
-        () -> sendChunks(runtime, readChunks(runtime, outdated), joined.receiveCheckpoint()));
-    runtime.runAllTasks();
-    assertThat(joined.getRepairStatus().notes()).singleElement().asString().contains("is blocked");
-    assertThat(joinedDisk.listFiles()).isEqualTo(expectedFiles);
-
-    sendChunks(runtime, readChunks(runtime, origin), joined.receiveCheckpoint());
-    assertThat(joined.getRepairStatus().notes()).isEmpty();
-    sendEdits(runtime, joined, origin);
-    assertThat(origin.getDocument().getNode(created).text()).isEqualTo("own");
-  }
-
-  @Test
   void reappliesOfflineEditsOnInstalledCheckpoint() {
     MemoryDisk laptopDisk = new MemoryDisk();
     Replica laptop = join(runtime, origin, laptopDisk);
@@ -165,7 +139,7 @@ class TransferTest {
     assertThat(origin.getDocument().getNode(paragraph).text()).startsWith("offline ");
     assertThat(dump(laptop.getDocument())).isEqualTo(dump(origin.getDocument()));
     for (int gapCount = 2; gapCount > 0; gapCount--) {
-      HistoryGap gap = laptop.getHistoryGap();
+      EditRange gap = laptop.getHistoryGap();
       runtime.await(laptop.appendHistory(readAll(runtime, origin.readEdits(gap.from(), gap.to()))));
     }
     assertThat(laptop.getHistoryGap()).isNull();
@@ -253,7 +227,7 @@ class TransferTest {
     for (Replica replica : List.of(first, second)) {
       assertThat(dump(replica.getDocument())).isEqualTo(dump(origin.getDocument()));
       assertThat(replica.getDocument().getTreeHash()).isEqualTo(origin.getDocument().getTreeHash());
-      for (HistoryGap gap = replica.getHistoryGap(); gap != null; gap = replica.getHistoryGap()) {
+      for (EditRange gap = replica.getHistoryGap(); gap != null; gap = replica.getHistoryGap()) {
         runtime.await(
             replica.appendHistory(readAll(runtime, origin.readEdits(gap.from(), gap.to()))));
       }

@@ -4,9 +4,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeState;
+import keel.core.document.Document;
 
 /** Checks each state that a peer shows against the {@link Ledger} and against the other peers. */
 final class SafetyChecker {
@@ -27,7 +27,7 @@ final class SafetyChecker {
    *
    * @param previous the edits that the same process showed before
    */
-  Observation checkState(DocumentView document, TreeView tree, BitSet previous, DiskRecord disk) {
+  Observation checkState(Document document, TreeView tree, BitSet previous, DiskRecord disk) {
     BitSet edits = ledger.selectEdits(document.getVersion());
     if (!Ledger.subtract(previous, edits).isEmpty()) {
       throw new Violation("P1", "edits " + Ledger.subtract(previous, edits) + " have vanished");
@@ -43,9 +43,14 @@ final class SafetyChecker {
       }
     }
     Observation observation = new Observation(edits, tree, document.getTreeHash());
+    if (document.getPartialEdits().getDigest() != 0) {
+      return observation; // It lacks steps of lost edits, and says so.
+    }
     Observation first = firstObservations.get(edits);
-    if (first != null
-        && (first.treeHash != observation.treeHash || !first.tree.isEquivalent(tree))) {
+    // The hash covers the memory area, where steps may be pending.
+    boolean hasEqualHash =
+        first == null || document.hasPendingSteps() || first.treeHash == observation.treeHash;
+    if (first != null && (!hasEqualHash || !first.tree.isEquivalent(tree))) {
       throw new Violation("P2", "two peers show different trees for the edits " + edits);
     }
     if (first != null && first.tree.hasMemoryArea() == tree.hasMemoryArea()) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.document.Document;
@@ -18,6 +17,7 @@ import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.ReplicationListener;
 import keel.replication.Replicator;
+import keel.storage.CompositionPolicy;
 import keel.storage.Manifest;
 import keel.storage.OpenedManual;
 import keel.storage.Replica;
@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * them. After each of its tasks, the state that it shows is checked if it has changed.
  */
 final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, ReplicationListener {
+
+  /**
+   * Simulated backlogs are small, and would otherwise seldom be composed or leave the owner thread.
+   */
+  private static final CompositionPolicy COMPOSITION_POLICY =
+      new CompositionPolicy(4, 16 << 10, 500, CompositionPolicy.DEFAULT.minWorkerNodeCount());
 
   /** Exceeds a slice of the merger, so that other tasks run between the batches of a catch-up. */
   private static final int SLOW_MERGE_MICROS = 3000;
@@ -94,7 +100,8 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
             createExecutor(settings.maxWorkerMicros()),
             () -> Instant.ofEpochMilli(getWallClockMillis()),
             simulation.random.split(),
-            settings.checkpointPolicy());
+            settings.checkpointPolicy(),
+            COMPOSITION_POLICY);
     DataDirectory directory = new DataDirectory(machine.disk);
     int noteCount = directory.readRepairNotes().size();
     DiskRecord disk = machine.diskRecord;
@@ -179,7 +186,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   private TreeView observeDocument() {
     Replica current = Objects.requireNonNull(replica);
-    DocumentView document = current.getDocument();
+    Document document = current.getDocument();
     TreeView tree = TreeView.read(document, current.hasMemoryArea());
     acceptTree(document, tree);
     return tree;
@@ -210,7 +217,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     acceptTree(document, tree);
   }
 
-  private void acceptTree(DocumentView document, TreeView tree) {
+  private void acceptTree(Document document, TreeView tree) {
     observation = simulation.checker.checkState(document, tree, shownEdits, machine.diskRecord);
     shownEdits = observation.edits();
     checkedDigest = document.getVersion().getDigest();

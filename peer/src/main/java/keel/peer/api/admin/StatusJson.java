@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import keel.core.DocumentView;
+import keel.core.document.Document;
 import keel.formats.Json;
 import keel.replication.ReplicationStatus;
 import keel.storage.Manifest;
@@ -19,12 +20,15 @@ public final class StatusJson {
   public static void writeManual(
       JsonGenerator json,
       Manifest manifest,
-      DocumentView document,
+      Document document,
       boolean hasMemoryArea,
       boolean hasHistory)
       throws IOException {
     json.writeStringField("version", formatVersion(document));
-    json.writeStringField("treeHash", HexFormat.of().toHexDigits(document.getTreeHash()));
+    Json.writeNullableField(
+        json,
+        "treeHash",
+        document.hasPendingSteps() ? null : HexFormat.of().toHexDigits(document.getTreeHash()));
     json.writeNumberField("nodeCount", document.getNodeCount());
     json.writeStringField("manualId", manifest.manualId().toString());
     json.writeNumberField("deviceId", manifest.deviceId());

@@ -1,0 +1,132 @@
+package keel.storage.composition;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Difference;
+import keel.core.MalformedDataException;
+import keel.storage.StorageException;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Encodings;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A composition that is ready for other peers. Its edits are consecutive in this peer's stored
+ * order, so a receiver that holds everything before them can merge it. Thread-safe.
+ *
+ * <p>Layout, in a {@link FileFormat} envelope: the length-prefixed {@link SiteRanges} of those
+ * edits and of all composed ones, the edit count, and the length-prefixed composition.
+ */
+public final class KeptComposition {
+  /**
+   * What is known of a composition without its bytes.
+   *
+   * @param ranges the encoded edits that it added to this peer's version
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Summary(byte[] ranges, long counterCount, int editCount) {}
+
+  /** Its numbers are those of the logs that hold the edits, or that they follow. */
+  final FileNames.Numbered name;
+
+  private volatile @Nullable Summary summary;
+
+  /** The content of the file, until it is written. */
+  private volatile byte @Nullable [] unwritten;
+
+  private volatile long fileBytes = -1;
+  private volatile boolean isLost;
+
+  /** Names an existing file. */
+  KeptComposition(FileNames.Numbered name) {
+    this.name = name;
+  }
+
+  KeptComposition(FileNames.Numbered name, SiteRanges ranges, Difference.Composition composition) {
+    this(name);
+    ByteWriter writer = new ByteWriter(composition.bytes().length + 256);
+    Encodings.writeField(writer, ranges.encode());
+    Encodings.writeField(writer, SiteRanges.of(composition.range()).encode());
+    writer.writeVarint(composition.editCount());
+    Encodings.writeField(writer, composition.bytes());
+    unwritten = FileFormat.COMPOSITION.encodeEnvelope(writer.toByteArray());
+  }
+
+  /**
+   * Returns whether some edits may lie from the log {@code first} to the gap after {@code last}.
+   */
+  public boolean overlapsLogs(long first, long last) {
+    return name.number() <= last && first <= name.lastNumber();
+  }
+
+  /** Returns whether it came from another peer, and so may overlap the edits before it. */
+  public boolean isReceived() {
+    return name.part() == KeptCompositions.RECEIVED_PART;
+  }
+
+  /** Returns whether it has the edits of the gap after the log {@code sequence}. */
+  public boolean fillsGap(long sequence) {
+    return isReceived() && name.number() == sequence && !isLost;
+  }
+
+  /** Returns null if the file is deleted or damaged. */
+  public @Nullable Summary readSummary(Disk disk) throws IOException {
+    return isLost || (summary == null && read(disk) == null) ? null : summary;
+  }
+
+  /** Returns null if the file is deleted or damaged. It is only a copy, so it needs no repair. */
+  public Difference.@Nullable Composition read(Disk disk) throws IOException {
+    byte[] content = unwritten;
+    try {
+      ByteReader reader =
+          FileFormat.COMPOSITION.decodeEnvelope(
+              name.toString(),
+              content != null ? content : DiskFiles.readFile(disk, name.toString()));
+      byte[] ranges = Encodings.readField(reader);
+      SiteRanges composed = SiteRanges.decode(Encodings.readField(reader));
+      int editCount = reader.readInt(Integer.MAX_VALUE);
+      summary = new Summary(ranges, composed.countCounters(), editCount);
+      return new Difference.Composition(
+          composed.toEditRange(), editCount, Encodings.readField(reader));
+    } catch (NoSuchFileException | StorageException | MalformedDataException e) {
+      isLost = true;
+      return null;
+    }
+  }
+
+  boolean isLost() {
+    return isLost;
+  }
+
+  boolean isWritten() {
+    return unwritten == null;
+  }
+
+  /** The file's name is durable after the next sync of the directory. */
+  void writeFile(Disk disk) throws IOException {
+    byte[] content = unwritten;
+    if (content != null) {
+      DiskFiles.replaceFile(disk, name.toString(), content);
+      fileBytes = content.length;
+      unwritten = null;
+    }
+  }
+
+  long measureFile(Disk disk) throws IOException {
+    if (fileBytes < 0) {
+      try (DiskFile file = disk.openFile(name.toString(), false)) {
+        fileBytes = file.getSize();
+      } catch (NoSuchFileException e) {
+        isLost = true;
+        fileBytes = 0;
+      }
+    }
+    return fileBytes;
+  }
+}

@@ -1,0 +1,47 @@
+package keel.storage.replica;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import keel.core.ArchiveUnavailableException;
+import keel.core.InvalidOperationException;
+import keel.core.MalformedDataException;
+import keel.storage.task.JobQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the jobs that fork the document one at a time, and between them the steps of a checkpoint,
+ * which no fork may span. Used on the owner thread.
+ */
+final class ForkQueue {
+  private final JobQueue jobs = new JobQueue();
+
+  /** As {@link JobQueue#enqueue}, but a refusal by the document keeps its type. */
+  <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> job) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    var _ =
+        jobs.enqueue(job)
+            .whenComplete(
+                (value, failure) -> {
+                  if (failure == null) {
+                    result.complete(value);
+                  } else {
+                    result.completeExceptionally(
+                        isRefusal(failure.getCause()) ? failure.getCause() : failure);
+                  }
+                });
+    return result;
+  }
+
+  /** Calls {@code step} once no fork is open. The next job does not wait for its result. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+  <T> CompletableFuture<T> startBetweenForks(Supplier<CompletableFuture<T>> step) {
+    return jobs.enqueue(() -> CompletableFuture.completedFuture(step.get()))
+        .thenCompose(started -> started);
+  }
+
+  private static boolean isRefusal(@Nullable Throwable cause) {
+    return cause instanceof MalformedDataException
+        || cause instanceof ArchiveUnavailableException
+        || cause instanceof InvalidOperationException;
+  }
+}

@@ -1,0 +1,337 @@
+package keel.storage;
+
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.getChapter;
+import static keel.storage.Fixtures.readChunks;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.sendChunks;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import keel.core.Completeness;
+import keel.core.Difference;
+import keel.core.EditRange;
+import keel.core.FixedVersion;
+import keel.core.Id;
+import keel.core.MalformedDataException;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.Version;
+import keel.core.document.Document;
+import keel.simulateddisk.MemoryDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CompositionTest {
+  private TestRuntime runtime = createRuntime(1);
+  private final MemoryDisk originDisk = new MemoryDisk();
+  private final MemoryDisk laptopDisk = new MemoryDisk();
+  private final Replica origin = Fixtures.createAndOpen(runtime, originDisk);
+
+  @Test
+  void fewEditsTravelAsTheyAreAndLeaveNoGap() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    saveInserts(runtime, origin, 3);
+
+    assertThat(catchUp(origin, laptop)).singleElement().isInstanceOf(Difference.Edits.class);
+    assertThat(laptop.listHistoryGaps()).isEmpty();
+  }
+
+  @Test
+  void relaysTheBytesThatCameAlsoAfterARestartAndACheckpoint() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    Version before = FixedVersion.copyOf(laptop.getSendableVersion());
+    saveInserts(runtime, origin, 20);
+    byte[] expected = ((Difference.Composition) catchUp(origin, laptop).getFirst()).bytes();
+
+    for (int restart = 0; restart < 3; restart++) {
+      assertThat(readDifference(laptop, before))
+          .extracting(step -> ((Difference.Composition) step).bytes())
+          .containsExactly(expected);
+      if (restart == 1) {
+        runtime.await(laptop.writeCheckpoint());
+      }
+      runtime.await(laptop.close());
+      laptop = Fixtures.open(runtime, laptopDisk);
+    }
+    assertSameState(laptop, origin);
+  }
+
+  @Test
+  void servesKeptCompositionsAndComposesAgainWhenTheyAreLost() throws IOException {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    for (int log = 0; log < 9; log++) {
+      saveInserts(runtime, origin, 5);
+      runtime.await(origin.writeCheckpoint());
+    }
+    List<String> kept =
+        originDisk.listFiles().stream().filter(name -> name.endsWith(".composed")).toList();
+    assertThat(kept).as("small neighbours are combined").hasSizeBetween(1, 5);
+
+    for (String name : kept) {
+      originDisk.deleteFile(name);
+    }
+
+    assertThat(catchUp(origin, laptop)).extracting(Difference::editCount).containsExactly(45);
+    assertSameState(laptop, origin);
+  }
+
+  @Test
+  void savesGoOnWhileWorkersMerge() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    saveInserts(runtime, origin, 60);
+    Difference.Composition backlog =
+        (Difference.Composition) readDifference(origin, laptop.getSendableVersion()).getFirst();
+    runtime.runAllTasks();
+    CompletableFuture<Void> merged = laptop.mergeComposition(backlog.bytes());
+    runtime.workerTasks.removeFirst().run();
+    runtime.ownerTasks.remove().run();
+    List<Runnable> blocks = List.copyOf(runtime.workerTasks);
+    runtime.workerTasks.clear();
+
+    saveInserts(runtime, laptop, 2);
+    CompletableFuture<Void> checkpoint = laptop.writeCheckpoint();
+
+    assertThat(merged).isNotDone();
+    runtime.workerTasks.addAll(blocks);
+    runtime.await(CompletableFuture.allOf(merged, checkpoint));
+    catchUp(laptop, origin);
+    assertSameState(laptop, origin);
+    assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void savesGoOnWhileAWorkerBuildsALargeInsertWhichARetryDoesNotRepeat() {
+    List<Operation> insert =
+        List.of(
+            new Operation.Insert(
+                getChapter(origin, 0), Position.LAST, Fixtures.createManual(1, 98)));
+    int nodeCount = origin.getDocument().getNodeCount();
+    CompletableFuture<EditReceipt> first = origin.submitEdit("ada", insert, "key");
+    Runnable build = runtime.workerTasks.removeFirst();
+
+    saveInserts(runtime, origin, 2);
+    CompletableFuture<EditReceipt> retry = origin.submitEdit("ada", insert, "key");
+    build.run();
+
+    assertThat(runtime.await(retry)).isEqualTo(runtime.await(first));
+    assertThat(origin.getDocument().getNodeCount()).isEqualTo(nodeCount + 102);
+    assertSameState(Fixtures.open(runtime, originDisk.copyAfterPowerLoss(runtime.random)), origin);
+    save(runtime, origin, new Operation.Undo(first.join().edit()));
+    assertThat(origin.getDocument().getNodeCount()).isEqualTo(nodeCount + 2);
+  }
+
+  @Test
+  void invalidCompositionChangesNoFile() {
+    List<String> expected = originDisk.listFiles();
+
+    assertThatThrownBy(() -> runtime.await(origin.mergeComposition(new byte[500])))
+        .isInstanceOf(MalformedDataException.class);
+    assertThat(originDisk.listFiles()).isEqualTo(expected);
+  }
+
+  @Test
+  void joinerWithoutHistorySendsItsStateOnlyIfAsked() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    saveInserts(runtime, laptop, 2);
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    Replica joiner = Fixtures.join(runtime, origin, new MemoryDisk());
+    saveInserts(runtime, joiner, 2);
+    assertThat(
+            joiner.readDifference(
+                new EditRange(laptop.getSendableVersion(), joiner.getSendableVersion()), false))
+        .isNull();
+
+    catchUp(joiner, laptop);
+    catchUp(laptop, joiner);
+
+    assertSameState(laptop, joiner);
+    assertThat(laptop.getDocument().getCompleteness()).isEqualTo(Completeness.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepsOnUnfetchedNodesStayPendingAndBlockNothing(boolean restarts) {
+    Replica typist = joinWithHistory(origin, new MemoryDisk());
+    Id chapter = getChapter(origin, 3);
+    Id paragraph = origin.getDocument().getChildren(chapter).getFirst();
+    save(runtime, origin, new Operation.Delete(chapter));
+    List<byte[]> chunks = readChunks(runtime, origin);
+    CheckpointReceiver receiver = joinLivePart(chunks, laptopDisk);
+    Replica joiner = runtime.await(receiver.getReplica());
+    save(runtime, typist, new Operation.Splice(paragraph, 0, 0, "Late: ", null));
+    save(
+        runtime,
+        typist,
+        new Operation.Insert(chapter, Position.LAST, NodeContent.of("para", "", "New")));
+    saveInserts(runtime, typist, 5);
+    catchUp(typist, origin);
+
+    catchUp(typist, joiner);
+
+    assertThat(joiner.getDocument().getNodeCount()).isEqualTo(origin.getDocument().getNodeCount());
+    runtime.await(joiner.writeCheckpoint());
+    if (restarts) {
+      runtime.await(joiner.close());
+      joiner = Fixtures.open(runtime, laptopDisk);
+      sendChunks(runtime, readChunks(runtime, origin), joiner.receiveCheckpoint());
+    } else {
+      sendChunks(runtime, chunks, receiver);
+    }
+    assertThat(joiner.getDocument().getNode(paragraph).text()).startsWith("Late: ");
+    assertSameState(joiner, origin);
+    assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void editOfAJoinerWhoseSourceIsLostReachesASurvivor() {
+    MemoryDisk survivorDisk = new MemoryDisk();
+    Replica survivor = joinWithHistory(origin, survivorDisk);
+    saveInserts(runtime, survivor, 2);
+    Id unsent = runtime.await(Fixtures.submitInsert(origin, "valve", null)).created().getFirst();
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    Replica joiner =
+        runtime.await(joinLivePart(readChunks(runtime, origin), laptopDisk).getReplica());
+    save(runtime, joiner, new Operation.Splice(unsent, 0, 0, "Close ", null));
+
+    catchUp(joiner, survivor);
+    sendChunks(runtime, readChunks(runtime, survivor), joiner.receiveCheckpoint());
+
+    assertThat(survivor.getDocument().getNode(unsent).text()).isEqualTo("Close valve");
+    assertSameState(joiner, survivor);
+    assertThat(joiner.getDocument().getCompleteness()).isEqualTo(Completeness.PROVISIONAL);
+
+    // The source returns with the deletion that neither has seen.
+    catchUp(survivor, origin);
+    for (Replica replica : List.of(survivor, joiner)) {
+      sendChunks(runtime, readChunks(runtime, origin), replica.receiveCheckpoint());
+      assertThat(replica.getDocument().getCompleteness()).isEqualTo(Completeness.COMPLETE);
+      assertSameState(replica, origin);
+    }
+    assertThat(origin.getDocument().listMemoryRoots()).hasSize(1);
+    assertVerifies(survivorDisk);
+    assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void peersConvergeThroughCheckpointsRestartsAndLateHistory() {
+    for (int seed = 0; seed < 40; seed++) {
+      runtime = createRuntime(seed);
+      List<MemoryDisk> disks =
+          List.of(new MemoryDisk(), new MemoryDisk(), new MemoryDisk(), new MemoryDisk());
+      List<Replica> peers =
+          new ArrayList<>(List.of(Fixtures.createAndOpen(runtime, disks.getFirst())));
+      disks.stream().skip(1).forEach(disk -> peers.add(joinWithHistory(peers.getFirst(), disk)));
+      for (int step = 0; step < 100; step++) {
+        int index = runtime.random.nextInt(peers.size());
+        Replica peer = peers.get(index);
+        Replica other = peers.get(runtime.random.nextInt(peers.size()));
+        switch (runtime.random.nextInt(10)) {
+          case 0, 1 -> catchUp(other, peer);
+          case 2, 3 -> runtime.await(peer.writeCheckpoint());
+          case 4 -> fetchHistory(other, peer);
+          case 5 -> {
+            runtime.await(peer.close());
+            peers.set(index, Fixtures.open(runtime, disks.get(index)));
+          }
+          default -> {
+            saveInserts(
+                runtime, peer, runtime.random.nextInt(40) == 0 ? 200 : runtime.random.nextInt(5));
+            List<Id> paragraphs = peer.getDocument().getChildren(getChapter(peer, 0));
+            save(
+                runtime,
+                peer,
+                new Operation.Splice(
+                    paragraphs.get(runtime.random.nextInt(paragraphs.size())), 0, 1, "ab", null));
+          }
+        }
+      }
+      for (int round = 0; round < 20; round++) {
+        peers.forEach(
+            source ->
+                peers.forEach(
+                    target -> {
+                      catchUp(source, target);
+                      fetchHistory(source, target);
+                    }));
+      }
+      for (Replica peer : peers) {
+        assertThat(peer.listHistoryGaps()).as("gaps at seed %d", seed).isEmpty();
+        Document replayed = Document.open(MemoryNodeStore.EMPTY, 0, runtime.random);
+        Fixtures.readMissing(runtime, peer, FixedVersion.EMPTY)
+            .forEach(edit -> replayed.integrate(List.of(edit)));
+        assertThat(dump(peer.getDocument())).as("seed %d", seed).isEqualTo(dump(replayed));
+        assertSameState(peer, peers.getFirst());
+      }
+      disks.forEach(Fixtures::assertVerifies);
+    }
+  }
+
+  private static TestRuntime createRuntime(long seed) {
+    TestRuntime created = new TestRuntime(seed);
+    created.compositionPolicy = new CompositionPolicy(4, 8 << 10, 400, 50);
+    return created;
+  }
+
+  private Replica joinWithHistory(Replica source, MemoryDisk disk) {
+    Replica joined = Fixtures.join(runtime, source, disk);
+    fetchHistory(source, joined);
+    return joined;
+  }
+
+  /** Sends the live part of {@code chunks}, and removes it from them. */
+  private CheckpointReceiver joinLivePart(List<byte[]> chunks, MemoryDisk disk) {
+    List<byte[]> live =
+        chunks.subList(0, runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount());
+    CheckpointReceiver receiver = Fixtures.beginJoin(runtime, origin.getManifest(), disk);
+    sendChunks(runtime, live, receiver);
+    live.clear();
+    return receiver;
+  }
+
+  private List<Difference> readDifference(Replica source, Version held) {
+    DifferenceCursor cursor =
+        source.readDifference(new EditRange(held, source.getSendableVersion()), true);
+    return Stream.generate(() -> runtime.await(cursor.readNext()))
+        .takeWhile(Objects::nonNull)
+        .toList();
+  }
+
+  private List<Difference> catchUp(Replica source, Replica target) {
+    List<Difference> steps = readDifference(source, target.getSendableVersion());
+    for (Difference step : steps) {
+      switch (step) {
+        case Difference.Edits edits -> target.appendRemoteEdits(edits.edits());
+        case Difference.Composition composition ->
+            runtime.await(target.mergeComposition(composition.bytes()));
+      }
+    }
+    return steps;
+  }
+
+  private void fetchHistory(Replica source, Replica target) {
+    for (EditRange gap : target.listHistoryGaps()) {
+      if (source.canReadEdits(gap.from(), gap.to())) {
+        runtime.await(
+            target.appendHistory(
+                Fixtures.readAll(runtime, source.readEdits(gap.from(), gap.to()))));
+      }
+    }
+  }
+
+  private static void assertSameState(Replica actual, Replica expected) {
+    assertThat(dump(actual.getDocument())).isEqualTo(dump(expected.getDocument()));
+    assertThat(actual.getDocument().getTreeHash()).isEqualTo(expected.getDocument().getTreeHash());
+  }
+}
