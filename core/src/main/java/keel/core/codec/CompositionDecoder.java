@@ -13,7 +13,6 @@ import keel.core.composition.CharacterRange;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * checks of an edit. Bad input throws {@link MalformedDataException}. Used by one thread.
  */
 public final class CompositionDecoder extends EntryDecoder {
-  private static final int MAX_KIND_ORDINAL = EntryKind.values().length - 1;
 
   private final EncodedComposition composition;
   private final SiteTable sites;
@@ -176,10 +174,9 @@ public final class CompositionDecoder extends EntryDecoder {
   }
 
   @Override
-  EntryKind readKind() {
+  int readEntryTag() {
     isEntryIdNext = true;
-    return EntryKind.fromOrdinal(
-        getColumn(CompositionColumn.ENTRY_KINDS).readInt(MAX_KIND_ORDINAL));
+    return getColumn(CompositionColumn.ENTRY_KINDS).readByte();
   }
 
   @Override

@@ -11,7 +11,6 @@ import keel.core.Version;
 import keel.core.composition.CharacterRange;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
-import keel.core.state.EntryKind;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
@@ -178,8 +177,8 @@ public final class CompositionEncoder extends EntryEncoder {
   }
 
   @Override
-  void writeKind(EntryKind kind) {
-    getColumn(CompositionColumn.ENTRY_KINDS).writeByte(kind.ordinal());
+  void writeEntryTag(int tag) {
+    getColumn(CompositionColumn.ENTRY_KINDS).writeByte(tag);
     isEntryIdNext = true;
   }
 

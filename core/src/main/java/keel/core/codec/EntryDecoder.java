@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import keel.core.MalformedDataException;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Extent;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
@@ -43,8 +45,8 @@ abstract class EntryDecoder {
     return input.readString();
   }
 
-  EntryKind readKind() {
-    return EntryKind.fromOrdinal(input.readInt(EntryKind.CHARACTER.ordinal()));
+  int readEntryTag() {
+    return input.readByte();
   }
 
   long readId() {
@@ -80,7 +82,45 @@ abstract class EntryDecoder {
   }
 
   final Entry readEntry() {
-    EntryKind kind = readKind();
+    return readEntry(readEntryTag());
+  }
+
+  /** Reads the entry that follows {@code tag}. */
+  final Entry readEntry(int tag) {
+    int ordinal = tag & ~EntryEncoder.HAS_SCOPE;
+    if (ordinal > EntryKind.CHARACTER.ordinal()) {
+      throw new MalformedDataException("entry with unknown tag " + tag);
+    }
+    Entry entry = readFields(EntryKind.fromOrdinal(ordinal));
+    return ordinal == tag ? entry : readScope(entry);
+  }
+
+  private Entry readScope(Entry entry) {
+    int header = input.readInt(Integer.MAX_VALUE);
+    Extent extent =
+        new Extent(
+            (header & EntryEncoder.HAS_CHILD_END) == 0 ? null : readKey(),
+            (header & EntryEncoder.HAS_TEXT_END) == 0 ? null : readKey());
+    LongArrayList ids = new LongArrayList();
+    while (ids.size() < header >> EntryEncoder.SCOPE_ID_SHIFT) {
+      ids.add(readId());
+    }
+    ids.sort(null);
+    return switch (entry) {
+      case Entry.Placement placement -> placement.withScope(extent, ids.toLongArray());
+      case Entry.DeleteMarker marker -> marker.withScope(extent, ids.toLongArray());
+      case Entry.Skip skip -> new Entry.Skip(skip.id(), skip.placementId(), extent);
+      case Entry.UndoMarker marker -> new Entry.UndoMarker(marker.id(), marker.node(), extent);
+      case Entry.Boundary boundary when ids.size() == 1 ->
+          new Entry.Boundary(
+              boundary.id(), boundary.kind(), boundary.key(), boundary.member(), ids.getLong(0));
+      default ->
+          throw new MalformedDataException(
+              "entry of kind " + entry.kind() + " with a scope of " + ids.size() + " ids");
+    };
+  }
+
+  private Entry readFields(EntryKind kind) {
     long id = readId();
     return switch (kind) {
       case INITIAL -> Entry.Placement.createInitial(id, readId(), readKey());
@@ -89,10 +129,13 @@ abstract class EntryDecoder {
       case LABEL -> new Entry.Value(id, kind, readTimestamp(id), "", readContent());
       case ATTRIBUTE -> new Entry.Value(id, kind, readTimestamp(id), readSymbol(), readContent());
       case DELETE -> new Entry.DeleteMarker(id, readTimestamp(id), readContext());
-      case SKIP -> new Entry.Skip(id, readId());
+      case SKIP -> new Entry.Skip(id, readId(), Extent.UNBOUNDED);
+      case UNDO -> new Entry.UndoMarker(id, readId(), Extent.UNBOUNDED);
+      case NEXT_SIBLING -> new Entry.NextSibling(id, readKey());
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case DISMISSAL -> new Entry.Dismissal(id, input.readLong());
-      case CHILD_BOUNDARY, TEXT_BOUNDARY -> new Entry.Boundary(id, kind, readKey(), readId());
+      case CHILD_BOUNDARY, TEXT_BOUNDARY ->
+          new Entry.Boundary(id, kind, readKey(), readId(), PackedIds.NONE);
       case MARK -> new Entry.Markup(id, readKey(), readKey(), readSymbol(), readAttributes());
       case JOIN -> new Entry.Join(id, readId(), readId(), readId(), readId());
       case JOIN_MARKER -> new Entry.JoinMarker(id, readId(), readId());
@@ -162,7 +205,7 @@ abstract class EntryDecoder {
     return new Entry.TextSide(id, author, winner, lower, upperFamily, upper, text, marks);
   }
 
-  private long[] readContext() {
+  final long[] readContext() {
     long[] context = new long[input.readCount()];
     for (int index = 0; index < context.length; index++) {
       context[index] = readId();

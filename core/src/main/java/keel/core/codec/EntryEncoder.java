@@ -1,10 +1,12 @@
 package keel.core.codec;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Map;
 import keel.core.ByteWriter;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Extent;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 
@@ -14,6 +16,19 @@ import keel.core.state.PackedIds;
  * sites, symbols and timestamps are abbreviated.
  */
 abstract class EntryEncoder {
+  /** The bits of an entry's tag that hold its kind. */
+  static final int KIND_MASK = 31;
+
+  /** In a stored record, the tag of an entry that the node inherits. */
+  static final int IS_INHERITED = 32;
+
+  /** The tag of an entry that ends with a scope; see {@link #writeScope}. */
+  static final int HAS_SCOPE = 64;
+
+  static final int HAS_CHILD_END = 1;
+  static final int HAS_TEXT_END = 2;
+  static final int SCOPE_ID_SHIFT = 2;
+
   private static final int[] NO_KEY = {};
 
   final ByteWriter output = new ByteWriter(128);
@@ -33,8 +48,8 @@ abstract class EntryEncoder {
     previousKey = NO_KEY;
   }
 
-  void writeKind(EntryKind kind) {
-    output.writeByte(kind.ordinal());
+  void writeEntryTag(int tag) {
+    output.writeByte(tag);
   }
 
   /** Writes a string that a user wrote. */
@@ -96,8 +111,52 @@ abstract class EntryEncoder {
 
   /** Writes the kind, the id and the other components in the order of their declaration. */
   final void writeEntry(Entry entry) {
+    writeEntry(entry, 0);
+  }
+
+  /** As {@link #writeEntry(Entry)}, with {@code flags} in the tag. */
+  final void writeEntry(Entry entry, int flags) {
+    Extent extent = entry instanceof Entry.Ranged ranged ? ranged.extent() : Extent.UNBOUNDED;
+    long[] ids = getScopeIds(entry);
+    boolean hasScope = !extent.isUnbounded() || ids.length > 0;
+    writeEntryTag(entry.kind().ordinal() | flags | (hasScope ? HAS_SCOPE : 0));
+    writeFields(entry);
+    if (hasScope) {
+      writeScope(extent, ids);
+    }
+  }
+
+  private static long[] getScopeIds(Entry entry) {
+    if (entry instanceof Entry.Placement placement) {
+      return placement.seen();
+    }
+    if (entry instanceof Entry.Boundary boundary && !boundary.isPermanent()) {
+      return new long[] {boundary.owner()};
+    }
+    return entry instanceof Entry.DeleteMarker marker ? marker.nodes() : LongArrays.EMPTY_ARRAY;
+  }
+
+  /** Writes the components that format 1 lacks: the count of ids with two flags, ends, and ids. */
+  private void writeScope(Extent extent, long[] ids) {
+    int[] childEnd = extent.childEnd();
+    int[] textEnd = extent.textEnd();
+    output.writeVarint(
+        (long) ids.length << SCOPE_ID_SHIFT
+            | (childEnd == null ? 0 : HAS_CHILD_END)
+            | (textEnd == null ? 0 : HAS_TEXT_END));
+    if (childEnd != null) {
+      writeKey(childEnd);
+    }
+    if (textEnd != null) {
+      writeKey(textEnd);
+    }
+    for (long id : ids) {
+      writeId(id);
+    }
+  }
+
+  private void writeFields(Entry entry) {
     EntryKind kind = entry.kind();
-    writeKind(kind);
     writeId(entry.id());
     // A switch on the type would be a chain of method handles in the first compiler tier.
     switch (kind) {
@@ -105,6 +164,8 @@ abstract class EntryEncoder {
       case LABEL, ATTRIBUTE -> writeValue((Entry.Value) entry);
       case DELETE -> writeDeleteMarker((Entry.DeleteMarker) entry);
       case SKIP -> writeId(((Entry.Skip) entry).placementId());
+      case UNDO -> writeId(((Entry.UndoMarker) entry).node());
+      case NEXT_SIBLING -> writeKey(((Entry.NextSibling) entry).key());
       case SPLIT -> {
         Entry.SplitMarker marker = (Entry.SplitMarker) entry;
         writeId(marker.placementId());

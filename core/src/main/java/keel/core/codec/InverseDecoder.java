@@ -1,10 +1,12 @@
 package keel.core.codec;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
+import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link InverseEncoder} wrote, in a document that holds the encoded edit. */
 public final class InverseDecoder extends EntryDecoder {
+  // The tags that only format 1 writes.
+  private static final int OLD_REVERT_DELETE = 1;
+  private static final int OLD_REVERT_MOVE = 2;
+  private static final int OLD_REVERT_VALUE = 5;
+  private static final int OLD_REPEAT_SPLIT = 9;
+
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
 
@@ -41,21 +49,35 @@ public final class InverseDecoder extends EntryDecoder {
     long node = readId();
     return switch (tag) {
       case InverseEncoder.DELETE_NODE -> new Inverse.DeleteNode(node);
-      case InverseEncoder.RESTORE_NODE -> new Inverse.RestoreNode(node);
+      case InverseEncoder.REVERT_DELETE -> new Inverse.RevertDelete(node, input.readVarint());
+      case OLD_REVERT_DELETE -> new Inverse.RevertDelete(node, 0);
+      case InverseEncoder.REPEAT_DELETE ->
+          new Inverse.RepeatDelete(node, (Entry.DeleteMarker) readEntry(), readPriorState());
+      case InverseEncoder.REPEAT_MOVE ->
+          new Inverse.RepeatMove(node, readKey(), (Entry.Placement) readEntry(), readState());
       case InverseEncoder.SEPARATE_TEXT -> new Inverse.SeparateText(node);
-      case InverseEncoder.REVERT_MOVE ->
+      case InverseEncoder.REVERT_MOVE, OLD_REVERT_MOVE ->
           new Inverse.RevertMove(
-              node, readKey(), (Entry.Placement) readEntry(), readDeleteMarkers(), readId());
-      case InverseEncoder.JOIN_CHILDREN -> new Inverse.JoinChildren(node);
-      case InverseEncoder.SPLIT_CHILDREN -> new Inverse.SplitChildren(node, readInverses());
+              node,
+              readKey(),
+              (Entry.Placement) readEntry(),
+              tag == OLD_REVERT_MOVE ? readOldPriorState() : readPriorState(),
+              readId());
+      case InverseEncoder.REMOVE_SPLIT -> new Inverse.RemoveSplit(node);
+      case InverseEncoder.REPEAT_SPLIT -> new Inverse.RepeatSplit(node);
+      case OLD_REPEAT_SPLIT -> {
+        readInverses();
+        yield new Inverse.RepeatSplit(node);
+      }
       case InverseEncoder.JOIN_TEXT -> new Inverse.JoinText(node, readId());
-      case InverseEncoder.REVERT_VALUE ->
+      case InverseEncoder.REVERT_VALUE, OLD_REVERT_VALUE ->
           new Inverse.RevertValue(
               node,
               EntryKind.fromOrdinal(input.readInt(EntryKind.ATTRIBUTE.ordinal())),
               input.readString(),
               readNullableString(),
-              readNullableString());
+              readNullableString(),
+              tag != OLD_REVERT_VALUE && readBoolean());
       case InverseEncoder.REVERT_SPLICE ->
           new Inverse.RevertSplice(
               node, createText(readRuns(), input.readString()), createText(readRuns(), null));
@@ -65,12 +87,23 @@ public final class InverseDecoder extends EntryDecoder {
     };
   }
 
-  private List<Entry.DeleteMarker> readDeleteMarkers() {
-    List<Entry.DeleteMarker> markers = new ArrayList<>();
+  private NodeState readState() {
+    return NodeState.values()[input.readInt(NodeState.DELETED.ordinal())];
+  }
+
+  private Inverse.PriorState readPriorState() {
+    return new Inverse.PriorState(readState(), readContext());
+  }
+
+  /** Format 1 has the markers under which the node was deleted. */
+  private Inverse.PriorState readOldPriorState() {
+    LongArrayList context = new LongArrayList();
     for (int count = input.readCount(); count > 0; count--) {
-      markers.add((Entry.DeleteMarker) readEntry());
+      context.addElements(context.size(), ((Entry.DeleteMarker) readEntry()).context());
     }
-    return markers;
+    context.sort(null);
+    return new Inverse.PriorState(
+        context.isEmpty() ? NodeState.LIVE : NodeState.DELETED, context.toLongArray());
   }
 
   private List<Run> readRuns() {

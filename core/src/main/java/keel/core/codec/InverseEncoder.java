@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import keel.core.state.Inverse;
 import keel.core.state.PackedIds;
@@ -17,15 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InverseEncoder extends EntryEncoder {
   static final int DELETE_NODE = 0;
-  static final int RESTORE_NODE = 1;
-  static final int REVERT_MOVE = 2;
-  static final int JOIN_CHILDREN = 3;
+  static final int REMOVE_SPLIT = 3;
   static final int JOIN_TEXT = 4;
-  static final int REVERT_VALUE = 5;
+
   static final int REVERT_SPLICE = 6;
   static final int REVERT_MARK = 7;
   static final int SEPARATE_TEXT = 8;
-  static final int SPLIT_CHILDREN = 9;
+  static final int REPEAT_SPLIT = 10;
+  static final int REVERT_DELETE = 11;
+  static final int REPEAT_DELETE = 12;
+  static final int REVERT_MOVE = 13;
+  static final int REPEAT_MOVE = 14;
+  static final int REVERT_VALUE = 15;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -55,21 +59,31 @@ public final class InverseEncoder extends EntryEncoder {
         writeRuns(splice.inserted());
       }
       case Inverse.DeleteNode _ -> writeTag(DELETE_NODE, inverse);
-      case Inverse.RestoreNode _ -> writeTag(RESTORE_NODE, inverse);
+      case Inverse.RevertDelete delete -> {
+        writeTag(REVERT_DELETE, inverse);
+        output.writeVarint(delete.timestamp());
+      }
+      case Inverse.RepeatDelete delete -> {
+        writeTag(REPEAT_DELETE, inverse);
+        writeEntry(delete.marker());
+        writePriorState(delete.prior());
+      }
+      case Inverse.RepeatMove move -> {
+        writeTag(REPEAT_MOVE, inverse);
+        writeKey(move.key());
+        writeEntry(move.target());
+        output.writeByte(move.state().ordinal());
+      }
       case Inverse.SeparateText _ -> writeTag(SEPARATE_TEXT, inverse);
       case Inverse.RevertMove move -> {
         writeTag(REVERT_MOVE, inverse);
         writeKey(move.key());
         writeEntry(move.previous());
-        output.writeVarint(move.deleteMarkers().size());
-        move.deleteMarkers().forEach(this::writeEntry);
+        writePriorState(move.prior());
         writeId(move.joinFamily());
       }
-      case Inverse.JoinChildren _ -> writeTag(JOIN_CHILDREN, inverse);
-      case Inverse.SplitChildren split -> {
-        writeTag(SPLIT_CHILDREN, inverse);
-        writeInverses(split.steps());
-      }
+      case Inverse.RemoveSplit _ -> writeTag(REMOVE_SPLIT, inverse);
+      case Inverse.RepeatSplit _ -> writeTag(REPEAT_SPLIT, inverse);
       case Inverse.JoinText join -> {
         writeTag(JOIN_TEXT, inverse);
         writeId(join.family());
@@ -80,6 +94,7 @@ public final class InverseEncoder extends EntryEncoder {
         output.writeString(value.name());
         writeNullableString(value.value());
         writeNullableString(value.previous());
+        writeBoolean(value.wasInitial());
       }
       case Inverse.RevertMark mark -> {
         writeTag(REVERT_MARK, inverse);
@@ -92,6 +107,12 @@ public final class InverseEncoder extends EntryEncoder {
   private void writeTag(int tag, Inverse inverse) {
     output.writeByte(tag);
     writeId(inverse.node());
+  }
+
+  private void writePriorState(Inverse.PriorState prior) {
+    output.writeByte(prior.state().ordinal());
+    output.writeVarint(prior.context().length);
+    Arrays.stream(prior.context()).forEach(this::writeId);
   }
 
   private void writeRuns(Text text) {

@@ -1,12 +1,15 @@
 package keel.core.codec;
 
 import java.util.Arrays;
+import java.util.List;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.EntryOrder;
+import keel.core.state.Inheritance;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
 import keel.core.state.OrderKeys;
@@ -29,6 +32,10 @@ public final class NodeDecoder extends EntryDecoder {
   private final SiteTable sites;
   private final SymbolTable symbols;
   private final RunDecoder runDecoder = new RunDecoder(this);
+
+  /** What the latest {@link #readEntries} has read besides its result. */
+  private @Nullable Inheritance inheritance;
+
   private long latestId;
   private long otherId;
 
@@ -111,7 +118,7 @@ public final class NodeDecoder extends EntryDecoder {
       input.readCount();
     }
     for (int count = input.readCount(); count > 0; count--) {
-      Entry entry = readEntry();
+      Entry entry = readEntry(readEntryTag() & ~EntryEncoder.IS_INHERITED);
       EntryKind kind = entry.kind();
       boolean isMove = kind == EntryKind.TARGET || kind == EntryKind.ORIGIN;
       (isMove ? outline.moveIds : outline.contentIds).add(entry.id());
@@ -158,6 +165,7 @@ public final class NodeDecoder extends EntryDecoder {
       text = Text.createInitial(characters);
     }
     Node node = new Node(id, type, childFamily, textFamily, entries, placement, text);
+    node.setInheritance(inheritance);
     node.wordChanges = wordChanges;
     node.isPinned = (flags & NodeEncoder.STATE_MASK) == NodeEncoder.PINNED_STATE;
     node.state = node.isPinned ? NodeState.DELETED : STATES[flags & NodeEncoder.STATE_MASK];
@@ -202,13 +210,25 @@ public final class NodeDecoder extends EntryDecoder {
     if (initial != null) {
       entries[0] = initial;
     }
+    int ownCount = firstIndex;
     for (int index = firstIndex; index < entries.length; index++) {
-      entries[index] = readEntry();
+      int tag = readEntryTag();
+      entries[index] = readEntry(tag & ~EntryEncoder.IS_INHERITED);
+      ownCount += (tag & EntryEncoder.IS_INHERITED) == 0 ? 1 : 0;
     }
-    return entries;
+    if (ownCount == entries.length) {
+      inheritance = null;
+      return entries;
+    }
+    inheritance =
+        new Inheritance(
+            List.of(Arrays.copyOfRange(entries, ownCount, entries.length, Entry.Ranged[].class)),
+            new EntryOrder(sites));
+    return Arrays.copyOf(entries, ownCount);
   }
 
-  private Entry.Placement readPlacement(long id, Entry[] entries) {
+  private Entry.Placement readPlacement(long id, Entry[] ownEntries) {
+    Entry[] entries = inheritance == null ? ownEntries : inheritance.mergeWith(ownEntries);
     if (entries[input.readInt(entries.length - 1)] instanceof Entry.Placement placement) {
       return placement;
     }

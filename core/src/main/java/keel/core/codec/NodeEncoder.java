@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -11,10 +12,10 @@ import keel.core.state.SymbolTable;
 /**
  * Encodes a node as a stored record. Layout: a flag byte (state in the low two bits); the text; the
  * type; the two families if {@link #IS_MEMBER}; the number of word changes if {@link #HAS_RUNS};
- * the other entries with their count; the index of the placement in effect if there are several;
- * the listed children if {@link #HAS_CHILDREN}; and if {@link #HAS_RUNS}, the runs and word changes
- * as {@link RunEncoder} writes them. Sites and symbols are indexes into the tables of the
- * checkpoint's header.
+ * the other entries, own and then inherited, with their count; the index of the placement in effect
+ * if there are several; the listed children if {@link #HAS_CHILDREN}; and if {@link #HAS_RUNS}, the
+ * runs and word changes as {@link RunEncoder} writes them. Sites and symbols are indexes into the
+ * tables of the checkpoint's header.
  */
 public final class NodeEncoder extends EntryEncoder {
   static final int STATE_MASK = 3;
@@ -67,7 +68,7 @@ public final class NodeEncoder extends EntryEncoder {
     Entry[] entries = node.getEntries();
     boolean isMember =
         node.childFamily != node.id || node.textFamily != node.id || node.hasKind(EntryKind.JOIN);
-    boolean isUnmoved = node.getKind(0) == EntryKind.INITIAL;
+    boolean isUnmoved = node.getFirstPlacement().kind() == EntryKind.INITIAL;
     boolean hasRuns = !node.text.isInitial() || node.wordChanges.size() > 0;
     output.writeByte(
         (node.isPinned ? PINNED_STATE : node.state.ordinal())
@@ -91,12 +92,16 @@ public final class NodeEncoder extends EntryEncoder {
     if (hasRuns) {
       output.writeVarint(node.wordChanges.size());
     }
-    output.writeVarint(entries.length - firstIndex);
+    List<Entry.Ranged> inherited = node.getInheritedEntries();
+    output.writeVarint(entries.length - firstIndex + inherited.size());
     for (int index = firstIndex; index < entries.length; index++) {
       writeEntry(entries[index]);
     }
+    for (int index = 0; index < inherited.size(); index++) {
+      writeEntry(inherited.get(index), IS_INHERITED);
+    }
     if (!isUnmoved) {
-      output.writeVarint(node.findEntry(node.placement.id()));
+      output.writeVarint(node.findPlacement(node.placement.id()));
     }
     if (node.getChildCount() > 0) {
       writeChildren(node);

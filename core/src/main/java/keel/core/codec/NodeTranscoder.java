@@ -165,11 +165,24 @@ final class NodeTranscoder {
     long id = node;
     int context = MAX_KIND_CONTEXT + 1;
     for (long count = entryCount; count > 0; count--) {
-      EntryKind kind = EntryKind.fromOrdinal(fields.copyByte(entryKinds[context]));
+      int tag = fields.copyByte(entryKinds[context]);
+      EntryKind kind = EntryKind.fromOrdinal(tag & EntryEncoder.KIND_MASK);
       context = Math.min(kind.ordinal(), MAX_KIND_CONTEXT);
       id = fields.copyId(entryIds[context], kind == EntryKind.ORIGIN ? id : node);
       copyEntryFields(kind, id, timestamps[context]);
+      if ((tag & EntryEncoder.HAS_SCOPE) != 0) {
+        copyScope(id);
+      }
     }
+  }
+
+  private void copyScope(long id) {
+    long header = fields.copyVarint(otherNumbers);
+    long endFlags = header & (EntryEncoder.HAS_CHILD_END | EntryEncoder.HAS_TEXT_END);
+    for (int count = Long.bitCount(endFlags); count > 0; count--) {
+      otherKeys.copyKey(id, 0, id);
+    }
+    fields.copyIds(otherIds, header >> EntryEncoder.SCOPE_ID_SHIFT, id);
   }
 
   private void copyEntryFields(EntryKind kind, long id, Column entryTimestamps) {
@@ -193,7 +206,8 @@ final class NodeTranscoder {
         copyTimestamp(entryTimestamps, id);
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
-      case SKIP -> fields.copyId(otherIds, id);
+      case NEXT_SIBLING -> otherKeys.copyKey(id, 0, id);
+      case SKIP, UNDO -> fields.copyId(otherIds, id);
       case SPLIT, JOIN_MARKER -> fields.copyIds(otherIds, 2, id);
       case JOIN -> fields.copyIds(otherIds, 4, id);
       case DISMISSAL -> {

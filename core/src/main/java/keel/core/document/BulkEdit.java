@@ -33,7 +33,7 @@ public final class BulkEdit implements PendingEdit {
    * @throws keel.core.InvalidOperationException if an operation is invalid
    */
   public void build(String author, List<Operation> operations) {
-    operations.forEach(builder::applyOperation);
+    builder.applyOperations(author, operations);
     Edit built = builder.finish(wallClockMillis, author);
     inverses = builder.encodeInverses();
     fork.commit(built.timestamp());
@@ -59,7 +59,7 @@ public final class BulkEdit implements PendingEdit {
   @Override
   public void commit() {
     document.adoptFork(fork);
-    document.getUndoHistory().addEdit(getEdit().getId(), inverses);
+    document.getUndoHistory().addEdit(getEdit(), inverses);
     document.notifyListener(getEdit(), null);
   }
 

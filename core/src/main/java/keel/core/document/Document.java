@@ -133,9 +133,7 @@ public final class Document extends StateView {
     try {
       transaction.rememberCounter(siteIndex);
       EditBuilder builder = new EditBuilder(workspace, siteIndex, timestamp);
-      for (Operation operation : operations) {
-        builder.applyOperation(operation);
-      }
+      builder.applyOperations(author, operations);
       PendingEdit pending =
           new LocalEdit(builder, builder.finish(wallClockMillis, author), computeChanges());
       isEditPending = true;
@@ -399,7 +397,7 @@ public final class Document extends StateView {
     @Override
     public void commit() {
       end();
-      workspace.undoHistory().addEdit(edit.getId(), inverses);
+      workspace.undoHistory().addEdit(edit, inverses);
       commitEdits(List.of(edit));
       notifyListener(edit, changes);
     }

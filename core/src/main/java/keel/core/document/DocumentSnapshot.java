@@ -224,8 +224,8 @@ public final class DocumentSnapshot extends StateView {
       long id = stack.popLong();
       if (ids.add(id)) {
         Node node = nodes.getNode(id);
-        for (int index = 0; index <= node.findEntry(node.placement.id()); index++) {
-          Entry.Placement placement = (Entry.Placement) node.getEntries()[index];
+        for (int index = 0; index <= node.findPlacement(node.placement.id()); index++) {
+          Entry.Placement placement = (Entry.Placement) node.getEffectiveEntries()[index];
           if (placement.family() != PackedIds.NONE
               && (placement.id() == node.placement.id()
                   || !Candidates.isSkipped(node, placement.id()))) {

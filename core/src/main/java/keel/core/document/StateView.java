@@ -105,7 +105,8 @@ abstract class StateView implements DocumentView {
 
   @Override
   public Id findTextHost(Id id) {
-    return header.sites.unpack(Joins.findHost(getNodes(), lookUp(id)));
+    return header.sites.unpack(
+        Joins.findHost(getNodes(), getNodes().resolveUndonePart(lookUp(id))));
   }
 
   @Override
@@ -177,6 +178,7 @@ abstract class StateView implements DocumentView {
     for (long id : findIndexed(RecordIndex.MAY_HAVE_CONFLICT)) {
       Node node = nodes.getNode(id);
       candidates.addAll(TextSlice.listMembers(node));
+      node.getBoundaries(EntryKind.CHILD_BOUNDARY).forEach(end -> candidates.add(end.member()));
       if (node.state == NodeState.RETAINED) {
         candidates.addAll(ChildLists.getVisibleChildren(nodes, node));
       }
@@ -210,7 +212,8 @@ abstract class StateView implements DocumentView {
   }
 
   private boolean isJoinedLeaf(Node node) {
-    return Joins.isJoined(getNodes(), node) && listAllChildren(node).isEmpty();
+    return (node.isUndonePart() || Joins.isJoined(getNodes(), node))
+        && listAllChildren(node).isEmpty();
   }
 
   final LongArrayList listChildren(Node node) {

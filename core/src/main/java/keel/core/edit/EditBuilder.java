@@ -16,7 +16,6 @@ import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
-import keel.core.tree.UndoneSplits;
 
 /** Builds one local edit. Each operation is applied at once, so the next one sees its result. */
 public final class EditBuilder {
@@ -33,7 +32,8 @@ public final class EditBuilder {
   private final MoveOperations moves;
   private final JoinOperations joins;
   private final InsertOperations inserts;
-  private final SplitReverter splits;
+  private final DeleteOperations deletes;
+  private final SplitOperations splits;
   private final ValueOperations values;
   private final MarkOperations marks;
   private final TextOperations texts;
@@ -46,21 +46,29 @@ public final class EditBuilder {
         new EditContext(
             workspace.nodes(), workspace.version(), workspace.integrator(), siteIndex, timestamp);
     this.workspace = workspace;
-    moves = new MoveOperations(edit, workspace.tree(), workspace.summary());
-    joins = new JoinOperations(edit, moves);
+    TreeEntries entries = new TreeEntries(edit, workspace.tree(), workspace.summary());
+    deletes = new DeleteOperations(edit, workspace.tree(), entries);
+    moves = new MoveOperations(edit, workspace.tree(), entries, deletes);
+    joins = new JoinOperations(edit, moves, deletes);
     values = new ValueOperations(edit);
-    inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves, joins);
-    splits = new SplitReverter(edit, moves, values);
+    inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves);
+    splits = new SplitOperations(edit, workspace.tree(), entries, moves, joins);
     marks = new MarkOperations(edit, workspace.revisions());
     texts = new TextOperations(edit, workspace.revisions(), marks);
   }
 
-  /** Applies {@code operation}. After an exception, the caller rolls the transaction back. */
-  public void applyOperation(Operation operation) {
+  /** Applies {@code operations}. After an exception, the caller rolls the transaction back. */
+  public void applyOperations(String author, List<Operation> operations) {
+    for (Operation operation : operations) {
+      applyOperation(author, operation);
+    }
+  }
+
+  private void applyOperation(String author, Operation operation) {
     switch (operation) {
       case Operation.Splice splice ->
           texts.spliceText(
-              edit.getNode(splice.node()),
+              getTextNode(splice),
               splice.offset(),
               splice.deleteCount(),
               splice.insert(),
@@ -69,30 +77,30 @@ public final class EditBuilder {
         if (insert.parent() == null) {
           inserts.insertRoot(insert.content());
         } else {
-          inserts.insertSubtree(edit.getNode(insert.parent()), insert.position(), insert.content());
+          inserts.insertSubtree(
+              getActiveNode(insert.parent()), insert.position(), insert.content());
         }
       }
       case Operation.Move move ->
-          moves.moveNode(edit.getNode(move.node()), edit.getNode(move.parent()), move.position());
-      case Operation.Delete delete -> deleteNode(edit.getNode(delete.node()));
-      case Operation.Restore restore -> moves.restoreNode(edit.getNode(restore.node()));
+          moves.moveNode(getActiveNode(move.node()), getActiveNode(move.parent()), move.position());
+      case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
+      case Operation.Restore restore -> moves.restoreNode(getActiveNode(restore.node()));
       case Operation.Relabel relabel ->
           values.setValue(
-              edit.getNode(relabel.node()),
+              getActiveNode(relabel.node()),
               EntryKind.LABEL,
               "",
               Arguments.checkText("label", relabel.label()));
       case Operation.SetAttribute set ->
           values.setValue(
-              edit.getNode(set.node()),
+              getActiveNode(set.node()),
               EntryKind.ATTRIBUTE,
               Arguments.checkName("name", set.name()),
               set.value() == null ? null : Arguments.checkText("value", set.value()));
       case Operation.Split split ->
-          inserts.splitChildren(
-              edit.getNode(split.node()), edit.getNode(split.at()), split.label());
+          splits.splitChildren(edit.getNode(split.node()), edit.getNode(split.at()), split.label());
       case Operation.SplitText split ->
-          inserts.splitText(
+          splits.splitText(
               texts.findCursor(edit.getNode(split.node()), split.offset(), split.revision()));
       case Operation.JoinText join ->
           joins.joinText(edit.getNode(join.node()), edit.getNode(join.target()));
@@ -106,8 +114,9 @@ public final class EditBuilder {
               remove.type(),
               remove.revision());
       case Operation.Dismiss dismiss -> values.dismissConflict(dismiss.conflict());
-      case Operation.Undo undo -> applyInverses(findInverses(undo.edit()));
+      case Operation.Undo undo -> undoEdit(undo.edit(), author);
     }
+    workspace.tree().resolve();
   }
 
   public Edit finish(long wallClockMillis, String author) {
@@ -124,11 +133,37 @@ public final class EditBuilder {
     return InverseEncoder.encode(edit.inverses, edit.sites);
   }
 
-  private void deleteNode(Node node) {
-    if (UndoneSplits.hasAttribute(node)) { // It was restored, and is an ordinary section now.
-      values.setValue(node, EntryKind.ATTRIBUTE, UndoneSplits.ATTRIBUTE, null);
+  private Node getActiveNode(Id id) {
+    return splits.activatePart(edit.getNode(id));
+  }
+
+  /** A revision of a paragraph names characters, which the undo of its split has not changed. */
+  private Node getTextNode(Operation.Splice splice) {
+    Node node = edit.getNode(splice.node());
+    if (splice.revision() == null || node.textFamily == node.id) {
+      splits.activatePart(node);
     }
-    moves.deleteNode(node);
+    new BoundaryCopies(edit).renewForContent(node, EntryKind.TEXT_BOUNDARY);
+    return node;
+  }
+
+  /**
+   * Several engineers can share a workstation, so its content is the undoing author's only if it is
+   * no newer than the undone edit, or is known to have that author.
+   */
+  private void undoEdit(Id undone, String author) {
+    UndoHistory history = workspace.undoHistory();
+    List<Inverse> inverses = findInverses(undone);
+    String undoneAuthor = history.findAuthor(undone);
+    edit.undoingAuthor =
+        packedId -> {
+          Id id = edit.sites.unpack(packedId);
+          String name = history.findAuthor(id);
+          return edit.hasSpent(packedId)
+              || (id.site() == undone.site() && id.counter() <= undone.counter())
+              || (name != null && (name.equals(author) || name.equals(undoneAuthor)));
+        };
+    inverses.reversed().forEach(this::applyInverse);
   }
 
   /** A store may outlive an edit that was lost with a damaged log, so the version decides. */
@@ -143,45 +178,39 @@ public final class EditBuilder {
     return InverseDecoder.decode(inverses, edit.sites);
   }
 
-  private void applyInverses(List<Inverse> inverses) {
-    inverses.reversed().forEach(this::applyInverse);
-  }
-
   private void applyInverse(Inverse inverse) {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
-      case Inverse.DeleteNode _ -> moves.deleteUnlessExtended(node, List.of());
-      case Inverse.RestoreNode _ -> moves.revertDelete(node);
+      case Inverse.DeleteNode _ -> deletes.revertInsert(node);
+      case Inverse.RevertDelete delete -> revertDelete(node, delete);
+      case Inverse.RepeatDelete delete -> deletes.repeatDelete(node, delete);
+      case Inverse.RepeatMove move -> moves.repeatMove(node, move);
       case Inverse.SeparateText _ -> joins.separateText(node);
       case Inverse.RevertMove move -> revertMove(node, move);
-      case Inverse.JoinChildren _ -> splits.joinChildren(node);
-      case Inverse.SplitChildren split -> repeatSplit(split);
-      case Inverse.JoinText join -> joins.rejoinText(node, join.family());
-      case Inverse.RevertValue value ->
-          values.revertValue(node, value.kind(), value.name(), value.value(), value.previous());
+      case Inverse.RemoveSplit _ -> splits.removeSplit(node);
+      case Inverse.RepeatSplit _ -> splits.repeatSplit(node);
+      case Inverse.JoinText join -> {
+        if (!splits.removeSplit(node)) {
+          joins.rejoinText(node, join.family());
+        }
+      }
+      case Inverse.RevertValue value -> values.revertValue(node, value);
       case Inverse.RevertSplice splice ->
           texts.revertSplice(node, splice.removed(), splice.inserted());
       case Inverse.RevertMark mark -> marks.revertMark(node, mark.markup(), mark.wasInserted());
     }
   }
 
-  /** Its undo is that of a new split: the children and their keys may have changed by then. */
-  private void repeatSplit(Inverse.SplitChildren split) {
-    Node half = edit.nodes.getNode(split.node());
-    Runnable redo = () -> splits.repeatSplit(half, () -> applyInverses(split.steps()));
-    if (splits.canRepeatSplit(half, split.steps()) && !edit.captureInverses(redo).isEmpty()) {
-      edit.inverses.add(new Inverse.JoinChildren(split.node()));
+  private void revertDelete(Node node, Inverse.RevertDelete delete) {
+    if (deletes.revertDelete(node, delete.timestamp())) {
+      moves.acknowledgeJoinsAround(node);
     }
   }
 
   private void revertMove(Node node, Inverse.RevertMove move) {
-    if (!moves.revertMove(node, move)) {
-      return;
-    }
-    if (move.joinFamily() != PackedIds.NONE) {
+    moves.revertMove(node, move);
+    if (move.joinFamily() != PackedIds.NONE && node.placement.hasSamePosition(move.previous())) {
       joins.rejoinText(node, move.joinFamily());
-    } else if (!move.deleteMarkers().isEmpty()) {
-      moves.deleteUnlessExtended(node, move.deleteMarkers());
     }
   }
 }

@@ -2,6 +2,9 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -10,6 +13,7 @@ import keel.core.ot.IndexedIntegrator;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
@@ -28,6 +32,9 @@ final class EditContext implements StepSink {
 
   /** What reverts each operation so far, in the order of the operations. */
   final List<Inverse> inverses = new ArrayList<>();
+
+  /** While an undo is applied: whether its author, on this device, has spent an id. */
+  LongPredicate undoingAuthor = _ -> false;
 
   private final VersionVector version;
   private final IndexedIntegrator integrator;
@@ -97,14 +104,40 @@ final class EditContext implements StepSink {
     }
   }
 
-  /** Runs {@code steps}, and returns their inverses instead of adding them to {@link #inverses}. */
-  List<Inverse> captureInverses(Runnable steps) {
+  /** Runs {@code steps} without keeping their inverses, as another inverse reverts them. */
+  void runWithoutInverses(Runnable steps) {
     int start = inverses.size();
     steps.run();
-    List<Inverse> added = inverses.subList(start, inverses.size());
-    List<Inverse> captured = List.copyOf(added);
-    added.clear();
-    return captured;
+    inverses.subList(start, inverses.size()).clear();
+  }
+
+  boolean hasSpent(long id) {
+    return id >= firstId && id < nextId;
+  }
+
+  boolean isByUndoingAuthor(long id) {
+    return undoingAuthor.test(id);
+  }
+
+  /** Every later value causally follows an initial one, so these need no timestamp. */
+  void insertInitialValues(long node, String label, Map<String, String> attributes) {
+    if (!label.isEmpty()) {
+      insertEntry(node, new Entry.Value(createId(), EntryKind.LABEL, 0, "", label));
+    }
+    attributes.forEach(
+        (name, value) ->
+            insertEntry(node, new Entry.Value(createId(), EntryKind.ATTRIBUTE, 0, name, value)));
+  }
+
+  /**
+   * Returns the parent under {@code key}, or {@code family} if that is archived and not fetched.
+   */
+  long findOwner(long family, int[] key) {
+    try {
+      return KeyRange.findOwner(nodes.getNode(family), EntryKind.CHILD_BOUNDARY, key, sites);
+    } catch (ArchiveUnavailableException e) {
+      return family;
+    }
   }
 
   Edit finish(long wallClockMillis, String author) {

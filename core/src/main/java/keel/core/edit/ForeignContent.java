@@ -3,27 +3,28 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
+import java.util.Arrays;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.tree.ChildLists;
 import keel.core.tree.NodeText;
 
 /**
- * Finds what other devices have added to a node, which the undo of its creation or restoration must
+ * Finds what other authors have added to a node, which the undo of its creation or restoration must
  * not delete.
  *
- * @param deleteMarkers earlier deletions of the node; what one of them saw does not count
+ * @param priorContext covers what the node had before it was restored; empty for a new node
  */
-record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) {
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record ForeignContent(EditContext edit, long[] priorContext) {
   /**
-   * Includes the nodes that others have inserted or moved below {@code root}. Without delete
-   * markers, it also includes what this device has moved or joined into the subtree. With them it
-   * cannot: a redo repeats a move or join under an id that no marker has seen.
+   * Includes the nodes that others have inserted or moved below {@code root}. For a new node, it
+   * also includes what this author has moved or joined into the subtree. For a restored one it
+   * cannot: a redo repeats a move or join under a new id.
    */
   boolean isInSubtree(Node root) {
     NodeSource nodes = edit.nodes.createUncachedSource();
@@ -43,7 +44,7 @@ record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) 
       ChildLists.pushChildren(node, ids);
     }
     return isInNode(root)
-        || (deleteMarkers.isEmpty() && !subtreeFamilies.containsAll(initialFamilies));
+        || (priorContext.length == 0 && !subtreeFamilies.containsAll(initialFamilies));
   }
 
   /**
@@ -57,13 +58,15 @@ record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) 
     }
   }
 
-  /** Returns whether others have written a label of {@code node}, or typed or joined its text. */
+  /** Returns whether others have written a value of {@code node}, or typed or joined its text. */
   boolean isInNode(Node node) {
-    if (hasForeignEntry(node, EntryKind.LABEL)) {
+    if (isInValues(node)) {
       return true;
     }
     for (NodeText.Segment segment : NodeText.of(edit.nodes, node).segments()) {
-      if (segment.member().id != node.id && hasForeignEntry(segment.member(), EntryKind.DELETE)) {
+      if (segment.member().id != node.id
+          && segment.member().getDeleteMarkers().stream()
+              .anyMatch(marker -> isForeign(marker.id()))) {
         return true;
       }
       for (Run run : segment.slice().getText().getRuns()) {
@@ -86,14 +89,23 @@ record ForeignContent(EditContext edit, List<Entry.DeleteMarker> deleteMarkers) 
   }
 
   private boolean isForeign(long id) {
-    return !edit.keys.isOwn(id) && !wasDeleted(id);
+    return !edit.isByUndoingAuthor(id) && !wasDeleted(id);
   }
 
   private boolean wasDeleted(long id) {
-    return deleteMarkers.stream().anyMatch(marker -> marker.covers(id));
+    return PackedIds.isCovered(id, priorContext);
   }
 
-  private boolean hasForeignEntry(Node node, EntryKind kind) {
-    return node.getList(kind).stream().anyMatch(entry -> isForeign(entry.id()));
+  /**
+   * Returns whether others have written the label of {@code node}, or an attribute with content.
+   */
+  boolean isInValues(Node node) {
+    return Arrays.stream(node.getEntries())
+        .anyMatch(
+            entry ->
+                entry instanceof Entry.Value value
+                    && !value.isInitial()
+                    && !value.isLayout()
+                    && isForeign(value.id()));
   }
 }

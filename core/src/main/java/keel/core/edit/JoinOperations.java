@@ -20,11 +20,13 @@ final class JoinOperations {
   private final EditContext edit;
   private final NodeTable nodes;
   private final MoveOperations moves;
+  private final DeleteOperations deletes;
 
-  JoinOperations(EditContext edit, MoveOperations moves) {
+  JoinOperations(EditContext edit, MoveOperations moves, DeleteOperations deletes) {
     this.edit = edit;
     this.nodes = edit.nodes;
     this.moves = moves;
+    this.deletes = deletes;
   }
 
   /** Does nothing if {@code target} shows the text of {@code node} already. */
@@ -65,11 +67,24 @@ final class JoinOperations {
 
   /** Reverts a join. Does nothing if it is no longer in effect, or someone has deleted its text. */
   void separateText(Node node) {
-    if (Joins.findJoin(nodes, node) != null
-        && moves.hasOwnDeletion(node)
-        && !Joins.isDeletedAfterJoin(nodes, node)) {
-      moves.restoreNode(node);
+    Entry.Join join = Joins.findJoin(nodes, node);
+    List<Entry.DeleteMarker> markers = deletes.listOwnMarkers(node);
+    if (join == null || markers.isEmpty() || Joins.isDeletedAfterJoin(nodes, node)) {
+      return;
     }
+    Node host = nodes.getNode(Joins.findHost(nodes, node));
+    for (Entry.JoinMarker marker : host.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
+      if (marker.member() == node.id) {
+        edit.removeEntry(host.id, marker.id());
+      }
+    }
+    for (Entry.DeleteMarker marker : markers) {
+      new BoundaryCopies(edit).removeCopies(nodes.getNode(join.family()), marker.id());
+      deletes.withdrawMarker(node, marker);
+    }
+    edit.runWithoutInverses(() -> moves.restoreNode(node)); // Others may have joined it too.
+    moves.acknowledgeJoinsAround(node);
+    edit.inverses.add(new Inverse.JoinText(node.id, join.family()));
   }
 
   /**
@@ -83,7 +98,9 @@ final class JoinOperations {
       Node member = tail.get(text.segments().size() - 1).member();
       Node family = nodes.getTextFamily(member);
       for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
-        if (join.member() == member.id && member.findEntry(join.markerId()) >= 0) {
+        if (join.member() == member.id
+            && member.findEntry(join.markerId()) >= 0
+            && !member.isSuperseded(join.markerId())) {
           edit.removeEntry(family.id, join.id());
           insertJoin(member, join.markerId(), text);
         }
@@ -93,12 +110,12 @@ final class JoinOperations {
   }
 
   private void applyJoin(Node node, Node target) {
-    if (node.hasKind(EntryKind.DELETE)) { // The marker that a move overrode would hide the text.
+    if (node.hasDeleteMarker()) { // The marker that a move overrode would hide the text.
       moves.placeNode(node, node.placement.family(), node.placement.key());
     }
     moveChildren(node, target);
     NodeText text = NodeText.of(nodes, target);
-    insertJoin(node, moves.insertDeleteMarker(node), text);
+    insertJoin(node, deletes.insertDeleteMarker(node), text);
     edit.inverses.add(new Inverse.SeparateText(node.id));
     LongSet members = new LongOpenHashSet();
     text.segments().forEach(segment -> members.add(segment.member().id));
@@ -108,7 +125,7 @@ final class JoinOperations {
       }
     }
     edit.insertEntry(
-        target.id, new Entry.JoinMarker(edit.createId(), target.getEntries()[0].id(), node.id));
+        target.id, new Entry.JoinMarker(edit.createId(), target.getFirstPlacement().id(), node.id));
   }
 
   /** Keeps the document order, also if {@code target} is the parent. */
@@ -129,6 +146,8 @@ final class JoinOperations {
     Segment last = target.segments().getLast();
     Node family = last.slice().family();
     long nextMember = Joins.findNextMember(family, last.member().id);
+    new BoundaryCopies(edit).copyEnd(last.member(), EntryKind.TEXT_BOUNDARY, markerId);
+    new BoundaryCopies(edit).renewForContent(family, EntryKind.TEXT_BOUNDARY);
     edit.insertEntry(
         family.id, new Entry.Join(edit.createId(), member.id, markerId, family.id, nextMember));
     if (member.textFamily != family.id) {
@@ -140,7 +159,7 @@ final class JoinOperations {
 
   /** Returns the previous visible sibling of the live {@code node}, or else its parent. */
   private Node findPredecessor(Node node) {
-    Node sibling = moves.findPreviousSibling(node);
+    Node sibling = new ChildKeys(edit).findPreviousSibling(node);
     return sibling != null ? sibling : nodes.getOwner(node.placement);
   }
 }

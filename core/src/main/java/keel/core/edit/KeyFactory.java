@@ -27,6 +27,7 @@ public final class KeyFactory {
   static final int RECENT_KEY_COUNT = 16;
 
   private static final int MAX_EXTRA_LENGTH = 3 * OrderKeys.SEGMENT_LENGTH;
+  private static final int TEXT_BOUNDARY_DIGIT = -(1 << 13);
   private static final int[] NO_KEY = {};
 
   private final SiteTable sites;
@@ -47,7 +48,7 @@ public final class KeyFactory {
     int[] shortest = createShortestKey(left, right, forward);
     if (right != null
         && isOwn(getId(right))
-        && (left == null || isClosed(left) || !isNewerOwn(getId(left), getId(right)))) {
+        && (left == null || !isNewerOwn(getId(left), getId(right)))) {
       int backward = -OrderKeys.OFFSET_STEP * (counter + count - 1);
       int[] key = extendRun(right, backward);
       boolean extendsRun = isOrdered(left, key) && isOrdered(key, right);
@@ -59,7 +60,7 @@ public final class KeyFactory {
       boolean isValid = extendsRun || isOrdered(left, OrderKeys.addOffset(right, -1));
       return isValid && staysInBlock(right, key.length - shortest.length, list) ? key : shortest;
     }
-    if (left != null && isOwn(getId(left)) && !isClosed(left)) {
+    if (left != null && isOwn(getId(left))) {
       int[] key = extendRun(left, forward);
       boolean extendsRun = isOrdered(left, key) && isOrdered(key, right);
       if (!extendsRun) {
@@ -78,9 +79,16 @@ public final class KeyFactory {
         OrderKeys.getSiteIndex(key), Math.abs(OrderKeys.getOffset(key)) / OrderKeys.OFFSET_STEP);
   }
 
-  /** Returns whether {@link #createKey} never stays in the block of {@code left}. */
-  static boolean isClosed(int[] left) {
-    return OrderKeys.getOffset(left) % OrderKeys.OFFSET_STEP != 0;
+  /**
+   * Returns a key after {@code left} and before every result of {@link #createKey} for these
+   * neighbours, so that what others type before {@code right} follows it into the new part.
+   */
+  int[] createTextBoundaryKey(int @Nullable [] left, int @Nullable [] right, int counter) {
+    int[] prefix = left == null ? NO_KEY : left;
+    int offset = OrderKeys.OFFSET_STEP * counter;
+    int[] key =
+        OrderKeys.appendSegment(prefix, prefix.length, TEXT_BOUNDARY_DIGIT, siteIndex, offset);
+    return isOrdered(key, right) ? key : createShortestKey(left, right, offset);
   }
 
   int[] createShortestKey(int @Nullable [] left, int @Nullable [] right, int offset) {

@@ -1,17 +1,13 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import keel.core.ArchiveUnavailableException;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
-import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
@@ -19,30 +15,25 @@ import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
-import keel.core.tree.TreeSummary;
-import keel.core.tree.UndoneSplits;
-import org.jspecify.annotations.Nullable;
 
-/** Move, restore and delete. */
+/** Move and restore, and their undo and redo. */
 final class MoveOperations {
-  /** The number of earlier parents that a rejected move can fall back to. */
-  private static final int MAX_ORIGIN_COUNT = 3;
-
-  /** The choice of a key considers this many siblings on each side, not all rows of a table. */
-  private static final int MAX_SIBLING_DISTANCE = 128;
-
   private final EditContext edit;
   private final NodeTable nodes;
   private final TreeResolver tree;
-  private final TreeSummary summary;
+  private final TreeEntries entries;
+  private final DeleteOperations deletes;
+  private final ChildKeys keys;
 
-  MoveOperations(EditContext edit, TreeResolver tree, TreeSummary summary) {
+  MoveOperations(
+      EditContext edit, TreeResolver tree, TreeEntries entries, DeleteOperations deletes) {
     this.edit = edit;
     this.nodes = edit.nodes;
     this.tree = tree;
-    this.summary = summary;
+    this.entries = entries;
+    this.deletes = deletes;
+    keys = new ChildKeys(edit);
   }
 
   void moveNode(Node node, Node parent, Position position) {
@@ -54,228 +45,140 @@ final class MoveOperations {
               + " is in the subtree of node "
               + edit.sites.unpack(node.id));
     }
-    placeNode(node, parent.childFamily, createChildKey(parent, position, node.id, edit.createId()));
+    new BoundaryCopies(edit).renewForContent(parent, EntryKind.CHILD_BOUNDARY);
+    moveToIndex(node, parent, keys.findIndex(parent, position));
+  }
+
+  /** Gives the listed {@code node} a new key between its neighbours. */
+  void renewKey(Node node) {
+    Node parent = nodes.getOwner(node.placement);
+    moveToIndex(node, parent, ChildLists.findChild(nodes, parent, node.id));
   }
 
   void restoreNode(Node node) {
     if (node.state != NodeState.LIVE) {
-      Entry.Placement resolved = UndoneSplits.resolvePlacement(nodes, node.placement);
-      returnNode(
-          node, isAncestorOrSelf(node, nodes.getOwner(resolved)) ? node.placement : resolved);
+      returnNode(node, node.placement);
     }
   }
 
-  void deleteNode(Node node) {
-    insertDeleteMarker(node);
-    edit.inverses.add(new Inverse.RestoreNode(node.id));
-  }
-
-  /** Returns the id of the marker. The caller adds the inverse. */
-  long insertDeleteMarker(Node node) {
-    if (node.id == summary.rootId) {
-      throw Arguments.createBadRequest("the root cannot be deleted");
-    }
-    skipRejectedCandidates();
-    long[] context = tree.prepareDelete(node);
-    long markerId = edit.createId();
-    edit.insertEntry(node.id, new Entry.DeleteMarker(markerId, edit.timestamp, context));
-    tree.resolve();
-    return markerId;
-  }
-
-  /**
-   * Reverts an insert, or a restore that removed {@code deleteMarkers}. Keeps a subtree with {@link
-   * ForeignContent}.
-   */
-  void deleteUnlessExtended(Node node, List<Entry.DeleteMarker> deleteMarkers) {
-    if (node.state == NodeState.LIVE
-        && !new ForeignContent(edit, deleteMarkers).isInSubtree(node)) {
-      deleteNode(node);
-    }
-  }
-
-  /**
-   * Does nothing if the node has been restored or moved since, even if it is deleted or joined
-   * again.
-   */
-  void revertDelete(Node node) {
-    if (Joins.findJoin(nodes, node) == null
-        && hasOwnDeletion(Joins.excludeJoinDeletions(nodes, node))) {
-      restoreNode(node);
-    }
-  }
-
-  /** Returns whether a delete marker of this device has seen the placement of {@code node}. */
-  boolean hasOwnDeletion(Node node) {
-    return node.<Entry.DeleteMarker>getList(EntryKind.DELETE).stream()
-        .anyMatch(marker -> edit.keys.isOwn(marker.id()) && marker.covers(node.placement.id()));
-  }
-
-  /**
-   * Returns a key at {@code position} that spends {@code keyId}, ignoring the child {@code node}.
-   */
-  int[] createChildKey(Node parent, Position position, long node, long keyId) {
-    int index =
-        switch (position) {
-          case Position.First _ -> 0;
-          case Position.Last _ -> parent.getChildCount();
-          case Position.After after -> {
-            Node sibling = nodes.getNode(Joins.findHost(nodes, edit.getNode(after.sibling()).id));
-            int siblingIndex =
-                sibling.state.isVisible() == parent.state.isVisible()
-                    ? ChildLists.findChild(nodes, parent, sibling.id)
-                    : -1;
-            yield siblingIndex < 0 ? parent.getChildCount() : siblingIndex + 1;
-          }
-        };
-    ChildGap gap = ChildGap.before(nodes, parent, index, node);
-    return edit.keys.createKey(
-        skipJoinedMembers(parent, index, node, gap),
-        gap.right(),
-        PackedIds.getCounter(keyId),
-        1,
-        test -> {
-          int end = Math.min(parent.getChildCount(), index + MAX_SIBLING_DISTANCE);
-          for (int child = Math.max(0, index - MAX_SIBLING_DISTANCE); child < end; child++) {
-            if (test.test(KeyFactory.getId(ChildLists.getChildKey(nodes, parent, child)))) {
-              return true;
-            }
-          }
-          return false;
-        });
-  }
-
-  /** Returns the left key of {@code gap}, which is before the child at {@code index}. */
-  int @Nullable [] skipJoinedMembers(Node parent, int index, long excluded, ChildGap gap) {
-    int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
-    Node left = leftIndex < 0 ? null : nodes.findVisibleNode(parent.getChild(leftIndex));
-    if (left == null || !Joins.hasJoinInFamily(nodes, left)) {
-      return gap.left();
-    }
-    NodeText text = NodeText.of(nodes, left);
-    return text.findLastAdjacentMember(text.segments().size(), gap.right(), edit.sites)
-        .placement
-        .key();
-  }
-
-  /** Replaces all that this peer has seen of the node's moves and deletions by one target. */
+  /** Supersedes all that this peer has seen of the node's moves and deletions by one target. */
   void placeNode(Node node, long family, int[] key) {
-    skipRejectedCandidates();
+    entries.skipRejectedCandidates();
     Entry.Placement previous = node.placement;
-    List<Entry.DeleteMarker> deleteMarkers =
-        node.state == NodeState.DELETED
-            ? Joins.excludeJoinDeletions(nodes, node).getList(EntryKind.DELETE)
-            : List.of();
+    Inverse.PriorState prior = deletes.capturePriorState(node);
     Entry.Join join = Joins.findJoin(nodes, node);
-    List<Entry.Placement> origins = findOrigins(node, findOwner(family, key));
-    edit.removeEntries(node, EntryKind.JOIN_MARKER);
-    edit.removeEntries(node, EntryKind.TARGET);
-    edit.removeEntries(node, EntryKind.ORIGIN);
-    edit.removeEntries(node, EntryKind.DELETE);
-    edit.removeEntries(node, EntryKind.SKIP);
-    edit.removeEntries(node, EntryKind.SPLIT);
-    edit.insertEntry(
-        node.id, Entry.Placement.createTarget(edit.createId(), edit.timestamp, family, key));
-    for (Entry.Placement origin : origins.reversed()) { // The list shows the latest entry first.
-      edit.insertEntry(
-          node.id,
-          new Entry.Placement(
-              edit.createId(),
-              EntryKind.ORIGIN,
-              edit.timestamp,
-              origin.family(),
-              origin.key(),
-              origin.moveTimestamp(),
-              origin.moveId()));
-    }
+    entries.insertTarget(node, family, key, node);
     tree.resolve();
-    long joinFamily = join == null ? PackedIds.NONE : join.family();
-    edit.inverses.add(new Inverse.RevertMove(node.id, key, previous, deleteMarkers, joinFamily));
-  }
-
-  /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
-  void skipRejectedCandidates() {
-    for (long id : summary.rejectingNodes) {
-      Node node = nodes.getNode(id);
-      for (Entry.Placement first = Candidates.getFirst(node);
-          first.id() != node.placement.id();
-          first = Candidates.getFirst(node)) {
-        edit.insertEntry(id, new Entry.Skip(edit.createId(), first.id()));
-      }
-    }
-    tree.resolve();
+    edit.inverses.add(
+        new Inverse.RevertMove(
+            node.id, key, previous, prior, join == null ? PackedIds.NONE : join.family()));
   }
 
   /**
-   * Gives {@code node} an earlier position again. If that lies between two nodes that have been
-   * joined since, the author has seen the join, so the markers that would report a conflict go.
+   * Reverts a move or restore by withdrawing its target, so concurrent edits have the result that
+   * they would have had without it. Returns false if someone has moved or deleted the node since,
+   * or if it would form a cycle.
    */
-  void returnNode(Node node, Entry.Placement earlier) {
+  boolean revertMove(Node node, Inverse.RevertMove move) {
+    if (node.state != NodeState.LIVE || !canReturn(node, move.key(), move.previous())) {
+      return false;
+    }
+    boolean hides = deletes.canHideAgain(node, move.prior());
+    boolean isMoved = !node.placement.hasSamePosition(move.previous());
+    if (!hides && !isMoved) {
+      return false;
+    }
+    entries.skipRejectedCandidates();
+    if (canWithdraw(node, move.previous()) && (hides || move.prior().state() == NodeState.LIVE)) {
+      withdrawTarget(node, isMoved, hides);
+    } else if (isMoved) {
+      returnNode(node, move.previous());
+    }
+    if (hides && move.joinFamily() == PackedIds.NONE) {
+      deletes.deleteUnlessHidden(node, move.prior());
+    }
+    return true;
+  }
+
+  /** Returns false if someone has moved or deleted the node since, or if it would form a cycle. */
+  boolean repeatMove(Node node, Inverse.RepeatMove move) {
+    boolean isRepeatable =
+        !node.isUndonePart()
+            && (node.state == NodeState.LIVE || move.state() != NodeState.LIVE)
+            && canReturn(node, move.key(), move.target());
+    if (isRepeatable) {
+      returnNode(node, move.target());
+    }
+    return isRepeatable;
+  }
+
+  private void moveToIndex(Node node, Node parent, int index) {
+    placeNode(node, parent.childFamily, keys.createKey(parent, index, node.id, edit.createId()));
+  }
+
+  private boolean canReturn(Node node, int[] expectedKey, Entry.Placement earlier) {
+    return Arrays.equals(node.placement.key(), expectedKey)
+        && !isAncestorOrSelf(node, nodes.getOwner(earlier));
+  }
+
+  /** Returns whether the target in effect is the node's own, and replaced {@code previous}. */
+  private static boolean canWithdraw(Node node, Entry.Placement previous) {
+    Entry.Placement target = node.placement;
+    if (target.kind() != EntryKind.TARGET || node.findEntry(target.id()) < 0) {
+      return false;
+    }
+    Entry.Placement next = Candidates.getNext(node, target);
+    while (next.kind() == EntryKind.TARGET && !target.supersedes(next.id())) {
+      next = Candidates.getNext(node, next);
+    }
+    return next.hasSamePosition(previous);
+  }
+
+  /** The parts that have been split off since, and are still under the target, return too. */
+  private void withdrawTarget(Node holder, boolean isMoved, boolean mayHide) {
+    Entry.Placement target = holder.placement;
+    List<Node> moved = entries.listAffectedNodes(holder, target);
+    for (Node node : moved) {
+      edit.removeEntries(node, EntryKind.JOIN_MARKER);
+      edit.removeEntries(node, EntryKind.SPLIT);
+    }
+    moved.removeIf(node -> node.placement.id() != target.id() || node.state != NodeState.LIVE);
+    List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
+    entries.withdrawEntry(holder, target);
+    if (isMoved) {
+      entries.insertUndoMarker(holder, holder.id, target.extent());
+    }
+    tree.resolve();
+    for (int index = 0; index < moved.size(); index++) {
+      Node node = moved.get(index);
+      acknowledgeJoinsAround(node);
+      if (!mayHide) { // The author has seen that the move overrode a deletion, and keeps the node.
+        edit.runWithoutInverses(() -> restoreNode(node));
+      }
+      edit.inverses.add(
+          new Inverse.RepeatMove(node.id, node.placement.key(), placements.get(index), node.state));
+    }
+  }
+
+  private void returnNode(Node node, Entry.Placement earlier) {
     placeNode(node, earlier.family(), earlier.key());
-    Node previous = findPreviousSibling(node);
+    acknowledgeJoinsAround(node);
+  }
+
+  /**
+   * If {@code node} has returned between two nodes that have been joined since, the author has seen
+   * the join, so the markers that would report a conflict go.
+   */
+  void acknowledgeJoinsAround(Node node) {
+    Node previous = keys.findPreviousSibling(node);
     if (previous == null) {
       return;
     }
     for (Entry.JoinMarker marker : previous.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
       int[] memberKey = nodes.getNode(marker.member()).placement.key();
-      if (OrderKeys.compare(earlier.key(), memberKey, edit.sites) < 0) {
+      if (OrderKeys.compare(node.placement.key(), memberKey, edit.sites) < 0) {
         edit.removeEntry(previous.id, marker.id());
       }
-    }
-  }
-
-  /** Returns the visible node before the listed {@code node} in its parent, or null. */
-  @Nullable Node findPreviousSibling(Node node) {
-    Node parent = nodes.getOwner(node.placement);
-    Node sibling = null;
-    for (int index = ChildLists.findChild(nodes, parent, node.id) - 1;
-        index >= 0 && sibling == null;
-        index--) {
-      sibling = nodes.findVisibleNode(parent.getChild(index));
-    }
-    return sibling;
-  }
-
-  static boolean isUnmovedSince(Node node, Inverse.RevertMove move) {
-    // The undo of a split changes a key, but not the id that it has spent.
-    return node.state == NodeState.LIVE
-        && KeyFactory.getId(node.placement.key()) == KeyFactory.getId(move.key());
-  }
-
-  /** Returns false if another engineer has moved the node since, or if it would form a cycle. */
-  boolean revertMove(Node node, Inverse.RevertMove move) {
-    if (!isUnmovedSince(node, move)) {
-      return false;
-    }
-    Entry.Placement previous = UndoneSplits.resolvePlacement(nodes, move.previous());
-    boolean isRevertible = !isAncestorOrSelf(node, nodes.getOwner(previous));
-    if (isRevertible && !Arrays.equals(node.placement.key(), previous.key())) {
-      returnNode(node, previous);
-    }
-    return isRevertible;
-  }
-
-  /** Returns the node's candidates under distinct parents other than {@code newParent}. */
-  private List<Entry.Placement> findOrigins(Node node, long newParent) {
-    List<Entry.Placement> origins = new ArrayList<>();
-    LongArrayList parents = LongArrayList.of(newParent);
-    for (Entry.Placement candidate = node.placement;
-        candidate.kind() != EntryKind.INITIAL && origins.size() < MAX_ORIGIN_COUNT;
-        candidate = Candidates.getNext(node, candidate)) {
-      long parent = findOwner(candidate.family(), candidate.key());
-      if (!parents.contains(parent)) {
-        parents.add(parent);
-        origins.add(candidate);
-      }
-    }
-    return origins;
-  }
-
-  private long findOwner(long family, int[] key) {
-    try {
-      return KeyRange.findOwner(nodes.getNode(family), EntryKind.CHILD_BOUNDARY, key, edit.sites);
-    } catch (ArchiveUnavailableException e) {
-      return family; // The result only selects among origins, so the family can stand for a member.
     }
   }
 

@@ -1,6 +1,11 @@
 package keel.core.edit;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import keel.core.Edit;
 import keel.core.Id;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +20,14 @@ public final class UndoHistory {
   }
 
   private static final int MAX_EDIT_COUNT = 2000;
+  private static final int MAX_AUTHOR_CHANGE_COUNT = 20_000;
   private static final int MAX_BYTES = 4 << 20;
 
   private final LinkedHashMap<Id, byte[]> edits = new LinkedHashMap<>();
+
+  /** By site and first counter, each author who has taken over from another at this peer. */
+  private final Map<Long, NavigableMap<Integer, String>> authors = new HashMap<>();
+
   private Store store = _ -> null;
   private long byteCount;
 
@@ -26,7 +36,12 @@ public final class UndoHistory {
   }
 
   /** Records an edit once it is committed. */
-  public void addEdit(Id id, byte[] inverses) {
+  public void addEdit(Edit edit, byte[] inverses) {
+    setAuthor(new Id(edit.site(), edit.firstCounter()), edit.getAuthor());
+    addInverses(edit.getId(), inverses);
+  }
+
+  private void addInverses(Id id, byte[] inverses) {
     edits.put(id, inverses);
     byteCount += inverses.length;
     while (edits.size() > MAX_EDIT_COUNT || (byteCount > MAX_BYTES && edits.size() > 1)) {
@@ -36,8 +51,28 @@ public final class UndoHistory {
 
   /** Takes over the edits and the store of {@code other}. */
   public void addAll(UndoHistory other) {
-    other.edits.forEach(this::addEdit);
+    other.edits.forEach(this::addInverses);
+    authors.putAll(other.authors);
     store = other.store;
+  }
+
+  /** Records that {@code author} spends the ids of a site from {@code firstId} on. */
+  private void setAuthor(Id firstId, String author) {
+    if (!author.equals(findAuthor(firstId))) {
+      NavigableMap<Integer, String> changes =
+          authors.computeIfAbsent(firstId.site(), _ -> new TreeMap<>());
+      changes.put(firstId.counter(), author);
+      if (changes.size() > MAX_AUTHOR_CHANGE_COUNT) {
+        changes.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Returns who has spent {@code id}, or null if that was not recently and in this process. */
+  @Nullable String findAuthor(Id id) {
+    NavigableMap<Integer, String> changes = authors.get(id.site());
+    Map.Entry<Integer, String> change = changes == null ? null : changes.floorEntry(id.counter());
+    return change == null ? null : change.getValue();
   }
 
   byte @Nullable [] findInverses(Id id) {

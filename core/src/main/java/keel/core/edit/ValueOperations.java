@@ -22,22 +22,38 @@ final class ValueOperations {
 
   /** Sets the label, whose {@code name} is empty, or an attribute; null removes the value. */
   void setValue(Node node, EntryKind kind, String name, @Nullable String value) {
+    setValue(node, kind, name, value, edit.timestamp);
+  }
+
+  private void setValue(
+      Node node, EntryKind kind, String name, @Nullable String value, long timestamp) {
     String previous = getValue(node, kind, name);
+    boolean wasInitial = true;
+    BoundaryCopies copies = new BoundaryCopies(edit);
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
       if (entry.name().equals(name)) {
-        edit.removeEntry(node.id, entry.id());
+        wasInitial &= entry.isInitial();
+        copies.removeEntry(node, entry);
       }
     }
     if (value != null) {
-      edit.insertEntry(
-          node.id, new Entry.Value(edit.createId(), kind, edit.timestamp, name, value));
+      long id = edit.createId();
+      edit.insertEntry(node.id, new Entry.Value(id, kind, timestamp, name, value));
+      if (timestamp != 0) {
+        copies.copyStart(node, id);
+      }
     }
-    edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, value, previous));
+    edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, value, previous, wasInitial));
   }
 
-  /** Withdraws {@code value}. A concurrent value takes over; without one, {@code previous} does. */
-  void revertValue(
-      Node node, EntryKind kind, String name, @Nullable String value, @Nullable String previous) {
+  /**
+   * Withdraws a value. A concurrent value takes over; without one, the previous value does. That
+   * loses to every concurrent change.
+   */
+  void revertValue(Node node, Inverse.RevertValue inverse) {
+    EntryKind kind = inverse.kind();
+    String name = inverse.name();
+    String value = inverse.value();
     boolean isPresent = false;
     String concurrent = null;
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
@@ -51,15 +67,20 @@ final class ValueOperations {
     }
     if (concurrent == null) {
       if (isPresent || value == null) {
-        setValue(node, kind, name, previous);
+        setValue(
+            node,
+            kind,
+            name,
+            inverse.previous(),
+            inverse.wasInitial() ? 0 : Entry.Value.REINSTATED_TIMESTAMP);
       }
     } else if (isPresent) {
       for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
         if (entry.name().equals(name) && entry.value().equals(value)) {
-          edit.removeEntry(node.id, entry.id());
+          new BoundaryCopies(edit).removeEntry(node, entry);
         }
       }
-      edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, concurrent, value));
+      edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, concurrent, value, false));
     }
   }
 

@@ -19,6 +19,8 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
+import keel.core.tree.ChildLists;
+import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
@@ -69,7 +71,7 @@ public final class MemoryArea {
 
   /** Returns the logical time of the node's own first deletion, or 0 if it has none. */
   public static long getDeletionMillis(Node node) {
-    return node.hasKind(EntryKind.DELETE) ? findFirstMarker(node).timestamp() / 1000 : 0;
+    return node.hasDeleteMarker() ? findFirstMarker(node).timestamp() / 1000 : 0;
   }
 
   /** Returns the first {@code limit} subtrees that follow {@code cursor}. */
@@ -200,11 +202,11 @@ public final class MemoryArea {
         NodeViews.getLabel(node), NodeText.of(nodes, node, family).getCharacters(), terms);
   }
 
-  /** A joined node without children has nothing that its host does not show. */
+  /** A joined node or undone part without children has nothing that its host does not show. */
   private boolean isRoot(Node node) {
     return node.state == NodeState.DELETED
         && getParent(node).state.isVisible()
-        && (!Joins.isJoined(nodes, node) || hasChildren(node));
+        && (!(node.isUndonePart() || Joins.isJoined(nodes, node)) || hasChildren(node));
   }
 
   /** Also finds unlisted children. */
@@ -258,12 +260,16 @@ public final class MemoryArea {
         match == PackedIds.NONE ? null : NodeViews.createView(nodes, nodes.getNode(match)));
   }
 
+  /**
+   * Omits the subtrees that a restore leaves deleted. Whether they are listed depends on the peer.
+   */
   private int countNodes(Node root) {
     int nodeCount = 0;
-    for (LongArrayList stack = LongArrayList.of(root.id); !stack.isEmpty(); nodeCount++) {
+    for (LongArrayList stack = LongArrayList.of(root.id); !stack.isEmpty(); ) {
       Node node = nodes.getNode(stack.popLong());
-      for (int index = node.getChildCount() - 1; index >= 0; index--) {
-        stack.push(node.getChild(index));
+      if (node.id == root.id || !Deletions.isDeletedDirectly(node)) {
+        nodeCount++;
+        ChildLists.pushChildren(node, stack);
       }
     }
     return nodeCount;
@@ -272,7 +278,7 @@ public final class MemoryArea {
   /** Returns the nearest of the deleted {@code node} and its ancestors that has a delete marker. */
   private Node findDeletedAncestor(Node node) {
     Node ancestor = node;
-    while (!ancestor.hasKind(EntryKind.DELETE)) {
+    while (!ancestor.hasDeleteMarker()) {
       ancestor = getParent(ancestor);
     }
     return ancestor;
@@ -283,7 +289,7 @@ public final class MemoryArea {
   }
 
   private static Entry.DeleteMarker findFirstMarker(Node node) {
-    List<Entry.DeleteMarker> markers = node.getList(EntryKind.DELETE);
+    List<Entry.DeleteMarker> markers = node.getDeleteMarkers();
     Entry.DeleteMarker first = markers.getFirst();
     for (Entry.DeleteMarker marker : markers) {
       first = marker.timestamp() < first.timestamp() ? marker : first;

@@ -2,6 +2,7 @@ package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -18,6 +19,7 @@ import keel.core.Version;
 import keel.core.codec.EditDecoder;
 import keel.core.history.NodeVersion.Change;
 import keel.core.ot.IndexedIntegrator;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
@@ -32,9 +34,9 @@ import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
+import keel.core.tree.Parts;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
-import keel.core.tree.UndoneSplits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +50,16 @@ public final class NodeHistory {
   private final Version version;
   private final SiteTable sites;
   private final LongSet sourceIds = new LongLinkedOpenHashSet();
+  private final LongSet textFamilyIds = new LongLinkedOpenHashSet();
   private final LongSet joinedIds = new LongLinkedOpenHashSet();
+
+  /** The source nodes, each after those from which it can inherit. */
+  private final LongSet memberIds = new LongLinkedOpenHashSet();
+
   private final NodeTable replayed;
   private final StepSink sink;
   private @Nullable NodeVersion latest;
+  private boolean isInheritanceOutdated;
 
   /** Starts the history of {@code node} in the state {@code current}, which has {@code version}. */
   public NodeHistory(NodeSource current, Node node, Version version) {
@@ -64,8 +72,36 @@ public final class NodeHistory {
     sourceIds.add(node.id);
     for (Node family : Joins.listConnectedFamilies(current, node)) {
       sourceIds.add(family.id);
+      textFamilyIds.add(family.id);
       family.<Entry.Join>getList(EntryKind.JOIN).forEach(join -> sourceIds.add(join.member()));
     }
+    for (long id : sourceIds.toLongArray()) {
+      addEarlierMembers(current.getNode(id));
+    }
+    sourceIds.addAll(memberIds);
+  }
+
+  /** Adds the nodes whose moves and deletions {@code node} can inherit, and then itself. */
+  private void addEarlierMembers(Node node) {
+    if (node.isPart() && !memberIds.contains(node.id)) {
+      Boundaries boundaries = Parts.getBoundaries(current, node);
+      addEarlierMembers(current.getNode(boundaries.getMember(0)));
+      boundaries
+          .subList(0, boundaries.countBefore(node.getBoundaryKey(), sites))
+          .forEach(earlier -> memberIds.add(earlier.member()));
+    }
+    memberIds.add(node.id);
+  }
+
+  /** A member that is not replayed, such as a part that is undone by now, passes everything on. */
+  private void updateInheritance(Node part) {
+    Boundaries boundaries = Parts.getBoundaries(replayed, part);
+    Node previous = null;
+    for (int index = boundaries.findMember(part.id) - 1; index >= 0 && previous == null; index--) {
+      previous = replayed.findNode(boundaries.getMember(index));
+    }
+    replayed.touch(part);
+    Parts.updateInheritance(replayed, part, previous);
   }
 
   /** Returns the nodes whose edits {@link #applyEdit} needs. */
@@ -85,6 +121,15 @@ public final class NodeHistory {
     if (replayed.getTouchedNodes().isEmpty()) {
       return null;
     }
+    for (long id : isInheritanceOutdated ? memberIds.toLongArray() : LongArrays.EMPTY_ARRAY) {
+      Node member = replayed.findNode(id);
+      if (member != null
+          && member.isPart()
+          && replayed.findNode(member.getFamily(member.getSplitKind())) != null) {
+        updateInheritance(member);
+      }
+    }
+    isInheritanceOutdated = false;
     for (Node touched : replayed.getTouchedNodes()) {
       touched.setPlacement(Candidates.getFirst(touched));
     }
@@ -100,7 +145,7 @@ public final class NodeHistory {
     Map<String, String> attributes = NodeViews.getAttributes(node);
     List<Mark> marks = shown.getMarks(sites);
     Entry.Placement placement = Candidates.getFirst(node);
-    boolean isDeleted = node.hasKind(EntryKind.DELETE);
+    boolean isDeleted = node.hasDeleteMarker();
     Set<Change> changes = EnumSet.noneOf(Change.class);
     if (latest == null) {
       changes.add(Change.CREATED);
@@ -140,8 +185,7 @@ public final class NodeHistory {
   public @Nullable Id findParent(NodeVersion earlier) {
     return current.getParent(currentNode) == null
         ? null
-        : sites.unpack(
-            current.getOwner(UndoneSplits.resolvePlacement(current, earlier.placement())).id);
+        : sites.unpack(current.getOwner(earlier.placement()).id);
   }
 
   /** Returns the operations that give the node the selected values of an earlier version. */
@@ -181,10 +225,11 @@ public final class NodeHistory {
     @Override
     public void insertEntry(long nodeId, Entry entry) {
       Node node = touchNode(nodeId);
-      if (node != null && entry instanceof Entry.Join join) {
+      if (node != null && textFamilyIds.contains(nodeId) && entry instanceof Entry.Join join) {
         joinedIds.addAll(LongList.of(join.member(), current.getNode(join.member()).textFamily));
       }
       if (node != null && entry.kind() != EntryKind.WORD_CHANGE) { // No version shows them.
+        isInheritanceOutdated |= entry.kind().changesTree();
         node.insertEntry(~Arrays.binarySearch(node.getEntries(), entry, order), entry);
       }
     }
@@ -193,7 +238,7 @@ public final class NodeHistory {
     public void removeEntry(long nodeId, long entryId) {
       Node node = touchNode(nodeId);
       if (node != null && node.findEntry(entryId) >= 0) {
-        node.removeEntry(node.findEntry(entryId));
+        isInheritanceOutdated |= node.removeEntry(node.findEntry(entryId)).changesTree();
       }
     }
 

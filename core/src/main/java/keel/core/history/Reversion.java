@@ -18,7 +18,6 @@ import keel.core.state.OrderKeys;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
-import keel.core.tree.UndoneSplits;
 import keel.core.tree.Words;
 
 /** Plans the ordinary operations that return a node to an earlier version. Used by one thread. */
@@ -133,13 +132,13 @@ public final class Reversion {
 
   /** Places the node after the last present sibling that preceded its earlier position. */
   private void planLocation() {
-    Entry.Placement placement = UndoneSplits.resolvePlacement(nodes, earlier.placement());
+    Entry.Placement placement = earlier.placement();
     Node parent = nodes.getOwner(placement);
     Id parentId = nodes.sites.unpack(parent.id);
     Position position = findPosition(parent, placement.key());
     if (!parentId.equals(view.parent())
         || !position.equals(findPosition(parent, node.placement.key()))
-        || (node.hasKind(EntryKind.DELETE) && !earlier.isDeleted())) {
+        || (node.hasDeleteMarker() && !earlier.isDeleted())) {
       operations.add(new Operation.Move(view.id(), parentId, position));
     }
   }

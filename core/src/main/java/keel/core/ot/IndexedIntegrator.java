@@ -46,8 +46,8 @@ public final class IndexedIntegrator implements StepSink {
   @Override
   public void createNode(
       Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
-    // The family exists already, so initial placements form no cycle. A split-off sibling starts on
-    // its target, so its initial family, which may be archived, is not read.
+    // The family exists already, so initial placements form no cycle. A split-off node may never be
+    // in its initial family, which can be archived, so that is not read.
     boolean isSplitOff = childFamily != initial.id() || textFamily != initial.id();
     if (isSplitOff
         && PackedIds.getSiteIndex(initial.family()) == PackedIds.getSiteIndex(initial.id())
@@ -80,9 +80,7 @@ public final class IndexedIntegrator implements StepSink {
   public void insertEntry(long nodeId, Entry entry) {
     Node node = touchNode(nodeId);
     EntryKind kind = entry.kind();
-    if (entry instanceof Entry.Boundary boundary) {
-      prepareBoundary(node, boundary);
-    } else if (entry instanceof Entry.Placement placement && kind == EntryKind.TARGET) {
+    if (entry instanceof Entry.Placement placement && kind == EntryKind.TARGET) {
       checkFamily(placement);
     } else if (entry instanceof Entry.Join join) {
       prepareJoin(node, join);
@@ -100,9 +98,7 @@ public final class IndexedIntegrator implements StepSink {
   public @Nullable EntryKind removeAnyEntry(long nodeId, long entryId) {
     Node node = touchNode(nodeId);
     EntryKind kind = entries.removeEntry(node, entryId, EntryKind.ALL_MASK);
-    if (kind == EntryKind.INITIAL
-        || kind == EntryKind.CHILD_BOUNDARY
-        || kind == EntryKind.TEXT_BOUNDARY) {
+    if (kind == EntryKind.INITIAL) {
       throw new MalformedDataException(
           "entry " + sites.unpack(entryId) + " of kind " + kind + " cannot be removed");
     } else if (kind != null) {
@@ -121,22 +117,6 @@ public final class IndexedIntegrator implements StepSink {
   @Override
   public void removeText(long familyId, int siteIndex, int offset, int length, long copy) {
     characters.removeText(touchNode(familyId), siteIndex, offset, length, copy);
-  }
-
-  private void prepareBoundary(Node family, Entry.Boundary boundary) {
-    Node member = nodes.getNode(boundary.member());
-    boolean dividesChildren = boundary.kind() == EntryKind.CHILD_BOUNDARY;
-    // The member is the previous step's node, so it is new and has no other boundary.
-    if (member.id != boundary.id() - 1
-        || !member.isPending
-        || member.id == family.id
-        || (dividesChildren ? member.childFamily : member.textFamily) != family.id) {
-      throw new MalformedDataException(
-          "boundary " + sites.unpack(boundary.id()) + " does not name a new member of its family");
-    }
-    if (dividesChildren) {
-      tree.splitChildren(family, boundary, member);
-    }
   }
 
   /** Touches the member, whose record is not archived from now on. */

@@ -1,5 +1,7 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
@@ -24,11 +26,18 @@ public sealed interface Entry {
     return entry instanceof Placement placement ? placement.kind : entry.kind();
   }
 
+  /** An entry that also applies to the parts within its extent; see {@link Inheritance}. */
+  sealed interface Ranged extends Entry {
+    Extent extent();
+  }
+
   /**
    * A position in the key space of the children of {@code family}.
    *
    * @param id for the initial placement, the node's id
    * @param moveTimestamp with {@code moveId}, the priority: that of the target that first chose it
+   * @param seen for each other site, the highest id among the node's targets and delete markers
+   *     that the mover saw; ascending
    */
   record Placement(
       long id,
@@ -37,8 +46,31 @@ public sealed interface Entry {
       long family,
       int[] key,
       long moveTimestamp,
-      long moveId)
-      implements Entry {
+      long moveId,
+      Extent extent,
+      long[] seen)
+      implements Ranged {
+    /** Creates a placement that is unbounded and has seen no other site. */
+    public Placement(
+        long id,
+        EntryKind kind,
+        long timestamp,
+        long family,
+        int[] key,
+        long moveTimestamp,
+        long moveId) {
+      this(
+          id,
+          kind,
+          timestamp,
+          family,
+          key,
+          moveTimestamp,
+          moveId,
+          Extent.UNBOUNDED,
+          LongArrays.EMPTY_ARRAY);
+    }
+
     public static Placement createInitial(long node, long family, int[] key) {
       return new Placement(node, EntryKind.INITIAL, 0, family, key, 0, node);
     }
@@ -46,34 +78,102 @@ public sealed interface Entry {
     public static Placement createTarget(long id, long timestamp, long family, int[] key) {
       return new Placement(id, EntryKind.TARGET, timestamp, family, key, timestamp, id);
     }
+
+    public Placement withKey(int[] newKey) {
+      return new Placement(
+          id, kind, timestamp, family, newKey, moveTimestamp, moveId, extent, seen);
+    }
+
+    public Placement withScope(Extent newExtent, long[] newSeen) {
+      return new Placement(
+          id, kind, timestamp, family, key, moveTimestamp, moveId, newExtent, newSeen);
+    }
+
+    /** Returns whether the mover saw the node's target or delete marker {@code entryId}. */
+    public boolean supersedes(long entryId) {
+      return PackedIds.getSiteIndex(entryId) == PackedIds.getSiteIndex(id)
+          ? entryId < id
+          : PackedIds.isCovered(entryId, seen);
+    }
+
+    public boolean hasSamePosition(Placement other) {
+      return family == other.family && Arrays.equals(key, other.key);
+    }
   }
 
   /** A label, whose {@code name} is empty, or an attribute value. */
   record Value(long id, EntryKind kind, long timestamp, String name, String value)
-      implements Entry {}
+      implements Entry {
+    /** The timestamp of a value, other than an initial one, that an undo has brought back. */
+    public static final long REINSTATED_TIMESTAMP = 1;
+
+    /** Returns whether the node was created with this value. An undo may have brought it back. */
+    public boolean isInitial() {
+      return timestamp == 0;
+    }
+
+    /** Returns whether this attribute is table layout, and so nobody's content. */
+    public boolean isLayout() {
+      return name.startsWith("keel-");
+    }
+  }
 
   /**
    * A deletion of the node's subtree.
    *
    * @param timestamp orders the listing of the memory area; no merge rule reads it
    * @param context for each site, the highest id that the deleter saw there; ascending
+   * @param nodes the descendants that the deleter saw, or none if they are many; ascending
    */
-  record DeleteMarker(long id, long timestamp, long[] context) implements Entry {
+  record DeleteMarker(long id, long timestamp, long[] context, Extent extent, long[] nodes)
+      implements Ranged {
+    /** Creates a marker that is unbounded and names no descendant. */
+    public DeleteMarker(long id, long timestamp, long[] context) {
+      this(id, timestamp, context, Extent.UNBOUNDED, LongArrays.EMPTY_ARRAY);
+    }
+
     @Override
     public EntryKind kind() {
       return EntryKind.DELETE;
     }
 
+    public DeleteMarker withScope(Extent newExtent, long[] newNodes) {
+      return new DeleteMarker(id, timestamp, context, newExtent, newNodes);
+    }
+
     public boolean covers(long entryId) {
       return PackedIds.isCovered(entryId, context);
+    }
+
+    public boolean namesNode(long node) {
+      return Arrays.binarySearch(nodes, node) >= 0;
     }
   }
 
   /** Retires a placement that cycle resolution rejected in its author's view. */
-  record Skip(long id, long placementId) implements Entry {
+  record Skip(long id, long placementId, Extent extent) implements Ranged {
     @Override
     public EntryKind kind() {
       return EntryKind.SKIP;
+    }
+  }
+
+  /**
+   * Records that an undo has returned {@code node} to an earlier position. A concurrent deleter of
+   * an ancestor may have seen it elsewhere, so that deletion reaches it only if it names it.
+   */
+  record UndoMarker(long id, long node, Extent extent) implements Ranged {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.UNDO;
+    }
+  }
+
+  /** Records that the node was inserted directly before the sibling at {@code key}. */
+  record NextSibling(long id, int[] key) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.NEXT_SIBLING;
     }
   }
 
@@ -95,8 +195,17 @@ public sealed interface Entry {
 
   /**
    * Gives the family's children or characters from {@code key} to the next boundary to a member.
+   * Each edit that relies on the boundary adds a copy, which survives a concurrent undo of the
+   * split.
+   *
+   * @param owner the entry that relies on this copy; the member for the split's own; none in format
+   *     1, whose boundaries are permanent
    */
-  record Boundary(long id, EntryKind kind, int[] key, long member) implements Entry {}
+  record Boundary(long id, EntryKind kind, int[] key, long member, long owner) implements Entry {
+    public boolean isPermanent() {
+      return owner == PackedIds.NONE;
+    }
+  }
 
   /** Inline markup on the characters whose keys lie from {@code first} to {@code last}. */
   record Markup(long id, int[] first, int[] last, String type, Map<String, String> attributes)

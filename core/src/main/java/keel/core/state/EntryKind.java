@@ -22,6 +22,8 @@ public enum EntryKind {
   TOMBSTONE,
   TEXT_GAP,
   TEXT_SIDE,
+  UNDO,
+  NEXT_SIBLING,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 
@@ -52,5 +54,18 @@ public enum EntryKind {
 
   public boolean isPlacement() {
     return ordinal() <= INITIAL.ordinal();
+  }
+
+  /** Returns whether a change of this list can move, delete or restore a node. */
+  public boolean isRanged() {
+    return isPlacement() || this == DELETE || this == SKIP || this == UNDO;
+  }
+
+  public boolean isBoundary() {
+    return this == CHILD_BOUNDARY || this == TEXT_BOUNDARY;
+  }
+
+  public boolean changesTree() {
+    return isRanged() || isBoundary();
   }
 }

@@ -1,6 +1,6 @@
 package keel.core.state;
 
-import java.util.List;
+import keel.core.NodeState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +14,19 @@ public sealed interface Inverse {
   /** Reverts an insert. */
   record DeleteNode(long node) implements Inverse {}
 
-  /** Reverts a delete. */
-  record RestoreNode(long node) implements Inverse {}
+  /** Reverts the delete that was made at {@code timestamp}. */
+  record RevertDelete(long node, long timestamp) implements Inverse {}
+
+  /** Reverts a {@link RevertDelete} that withdrew {@code marker}. */
+  record RepeatDelete(long node, Entry.DeleteMarker marker, PriorState prior) implements Inverse {}
+
+  /**
+   * A node before an operation that may have restored it.
+   *
+   * @param context the highest id of each site in its subtree, ascending; empty if it was live
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record PriorState(NodeState state, long[] context) {}
 
   /** Reverts a join. */
   record SeparateText(long node) implements Inverse {}
@@ -23,30 +34,42 @@ public sealed interface Inverse {
   /**
    * Reverts a move to {@code key}, or a restore.
    *
-   * @param deleteMarkers the markers under which the node was deleted, if it was
    * @param joinFamily the text family that the node was joined to, or none
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record RevertMove(
-      long node,
-      int[] key,
-      Entry.Placement previous,
-      List<Entry.DeleteMarker> deleteMarkers,
-      long joinFamily)
+      long node, int[] key, Entry.Placement previous, PriorState prior, long joinFamily)
+      implements Inverse {}
+
+  /**
+   * Reverts a {@link RevertMove} that withdrew {@code target}, and left {@code key} and {@code
+   * state}.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record RepeatMove(long node, int[] key, Entry.Placement target, NodeState state)
       implements Inverse {}
 
   /** Reverts the split of a child list that created the node. */
-  record JoinChildren(long node) implements Inverse {}
+  record RemoveSplit(long node) implements Inverse {}
 
-  /** Reverts a {@link JoinChildren}, whose {@code steps} have these inverses. */
-  record SplitChildren(long node, List<Inverse> steps) implements Inverse {}
+  /** Reverts the undo of the split that created the node. */
+  record RepeatSplit(long node) implements Inverse {}
 
   /** Reverts the split of a text of {@code family} that created the node. */
   record JoinText(long node, long family) implements Inverse {}
 
-  /** Reverts the change of a label or attribute from {@code previous} to {@code value}. */
+  /**
+   * Reverts the change of a label or attribute from {@code previous} to {@code value}.
+   *
+   * @param wasInitial whether the node was created with {@code previous}
+   */
   record RevertValue(
-      long node, EntryKind kind, String name, @Nullable String value, @Nullable String previous)
+      long node,
+      EntryKind kind,
+      String name,
+      @Nullable String value,
+      @Nullable String previous,
+      boolean wasInitial)
       implements Inverse {}
 
   /** Reverts a splice. Only the keys of {@code inserted} matter. */

@@ -5,22 +5,24 @@ import org.jspecify.annotations.Nullable;
 /** The keys between two boundaries that belong to one member of a family; null is unbounded. */
 public record KeyRange(int @Nullable [] lower, int @Nullable [] upper) {
   private static final KeyRange ALL = new KeyRange(null, null);
+  private static final int[] MAX_KEY = {Integer.MAX_VALUE, SiteTable.INITIAL_SITE, 1};
+  private static final KeyRange EMPTY = new KeyRange(MAX_KEY, MAX_KEY);
 
-  /** Returns the range of {@code member} under the boundaries of {@code kind} in {@code family}. */
+  /**
+   * Returns the range of {@code member} under the boundaries of {@code kind} in {@code family}. It
+   * is empty for an undone part.
+   */
   public static KeyRange ofMember(Node family, EntryKind kind, long member) {
     if (!family.hasKind(kind)) {
-      return ALL;
+      return member == family.id ? ALL : EMPTY;
     }
-    int[] lower = null;
-    long owner = family.id;
-    for (Entry.Boundary boundary : family.<Entry.Boundary>getList(kind)) {
-      if (owner == member) {
-        return new KeyRange(lower, boundary.key());
-      }
-      lower = boundary.key();
-      owner = boundary.member();
-    }
-    return new KeyRange(lower, null);
+    Boundaries boundaries = family.getBoundaries(kind);
+    int index = boundaries.findMember(member);
+    return index < 0
+        ? EMPTY
+        : new KeyRange(
+            index == 0 ? null : boundaries.get(index - 1).key(),
+            index == boundaries.size() ? null : boundaries.get(index).key());
   }
 
   /** Returns the member of {@code family} whose range holds {@code key}. */
@@ -28,28 +30,8 @@ public record KeyRange(int @Nullable [] lower, int @Nullable [] upper) {
     if (!family.hasKind(kind)) {
       return family.id;
     }
-    int start = family.getStart(kind);
-    int count = countBoundariesBefore(family, kind, key, sites);
-    return count == 0
-        ? family.id
-        : ((Entry.Boundary) family.getEntries()[start + count - 1]).member();
-  }
-
-  /** Returns how many boundaries of {@code kind} in {@code family} have a key below {@code key}. */
-  public static int countBoundariesBefore(Node family, EntryKind kind, int[] key, SiteTable sites) {
-    Entry[] entries = family.getEntries();
-    int start = family.getStart(kind);
-    int low = start;
-    int high = family.getEnd(kind);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (OrderKeys.compare(((Entry.Boundary) entries[middle]).key(), key, sites) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low - start;
+    Boundaries boundaries = family.getBoundaries(kind);
+    return boundaries.getMember(boundaries.countBefore(key, sites));
   }
 
   /** Returns the index in {@code text} of the first character in this range. */

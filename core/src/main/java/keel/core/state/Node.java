@@ -82,6 +82,9 @@ public final class Node {
   /** The copy from the start of the open transaction; the node itself if it was created there. */
   @Nullable Node before;
 
+  /** A copy from the latest resolution of its parts in the open transaction, if any; not stored. */
+  public @Nullable Node lastResolved;
+
   // The state of the node in its NodeTable: transaction numbers, then flags.
   int queuedAt;
   int lastUse;
@@ -91,6 +94,13 @@ public final class Node {
   private Entry[] entries;
 
   private int kindMask;
+  private @Nullable Inheritance inheritance;
+
+  // Derived from the entries on demand.
+  private Entry @Nullable [] mergedEntries;
+  private @Nullable Boundaries childBoundaries;
+  private @Nullable Boundaries textBoundaries;
+
   private long[] children = NO_CHILDREN;
 
   /** The key of each child, or null where it is not loaded; only initial keys are stored. */
@@ -143,6 +153,10 @@ public final class Node {
   void assignFrom(Node source) {
     entries = source.entries;
     kindMask = source.kindMask;
+    inheritance = source.inheritance;
+    mergedEntries = source.mergedEntries;
+    childBoundaries = source.childBoundaries;
+    textBoundaries = source.textBoundaries;
     text = source.text;
     wordChanges = source.wordChanges;
     placement = source.placement;
@@ -227,6 +241,7 @@ public final class Node {
     System.arraycopy(entries, index, result, index + 1, entries.length - index);
     entries = result;
     kindMask |= 1 << getKindAt(index);
+    discardDerivedLists(getKind(index));
   }
 
   /** Removes the entry at {@code index} and returns its kind. */
@@ -240,7 +255,16 @@ public final class Node {
         && (index == result.length || getKindAt(index) != kind)) {
       kindMask &= ~(1 << kind);
     }
+    discardDerivedLists(EntryKind.fromOrdinal(kind));
     return EntryKind.fromOrdinal(kind);
+  }
+
+  private void discardDerivedLists(EntryKind changedKind) {
+    mergedEntries = null;
+    if (changedKind.isBoundary()) {
+      childBoundaries = null;
+      textBoundaries = null;
+    }
   }
 
   /** Returns the index of the entry {@code entryId}, or -1. */
@@ -251,6 +275,114 @@ public final class Node {
       }
     }
     return -1;
+  }
+
+  /** Returns the family that holds the boundaries of {@code kind} for this node. */
+  public long getFamily(EntryKind kind) {
+    return kind == EntryKind.CHILD_BOUNDARY ? childFamily : textFamily;
+  }
+
+  /** Returns the boundaries of {@code kind} that this node holds for its family. */
+  public Boundaries getBoundaries(EntryKind kind) {
+    if (childBoundaries == null || textBoundaries == null) {
+      childBoundaries = new Boundaries(id, getList(EntryKind.CHILD_BOUNDARY));
+      textBoundaries = new Boundaries(id, getList(EntryKind.TEXT_BOUNDARY));
+    }
+    return kind == EntryKind.CHILD_BOUNDARY ? childBoundaries : textBoundaries;
+  }
+
+  /**
+   * Returns whether this node was split off and takes its position from the node before it. One
+   * that was split off in format 1 has its own target instead.
+   */
+  public boolean isPart() {
+    return (childFamily != id || textFamily != id)
+        && PartKeys.isPartKey(getInitialPlacement().key());
+  }
+
+  /** Returns the kind of the boundary at which this node was split off. */
+  public EntryKind getSplitKind() {
+    return childFamily != id ? EntryKind.CHILD_BOUNDARY : EntryKind.TEXT_BOUNDARY;
+  }
+
+  /** Returns the key of the boundary at which this part was split off. */
+  public int[] getBoundaryKey() {
+    return PartKeys.getBoundary(getInitialPlacement().key());
+  }
+
+  /** Returns whether this is a part whose boundary has been removed. Its own id then deletes it. */
+  public boolean isUndonePart() {
+    return inheritance != null && inheritance.entries().getFirst().id() == id;
+  }
+
+  public List<Entry.Ranged> getInheritedEntries() {
+    return inheritance == null ? List.of() : inheritance.entries();
+  }
+
+  public void setInheritance(@Nullable Inheritance newInheritance) {
+    inheritance = newInheritance;
+    mergedEntries = null;
+  }
+
+  /** As {@link #getEntries}, with the inherited ones. The placements come first. */
+  public Entry[] getEffectiveEntries() {
+    if (inheritance == null) {
+      return entries;
+    }
+    if (mergedEntries == null) {
+      mergedEntries = inheritance.mergeWith(entries);
+    }
+    return mergedEntries;
+  }
+
+  /** As {@link #getList}, with the inherited entries. */
+  @SuppressWarnings("unchecked")
+  public <E extends Entry.Ranged> List<E> getEffectiveList(EntryKind kind) {
+    return inheritance == null
+        ? getList(kind)
+        : Arrays.stream(getEffectiveEntries())
+            .filter(entry -> entry.kind() == kind)
+            .map(entry -> (E) entry)
+            .toList();
+  }
+
+  /** Returns the latest placement, whether or not it is in effect. */
+  public Entry.Placement getFirstPlacement() {
+    return (Entry.Placement) getEffectiveEntries()[0];
+  }
+
+  /** Returns the index of the placement {@code placementId} in {@link #getEffectiveEntries}. */
+  public int findPlacement(long placementId) {
+    Entry[] effective = getEffectiveEntries();
+    int index = 0;
+    while (Entry.getId(effective[index]) != placementId) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns whether a mover has seen the target or delete marker {@code entryId}. */
+  public boolean isSuperseded(long entryId) {
+    for (Entry.Placement target : this.<Entry.Placement>getEffectiveList(EntryKind.TARGET)) {
+      if (target.supersedes(entryId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the delete markers, own or inherited, that are not superseded. */
+  public List<Entry.DeleteMarker> getDeleteMarkers() {
+    List<Entry.DeleteMarker> markers = getEffectiveList(EntryKind.DELETE);
+    return markers.isEmpty() || getFirstPlacement().kind() != EntryKind.TARGET
+        ? markers
+        : markers.stream()
+            .filter(marker -> marker.id() == id || !isSuperseded(marker.id()))
+            .toList();
+  }
+
+  public boolean hasDeleteMarker() {
+    return (inheritance != null || hasKind(EntryKind.DELETE)) && !getDeleteMarkers().isEmpty();
   }
 
   public void setPlacement(Entry.Placement candidate) {

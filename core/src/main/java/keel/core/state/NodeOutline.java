@@ -21,6 +21,7 @@ public final class NodeOutline {
   public static final int NON_PLAIN_MASK =
       EntryKind.DELETE.getMask()
           | EntryKind.SKIP.getMask()
+          | EntryKind.UNDO.getMask()
           | EntryKind.JOIN.getMask()
           | EntryKind.JOIN_MARKER.getMask();
 
@@ -31,9 +32,9 @@ public final class NodeOutline {
   public boolean mayHaveLateEdit;
 
   /**
-   * Whether the node's first placement is in effect, it has no delete marker, skip marker or join,
-   * and it is not split off. The deletions that reach its parent then reach it if they cover {@link
-   * #moveIds}, and its state affects no other record.
+   * Whether the node's first placement is in effect, it has no delete, skip or undo marker and no
+   * join, and it is not split off. The deletions that reach its parent then reach it if they cover
+   * {@link #moveIds}, and its state affects no other record.
    */
   public boolean isPlain;
 

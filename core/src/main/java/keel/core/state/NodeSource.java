@@ -95,4 +95,15 @@ public abstract class NodeSource {
     long owner = KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, key, sites);
     return owner == family.id ? family : getNode(owner);
   }
+
+  /** Returns {@code node}, or for an undone part the member that has its children or its text. */
+  public final Node resolveUndonePart(Node node) {
+    if (!node.isUndonePart()) {
+      return node;
+    }
+    EntryKind kind = node.getSplitKind();
+
+    return getNode(
+        KeyRange.findOwner(getNode(node.getFamily(kind)), kind, node.getBoundaryKey(), sites));
+  }
 }

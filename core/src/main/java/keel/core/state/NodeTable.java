@@ -172,6 +172,7 @@ public final class NodeTable extends NodeSource {
   public void touch(Node node) {
     if (node.before == null) {
       node.before = node.copy();
+      node.lastResolved = null;
       touchedNodes.add(node);
     }
   }

@@ -13,7 +13,7 @@ import java.util.Arrays;
  *
  * <p>The last offset of a key is twice the counter that its site spent on it, or the negation of
  * that, so no key is used twice. An odd offset names the position directly before the next even
- * one. The key of a node that was split off at a child has the odd offset after its counter's.
+ * one. {@link PartKeys} describes the keys that splits add.
  */
 public final class OrderKeys {
   public static final int SEGMENT_LENGTH = 3;
@@ -25,9 +25,6 @@ public final class OrderKeys {
 
   /** The common prefix of longer keys is found with vector instructions. */
   private static final int MAX_SCANNED_LENGTH = 8 * SEGMENT_LENGTH;
-
-  /** Above the digits that new keys start from. */
-  private static final int MAPPED_DIGIT = 1 << 21;
 
   private static final int[][] INITIAL_KEYS = new int[256][];
 
@@ -109,22 +106,6 @@ public final class OrderKeys {
   public static int[] getBoundBefore(int[] key) {
     return appendSegment(
         addOffset(key, -1), key.length, Integer.MAX_VALUE, SiteTable.INITIAL_SITE, 1);
-  }
-
-  /**
-   * Maps a {@code key} that follows {@code boundary} to one directly before it, and preserves the
-   * order of such keys. One segment replaces their common prefix, so repeated mapping does not
-   * double a key's length.
-   */
-  public static int[] mapBefore(int[] key, int[] boundary) {
-    int common = getCommonLength(key, boundary);
-    int[] prefix = createPrefix(addOffset(boundary, -1), MAPPED_DIGIT - common);
-    return concatenate(prefix, Arrays.copyOfRange(key, common, key.length));
-  }
-
-  /** Extends {@code base} by a segment that names no site, and so is equal on every peer. */
-  public static int[] createPrefix(int[] base, int digit) {
-    return appendSegment(base, base.length, digit, SiteTable.INITIAL_SITE, 1);
   }
 
   public static int[] concatenate(int[] prefix, int[] suffix) {

@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -16,14 +17,13 @@ public final class Candidates {
 
   /** Returns the candidate after {@code candidate}, which must not be the initial placement. */
   public static Entry.Placement getNext(Node node, Entry.Placement candidate) {
-    return findFrom(node, node.findEntry(candidate.id()) + 1);
+    return findFrom(node, node.findPlacement(candidate.id()) + 1);
   }
 
   private static Entry.Placement findFrom(Node node, int start) {
-    Entry[] entries = node.getEntries();
+    Entry[] entries = node.getEffectiveEntries();
     int index = start;
-    while (node.hasKind(EntryKind.SKIP)
-        && entries[index].kind() != EntryKind.INITIAL
+    while (Entry.getKind(entries[index]) != EntryKind.INITIAL
         && isSkipped(node, entries[index].id())) {
       index++;
     }
@@ -31,11 +31,18 @@ public final class Candidates {
   }
 
   public static boolean isSkipped(Node node, long placementId) {
-    for (Entry.Skip skip : node.<Entry.Skip>getList(EntryKind.SKIP)) {
+    for (Entry.Skip skip : node.<Entry.Skip>getEffectiveList(EntryKind.SKIP)) {
       if (skip.placementId() == placementId) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns the targets that no mover has seen, latest first. Two of them are concurrent. */
+  public static List<Entry.Placement> listLatestTargets(Node node) {
+    return node.<Entry.Placement>getEffectiveList(EntryKind.TARGET).stream()
+        .filter(target -> !node.isSuperseded(target.id()))
+        .toList();
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import keel.core.NodeState;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
@@ -140,12 +141,34 @@ public final class ChildLists {
 
   /** Gives the children of {@code owner} from {@code key} on to the childless {@code member}. */
   void splitChildren(Node owner, int[] key, Node member) {
-    nodes.touch(owner);
-    nodes.touch(member);
-    owner.childRangeVersion++;
+    onRangeChanging(owner);
+    onRangeChanging(member);
     int start = getRank(nodes, owner, key, PackedIds.NONE);
     copyChildren(owner, start, owner.getChildCount(), member);
     copyChildren(owner, 0, start, owner);
+  }
+
+  /** Appends the children of {@code member} to those of {@code owner}, whose keys are lower. */
+  void mergeChildren(Node member, Node owner) {
+    onRangeChanging(owner);
+    onRangeChanging(member);
+    long[] ids = new long[owner.getChildCount() + member.getChildCount()];
+    int[][] keys = new int[ids.length][];
+    int count = 0;
+    for (Node source : List.of(owner, member)) {
+      for (int index = 0; index < source.getChildCount(); index++) {
+        ids[count] = source.getChild(index);
+        keys[count++] = source.findChildKey(index);
+      }
+    }
+    owner.setChildren(ids, keys);
+    copyChildren(member, 0, 0, member);
+  }
+
+  private void onRangeChanging(Node member) {
+    nodes.touch(member);
+    member.childRangeVersion++;
+    member.visibleChildCandidates = null;
   }
 
   private static void copyChildren(Node source, int start, int end, Node target) {

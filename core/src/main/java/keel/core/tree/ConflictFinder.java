@@ -1,14 +1,9 @@
 package keel.core.tree;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import keel.core.Conflict;
 import keel.core.Hashes;
 import keel.core.Id;
@@ -18,16 +13,12 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the conflicts that name one node, from the state alone. */
 public final class ConflictFinder {
   /** Separates the node id from the fingerprint in a conflict id. */
   public static final char ID_SEPARATOR = '_';
-
-  /** Marks table layout. Setting such an attribute on a deleted node loses nobody's content. */
-  private static final String LAYOUT_ATTRIBUTE_PREFIX = "keel-";
 
   private final NodeSource nodes;
   private final SiteTable sites;
@@ -57,18 +48,22 @@ public final class ConflictFinder {
 
   private static ConflictFinder runFinder(NodeSource nodes, Node node) {
     ConflictFinder finder = new ConflictFinder(nodes, node);
-    finder.addMoveConflicts();
+    if (node.isUndonePart()) {
+      return finder;
+    }
+    TreeConflicts tree = new TreeConflicts(nodes, finder.text, finder::addConflict);
+    tree.addMoveConflicts();
     finder.addValueConflicts(EntryKind.LABEL);
     finder.addValueConflicts(EntryKind.ATTRIBUTE);
     if (!finder.isJoined) {
       finder.addTextConflicts();
-      finder.addSplitConflict();
+      new SplitConflicts(nodes, finder.text, finder::addConflict).addConflicts();
       finder.addJoinConflict();
     }
     if (node.state == NodeState.DELETED) {
-      finder.addLateEditConflict();
-    } else if (node.hasKind(EntryKind.TARGET)) {
-      finder.addMoveAgainstDeleteConflict();
+      tree.addLateEditConflict(finder.isJoined);
+    } else if (node.state == NodeState.LIVE) {
+      tree.addMoveAgainstDeleteConflict();
     }
     return finder;
   }
@@ -99,13 +94,15 @@ public final class ConflictFinder {
     if (node.state == NodeState.RETAINED
         || node.mayHaveLateEdit
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
+        || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
         || node.hasKind(EntryKind.JOIN)
-        || (node.hasKind(EntryKind.DELETE) && node.state.isVisible())) {
+        || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;
     }
     Entry[] entries = node.getEntries();
-    if (entries[0].id() != node.placement.id() || node.getEnd(EntryKind.TARGET) > 1) {
+    if (node.getFirstPlacement().id() != node.placement.id()
+        || Candidates.listLatestTargets(node).size() > 1) {
       return true;
     }
     for (int index = 1; index < entries.length; index++) {
@@ -142,24 +139,6 @@ public final class ConflictFinder {
     return false;
   }
 
-  private void addMoveConflicts() {
-    List<Entry.Placement> rejected = new ArrayList<>();
-    List<Entry.Placement> others = new ArrayList<>();
-    for (Entry.Placement target : node.<Entry.Placement>getList(EntryKind.TARGET)) {
-      if (others.isEmpty() && target.id() != node.placement.id()) {
-        rejected.add(target);
-      } else if (others.isEmpty() || !Arrays.equals(target.key(), node.placement.key())) {
-        others.add(target); // Two restorations to the same position agree.
-      }
-    }
-    if (!rejected.isEmpty()) {
-      addConflict(Conflict.Kind.REJECTED_MOVE, createMoveSides(rejected));
-    }
-    if (others.size() > 1) {
-      addConflict(Conflict.Kind.CONCURRENT_MOVE, createMoveSides(others));
-    }
-  }
-
   private void addValueConflicts(EntryKind kind) {
     List<Entry.Value> values = node.getList(kind);
     int end;
@@ -168,8 +147,12 @@ public final class ConflictFinder {
       List<Conflict.Side> sides = new ArrayList<>();
       boolean differs = false;
       for (end = start; end < values.size() && values.get(end).name().equals(shown.name()); end++) {
-        sides.add(createEditSide(values.get(end).id(), values.get(end).value()));
-        differs |= !values.get(end).value().equals(shown.value());
+        Entry.Value value = values.get(end);
+        // The author of a change has seen the initial value, so an undo to that is no conflict.
+        if (!value.isInitial() || shown.timestamp() <= Entry.Value.REINSTATED_TIMESTAMP) {
+          sides.add(createEditSide(value.id(), value.value()));
+          differs |= !value.value().equals(shown.value());
+        }
       }
       if (differs && kind == EntryKind.LABEL) {
         addConflict(Conflict.Kind.CONCURRENT_LABEL, sides);
@@ -223,179 +206,8 @@ public final class ConflictFinder {
     return sides;
   }
 
-  /** A move removes the split markers that it saw, and a deletion's context covers those it saw. */
-  private void addSplitConflict() {
-    List<Conflict.Side> sides = new ArrayList<>();
-    Entry first = node.getEntries()[0];
-    boolean wasMoved = false;
-    boolean wasDeleted = false;
-    for (Entry.SplitMarker marker : node.<Entry.SplitMarker>getList(EntryKind.SPLIT)) {
-      boolean missedMove = marker.placementId() != first.id();
-      boolean missedDelete =
-          node.hasKind(EntryKind.DELETE)
-              && node.state != NodeState.LIVE
-              && !Deletions.covers(Joins.excludeJoinDeletions(nodes, node), marker.id());
-      if (missedMove || missedDelete) {
-        sides.add(createSplitSide(marker));
-      }
-      wasMoved |= missedMove;
-      wasDeleted |= missedDelete;
-    }
-    for (Entry.Boundary boundary : JoinConflicts.findUnseenBoundaries(nodes, text)) {
-      Id tail = sites.unpack(boundary.member());
-      if (sides.stream().noneMatch(side -> tail.equals(side.target()))) {
-        sides.add(
-            new Conflict.Side(Conflict.Action.SPLIT, sites.unpack(boundary.id()), null, tail));
-      }
-      wasDeleted = true;
-    }
-    if (wasMoved) {
-      sides.addAll(createMoveSides(List.of((Entry.Placement) first)));
-    }
-    if (wasDeleted) {
-      sides.addAll(createDeleteSides(node));
-    }
-    if (!sides.isEmpty()) {
-      addConflict(Conflict.Kind.CONCURRENT_SPLIT, sides);
-    } else {
-      addEqualSplitConflict();
-    }
-  }
-
-  /**
-   * Two splits at one offset leave an empty part between them, which nobody asked for. A split
-   * removes the markers that it saw, so those of one node are concurrent.
-   */
-  private void addEqualSplitConflict() {
-    List<Entry.SplitMarker> markers = node.getList(EntryKind.SPLIT);
-    for (Entry.SplitMarker first : markers.size() > 1 ? markers : List.<Entry.SplitMarker>of()) {
-      Node part = nodes.findVisibleNode(first.sibling());
-      if (part == null
-          || part.getChildCount() > 0
-          || !NodeText.of(nodes, part).getCharacters().isEmpty()) {
-        continue;
-      }
-      long nextMember = Joins.findNextMember(nodes.getTextFamily(part), part.id);
-      for (Entry.SplitMarker second : markers) {
-        if (second.sibling() == nextMember && nodes.findVisibleNode(nextMember) != null) {
-          addConflict(
-              Conflict.Kind.CONCURRENT_SPLIT,
-              List.of(createSplitSide(first), createSplitSide(second)));
-        }
-      }
-    }
-  }
-
-  private Conflict.Side createSplitSide(Entry.SplitMarker marker) {
-    return new Conflict.Side(
-        Conflict.Action.SPLIT, sites.unpack(marker.id()), null, sites.unpack(marker.sibling()));
-  }
-
-  /** The node survives a deletion of itself or of an ancestor, which did not see its move. */
-  private void addMoveAgainstDeleteConflict() {
-    Node parent = nodes.getParent(node);
-    if (node.state != NodeState.LIVE || parent == null) {
-      return;
-    }
-    List<Conflict.Side> deleteSides = new ArrayList<>(createDeleteSides(node));
-    Entry.Placement initial = (Entry.Placement) node.getEntries()[node.getStart(EntryKind.INITIAL)];
-    // A node that was inserted under a retained node, or restored there, is where it was created.
-    if (parent.state == NodeState.RETAINED
-        && !(node.placement.kind() == EntryKind.TARGET
-            && Arrays.equals(initial.key(), node.placement.key()))) {
-      Node[] reaching = Deletions.findReaching(nodes, parent);
-      deleteSides.addAll(createDeleteSides(reaching[reaching.length - 1]));
-    }
-    if (!deleteSides.isEmpty()) {
-      List<Conflict.Side> sides = createMoveSides(List.of((Entry.Placement) node.getEntries()[0]));
-      sides.addAll(deleteSides);
-      addConflict(Conflict.Kind.MOVED_WHILE_DELETED, sides);
-    }
-  }
-
-  private void addLateEditConflict() {
-    if (!node.mayHaveLateEdit
-        && node.textFamily == node.id
-        && !node.hasKind(EntryKind.JOIN)
-        && !node.hasKind(EntryKind.TEXT_BOUNDARY)) {
-      return;
-    }
-    Node[] reaching = Deletions.findReaching(nodes, node);
-    Node innermost = reaching[reaching.length - 1];
-    // Below the deleted node, all markers must count, as they do for Node.mayHaveLateEdit.
-    Node deletion = innermost.id == node.id ? Joins.excludeJoinDeletions(nodes, node) : innermost;
-    if (deletion.id != node.id
-        && !Deletions.covers(deletion, node.id)
-        && !Deletions.covers(deletion, Objects.requireNonNull(nodes.getParent(node)).id)) {
-      return; // The root of a subtree that was inserted late stands for all of it.
-    }
-    Map<Long, Conflict.Side> newestBySite = new TreeMap<>();
-    for (long id : findLateEdits(deletion).toLongArray()) {
-      if (isLayoutAttribute(id)) {
-        continue;
-      }
-      Conflict.Side side = createEditSide(id, null);
-      newestBySite.merge(
-          side.entry().site(),
-          side,
-          (first, second) -> first.entry().counter() > second.entry().counter() ? first : second);
-    }
-    if (!newestBySite.isEmpty()) {
-      List<Conflict.Side> sides = createDeleteSides(deletion);
-      sides.addAll(newestBySite.values());
-      addConflict(Conflict.Kind.EDITED_WHILE_DELETED, sides);
-    }
-  }
-
-  private LongArrayList findLateEdits(Node deletion) {
-    if (isJoined) { // The host shows the text and its marks.
-      LongArrayList ids = Deletions.findLateEdits(node, Text.EMPTY, deletion);
-      node.getList(EntryKind.MARK).forEach(mark -> ids.rem(mark.id()));
-      return ids;
-    }
-    LongArrayList ids =
-        Deletions.findLateEdits(node, text.segments().getFirst().slice().getText(), deletion);
-    for (NodeText.Segment segment : text.listJoinedSegments()) {
-      Deletions.addLateText(segment.slice().getText(), deletion, ids);
-    }
-    ids.addAll(JoinConflicts.findUnseenJoins(nodes, text, deletion));
-    return ids;
-  }
-
-  private boolean isLayoutAttribute(long entryId) {
-    for (Entry.Value attribute : node.<Entry.Value>getList(EntryKind.ATTRIBUTE)) {
-      if (attribute.id() == entryId) {
-        return attribute.name().startsWith(LAYOUT_ATTRIBUTE_PREFIX);
-      }
-    }
-    return false;
-  }
-
   private Conflict.Side createEditSide(long id, @Nullable String value) {
     return new Conflict.Side(Conflict.Action.EDIT, sites.unpack(id), value, null);
-  }
-
-  private List<Conflict.Side> createMoveSides(List<Entry.Placement> placements) {
-    List<Conflict.Side> sides = new ArrayList<>();
-    for (Entry.Placement placement : placements) {
-      sides.add(
-          new Conflict.Side(
-              Conflict.Action.MOVE,
-              sites.unpack(placement.id()),
-              null,
-              sites.unpack(nodes.getOwner(placement).id)));
-    }
-    return sides;
-  }
-
-  private List<Conflict.Side> createDeleteSides(Node deletion) {
-    List<Conflict.Side> sides = new ArrayList<>();
-    for (Entry marker : deletion.getList(EntryKind.DELETE)) {
-      sides.add(
-          new Conflict.Side(
-              Conflict.Action.DELETE, sites.unpack(marker.id()), null, sites.unpack(deletion.id)));
-    }
-    return sides;
   }
 
   private void addConflict(Conflict.Kind kind, List<Conflict.Side> sides) {

@@ -11,6 +11,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.OrderKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,7 @@ final class CycleResolver {
   }
 
   private void setPlacement(Node node, Entry.Placement candidate) {
-    if (candidate.id() != node.placement.id()) {
+    if (candidate.id() != node.placement.id() || !candidate.hasSamePosition(node.placement)) {
       nodes.touch(node);
       beforeRelocation.accept(node);
       node.setPlacement(candidate);
@@ -131,13 +132,7 @@ final class CycleResolver {
     do {
       Entry.Placement candidate = node.placement;
       if (candidate.kind() != EntryKind.INITIAL
-          && (latest == null
-              || order.compareTimes(
-                      candidate.moveTimestamp(),
-                      candidate.moveId(),
-                      latest.placement.moveTimestamp(),
-                      latest.placement.moveId())
-                  > 0)) {
+          && (latest == null || comparePriorities(candidate, latest.placement) > 0)) {
         latest = node;
       }
       node = Objects.requireNonNull(nodes.getParent(node));
@@ -147,5 +142,13 @@ final class CycleResolver {
           "initial placements form a cycle at " + nodes.sites.unpack(member.id));
     }
     return latest;
+  }
+
+  /** The parts of one node can share a target; the later part then counts as the later move. */
+  private int comparePriorities(Entry.Placement first, Entry.Placement second) {
+    int result =
+        order.compareTimes(
+            first.moveTimestamp(), first.moveId(), second.moveTimestamp(), second.moveId());
+    return result != 0 ? result : OrderKeys.compare(first.key(), second.key(), nodes.sites);
   }
 }

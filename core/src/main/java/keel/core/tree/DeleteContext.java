@@ -2,51 +2,110 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Extent;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
+import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
 
 /**
  * Collects the part of the local version that covers the entries and characters of a subtree. No
  * rule asks whether a deleter saw a word change, so those are left out, as are the unlisted
  * subtrees, which stay deleted under their own markers.
  */
-final class DeleteContext {
+public final class DeleteContext {
+  /** A marker names the descendants of a chapter, at about a byte each, but not those of a part. */
+  private static final int MAX_NAMED_NODE_COUNT = 2048;
+
+  private static final Set<EntryKind> CONTENT_KINDS =
+      EnumSet.of(
+          EntryKind.TARGET,
+          EntryKind.ORIGIN,
+          EntryKind.INITIAL,
+          EntryKind.LABEL,
+          EntryKind.ATTRIBUTE,
+          EntryKind.MARK);
+
+  private final long root;
+  private final boolean isContentOnly;
+  private final LongArrayList descendants = new LongArrayList();
+  private final LongSet textFamilies = new LongOpenHashSet(2);
   private final Int2IntOpenHashMap counters = new Int2IntOpenHashMap();
 
   /** The highest of the latest ids that have one site; {@link #counters} may lack it. */
   private long latestId = PackedIds.NONE;
 
-  /**
-   * Also covers the nodes that are joined to the node of {@code text}, and the boundaries that end
-   * its ranges.
-   */
-  void addNode(NodeText text, SiteTable sites) {
-    for (NodeText.Segment segment : text.segments()) {
-      addMember(segment.member(), segment.slice().family().text);
-      Entry.Boundary end = segment.slice().findEndBoundary(sites);
-      if (end != null) {
-        addId(end.id());
+  /** A context that {@code isContentOnly} lacks the entries that only the merge rules read. */
+  DeleteContext(long root, boolean isContentOnly) {
+    this.root = root;
+    this.isContentOnly = isContentOnly;
+  }
+
+  /** Returns the marker that deletes the subtree. */
+  public Entry.DeleteMarker createMarker(long id, long timestamp, Extent extent) {
+    long[] nodes =
+        descendants.size() > MAX_NAMED_NODE_COUNT
+            ? LongArrays.EMPTY_ARRAY
+            : descendants.toLongArray();
+    Arrays.sort(nodes);
+    return new Entry.DeleteMarker(id, timestamp, toIds(), extent, nodes);
+  }
+
+  /** Also covers the nodes that are joined to {@code node}, and the members of its families. */
+  void addNode(NodeSource nodes, Node node) {
+    for (NodeText.Segment segment : NodeText.of(nodes, node).segments()) {
+      Node member = segment.member();
+      addDescendant(member.id);
+      for (Entry entry : member.getEffectiveEntries()) {
+        if (!isContentOnly
+            || CONTENT_KINDS.contains(entry.kind())
+            || (entry.kind() == EntryKind.DELETE && member.id != root)) {
+          addId(entry.id());
+        }
       }
+      if (textFamilies.add(member.textFamily)) {
+        addText(nodes.getTextFamily(member));
+      }
+    }
+    if (node.childFamily != node.id) {
+      addMembers(nodes.getNode(node.childFamily), EntryKind.CHILD_BOUNDARY);
     }
   }
 
-  private void addMember(Node node, Text text) {
-    for (Entry entry : node.getEntries()) {
-      addId(entry.id());
-    }
-    if (!text.isInitial()) {
-      for (Run run : text.getRuns()) {
+  private void addText(Node family) {
+    addMembers(family, EntryKind.TEXT_BOUNDARY);
+    if (!family.text.isInitial()) {
+      for (Run run : family.text.getRuns()) {
         run.forEachId(this::addId);
       }
     }
   }
 
+  private void addMembers(Node family, EntryKind kind) {
+    addId(family.id);
+    for (Entry.Boundary boundary : family.<Entry.Boundary>getList(kind)) {
+      addId(boundary.member());
+    }
+  }
+
+  private void addDescendant(long id) {
+    if (id != root && descendants.size() <= MAX_NAMED_NODE_COUNT) {
+      descendants.add(id);
+    }
+  }
+
   void addOutline(NodeOutline node) {
+    addDescendant(node.id);
     for (int index = 0; index < node.moveIds.size(); index++) {
       addId(node.moveIds.getLong(index));
     }
@@ -56,7 +115,7 @@ final class DeleteContext {
   }
 
   /** Returns the highest id of each site, in ascending order. */
-  long[] toIds() {
+  public long[] toIds() {
     storeLatestId();
     counters.remove(SiteTable.INITIAL_SITE);
     LongArrayList ids = new LongArrayList();

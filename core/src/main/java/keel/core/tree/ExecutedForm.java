@@ -81,8 +81,8 @@ public final class ExecutedForm {
   }
 
   /**
-   * Touches the children that a split has given a new parent. Returns the formerly visible children
-   * of the retained nodes, which may have been deleted without being touched.
+   * Touches the children that a split or its undo has given a new parent. Returns the formerly
+   * visible children of the retained nodes, which may have been deleted without being touched.
    */
   private LongArrayList collectChangedChildren() {
     LongArrayList formerChildren = new LongArrayList();
@@ -90,9 +90,11 @@ public final class ExecutedForm {
     for (int index = 0; index < touchedNodes.size(); index++) {
       Node node = touchedNodes.get(index);
       Node old = NodeTable.getBefore(node);
-      if (old == null && node.childFamily != node.id) {
-        for (int child = 0; child < node.getChildCount(); child++) {
-          after.touch(after.getNode(node.getChild(child)));
+      if (node.childFamily != node.id
+          && (old == null || old.isUndonePart() != node.isUndonePart())) {
+        Node parent = old != null && node.isUndonePart() ? old : node;
+        for (int child = 0; child < parent.getChildCount(); child++) {
+          after.touch(after.getNode(parent.getChild(child)));
         }
       } else if (old != null
           && old.state.isVisible()

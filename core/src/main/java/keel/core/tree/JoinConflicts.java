@@ -56,11 +56,11 @@ final class JoinConflicts {
    * deletion} did not see. Two deleters who each saw a part of a chain did not see its end as
    * joined.
    */
-  static LongArrayList findUnseenJoins(NodeSource nodes, NodeText text, Node deletion) {
+  static LongArrayList findUnseenJoins(NodeSource nodes, NodeText text, Deletion deletion) {
     Joins resolver = new Joins(nodes);
     List<LongArrayList> idsByDeleter = new ArrayList<>();
-    for (Entry marker : deletion.getList(EntryKind.DELETE)) {
-      Node single = Deletions.selectMarkers(deletion, id -> id == marker.id());
+    for (Entry.DeleteMarker marker : deletion.markers()) {
+      Deletion single = new Deletion(deletion.node(), List.of(marker));
       LongArrayList ids = new LongArrayList();
       text.listJoinedSegments()
           .forEach(segment -> addUnseenJoins(resolver, segment.member(), single, ids));
@@ -74,13 +74,13 @@ final class JoinConflicts {
    * deletion} did not see, unless a marker that they saw joins it in the same way.
    */
   private static void addUnseenJoins(
-      Joins resolver, Node member, Node deletion, LongArrayList ids) {
+      Joins resolver, Node member, Deletion deletion, LongArrayList ids) {
     List<Entry.Join> joins = resolver.listCandidates(member);
-    Node seen = Deletions.selectMarkers(member, id -> Deletions.covers(deletion, id));
+    Deletion seen = Deletion.of(member).selectMarkers(marker -> deletion.covers(marker.id()));
     List<Entry.Join> seenJoins = resolver.listCandidates(seen);
     if (seenJoins.isEmpty() || !Joins.hasSameTarget(seenJoins.getLast(), joins.getLast())) {
-      for (Entry marker : member.getList(EntryKind.DELETE)) {
-        if (seen.findEntry(marker.id()) < 0) {
+      for (Entry marker : member.getDeleteMarkers()) {
+        if (!seen.hasMarker(marker.id())) {
           ids.add(marker.id());
         }
       }
@@ -93,16 +93,16 @@ final class JoinConflicts {
    */
   static List<Entry.Boundary> findUnseenBoundaries(NodeSource nodes, NodeText text) {
     Node node = text.getNode();
-    if (node.state != NodeState.DELETED || !node.hasKind(EntryKind.DELETE)) {
+    if (node.state != NodeState.DELETED || !node.hasDeleteMarker()) {
       return List.of();
     }
-    Node deletion = Joins.excludeJoinDeletions(nodes, node);
+    Deletion deletion = Joins.excludeJoinDeletions(nodes, node);
     int seenCount = findUnseenJoins(nodes, text, deletion).isEmpty() ? text.segments().size() : 1;
     List<Entry.Boundary> boundaries = new ArrayList<>();
     for (NodeText.Segment segment : text.segments().subList(0, seenCount)) {
       Entry.Boundary end = segment.slice().findEndBoundary(nodes.sites);
       if (end != null
-          && !Deletions.covers(deletion, end.id())
+          && !deletion.covers(end.member())
           && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
         boundaries.add(end);
       }
@@ -119,7 +119,7 @@ final class JoinConflicts {
 
   /** A move removes the markers that it saw, and a later sibling follows the joined members. */
   private void addUnseenPlacements(Entry.JoinMarker marker, Node member) {
-    Entry.Placement first = (Entry.Placement) host.getEntries()[0];
+    Entry.Placement first = host.getFirstPlacement();
     if (marker.placementId() != first.id()) {
       addJoinSide(marker.id(), member);
       addSide(Conflict.Action.MOVE, first.id(), nodes.getOwner(host.placement).id);

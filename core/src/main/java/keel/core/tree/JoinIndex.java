@@ -1,14 +1,12 @@
 package keel.core.tree;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
-import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
@@ -19,21 +17,14 @@ import keel.core.state.SiteTable;
  */
 final class JoinIndex {
   private final Node family;
-  private final List<Entry.Boundary> boundaries;
-
-  /** Index 0 is the first member, and index i + 1 the member of boundary i. */
-  private final Long2IntMap memberIndexes;
+  private final Boundaries boundaries;
 
   private final Long2ObjectMap<List<Entry.Join>> joinsByMember = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<List<Entry.Join>> joinsByTarget = new Long2ObjectOpenHashMap<>();
 
   JoinIndex(Node family) {
     this.family = family;
-    boundaries = family.getList(EntryKind.TEXT_BOUNDARY);
-    memberIndexes = new Long2IntOpenHashMap(boundaries.size());
-    for (int index = 0; index < boundaries.size(); index++) {
-      memberIndexes.put(boundaries.get(index).member(), index + 1);
-    }
+    boundaries = family.getBoundaries(EntryKind.TEXT_BOUNDARY);
     for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
       joinsByMember.computeIfAbsent(join.member(), _ -> new ArrayList<>(1)).add(join);
       if (join.family() == family.id) {
@@ -55,18 +46,11 @@ final class JoinIndex {
     int index =
         join.nextMember() == PackedIds.NONE
             ? boundaries.size()
-            : memberIndexes.get(join.nextMember()) - 1;
+            : boundaries.findMember(join.nextMember()) - 1;
     return index <= 0 ? family.id : boundaries.get(index - 1).member();
   }
 
-  /** As {@link TextSlice#of}. */
   TextSlice getSlice(long member, SiteTable sites) {
-    int index = memberIndexes.get(member);
-    KeyRange range =
-        new KeyRange(
-            index == 0 ? null : boundaries.get(index - 1).key(),
-            index == boundaries.size() ? null : boundaries.get(index).key());
-    return new TextSlice(
-        family, range, range.getStart(family.text, sites), range.getEnd(family.text, sites));
+    return TextSlice.of(family, member, sites);
   }
 }

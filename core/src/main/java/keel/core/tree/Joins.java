@@ -2,7 +2,6 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -65,10 +64,9 @@ public final class Joins {
     if (host.id == member.id || host.state.isVisible() || findJoin(nodes, host) != null) {
       return false; // A host that is itself joined is on a cycle, which nobody has deleted.
     }
-    for (Node reaching : Deletions.findReaching(nodes, host)) {
-      Node deletion = excludeJoinDeletions(nodes, reaching);
-      if (member.getList(EntryKind.DELETE).stream()
-          .anyMatch(marker -> Deletions.covers(deletion, marker.id()))) {
+    for (Deletion reaching : Deletions.findReaching(nodes, host)) {
+      Deletion deletion = excludeJoinDeletions(nodes, reaching.node());
+      if (member.getDeleteMarkers().stream().anyMatch(marker -> deletion.covers(marker.id()))) {
         return true;
       }
     }
@@ -108,9 +106,8 @@ public final class Joins {
 
   /** Returns the member whose boundary ends the range of {@code member}, or none. */
   public static long findNextMember(Node family, long member) {
-    LongArrayList members = TextSlice.listMembers(family);
-    int index = members.indexOf(member) + 1;
-    return index < members.size() ? members.getLong(index) : PackedIds.NONE;
+    Entry.Boundary end = family.getBoundaries(EntryKind.TEXT_BOUNDARY).findEnd(member);
+    return end == null ? PackedIds.NONE : end.member();
   }
 
   /** Returns the segment of {@code node}, and in preorder those of the nodes joined to it. */
@@ -132,32 +129,39 @@ public final class Joins {
 
   /** Returns the joins of {@code member} that could be in effect; the last one is. */
   List<Entry.Join> listCandidates(Node member) {
-    if (!isDeletedByItself(member)) {
+    return listCandidates(Deletion.of(member));
+  }
+
+  /** As above, if the member had only the markers of {@code deletion}. */
+  List<Entry.Join> listCandidates(Deletion deletion) {
+    Node member = deletion.node();
+    if (member.state.isVisible() || !deletion.isInEffect()) {
       return List.of();
     }
     List<Entry.Join> joins = new ArrayList<>(getIndex(member.textFamily).listJoinsOf(member.id));
-    joins.removeIf(join -> member.findEntry(join.markerId()) < 0);
-    for (Entry marker : member.getList(EntryKind.DELETE)) {
-      if (joins.stream().noneMatch(join -> join.markerId() == marker.id())) {
-        return List.of();
-      }
-    }
-    return joins;
+    joins.removeIf(join -> !deletion.hasMarker(join.markerId()));
+    return deletion.markers().stream().allMatch(marker -> namesMarker(joins, marker))
+        ? joins
+        : List.of();
+  }
+
+  /** Returns whether {@code marker} deletes {@code node} for a join. */
+  public static boolean isJoinMarker(NodeSource nodes, Node node, Entry.DeleteMarker marker) {
+    return namesMarker(listFamilyJoins(nodes, node), marker);
+  }
+
+  private static boolean namesMarker(List<Entry.Join> joins, Entry.DeleteMarker marker) {
+    return joins.stream().anyMatch(join -> join.markerId() == marker.id());
   }
 
   /**
-   * Returns a copy of {@code node} without the delete markers of its joins if it also has others,
-   * and else {@code node}. What a joiner has seen must not count as seen by a concurrent deleter.
+   * Returns the markers of {@code node}, without those of its joins if it also has others. What a
+   * joiner has seen must not count as seen by a concurrent deleter.
    */
-  public static Node excludeJoinDeletions(NodeSource nodes, Node node) {
-    if (node.getList(EntryKind.DELETE).size() < 2) {
-      return node;
-    }
-    List<Entry.Join> joins = listFamilyJoins(nodes, node);
-    Node copy =
-        Deletions.selectMarkers(
-            node, id -> joins.stream().noneMatch(join -> join.markerId() == id));
-    return copy.hasKind(EntryKind.DELETE) ? copy : node;
+  static Deletion excludeJoinDeletions(NodeSource nodes, Node node) {
+    Deletion all = Deletion.of(node);
+    Deletion others = all.selectMarkers(marker -> !isJoinMarker(nodes, node, marker));
+    return others.markers().isEmpty() ? all : others;
   }
 
   static boolean hasSameTarget(Entry.Join first, Entry.Join second) {
@@ -208,9 +212,7 @@ public final class Joins {
   }
 
   private static boolean isDeletedByItself(Node member) {
-    return !member.state.isVisible()
-        && member.hasKind(EntryKind.DELETE)
-        && Deletions.isObserved(member, member);
+    return !member.state.isVisible() && Deletion.of(member).isInEffect();
   }
 
   private static List<Entry.Join> listFamilyJoins(NodeSource nodes, Node node) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import keel.core.NodeState;
-import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.tree.Deletions.Visit;
@@ -75,7 +74,7 @@ final class LivenessResolver {
     Node parent = nodes.getParent(node);
     boolean isParentLive = parent == null || parent.state == NodeState.LIVE;
     if (isParentLive
-        && !node.hasKind(EntryKind.DELETE)
+        && !node.hasDeleteMarker()
         && (node.state == NodeState.LIVE || node.getChildCount() == 0)) {
       setState(node, NodeState.LIVE);
     } else if (isParentLive && !hasRevisitedNode) {
@@ -99,7 +98,7 @@ final class LivenessResolver {
    * nodes below them, up to {@code root}. Returns whether each node is reached by the innermost
    * deletion of {@code reachingRootParent} or by one within the subtree.
    */
-  private boolean updateSubtree(Node root, Node[] reachingRootParent, int stamp) {
+  private boolean updateSubtree(Node root, Deletion[] reachingRootParent, int stamp) {
     boolean isDeletedWithParent = true;
     List<Node> survivors = new ArrayList<>();
     List<Visit> stack = new ArrayList<>();
@@ -110,7 +109,7 @@ final class LivenessResolver {
       if (node.visitStamp != finalStamp) {
         hasRevisitedNode |= node.visitStamp == tentativeStamp;
         node.visitStamp = stamp;
-        Node[] reaching = Deletions.descend(visit.reachingParent(), node);
+        Deletion[] reaching = Deletions.descend(visit.reachingParent(), node);
         isDeletedWithParent &= Deletions.hasInnermost(reaching, reachingRootParent);
         if (updateNode(node, reaching)) {
           uncached.updateDescendants(node, reaching, stack);
@@ -134,7 +133,7 @@ final class LivenessResolver {
   }
 
   /** Returns false if no deletion reached or reaches {@code node}, so nothing below it changes. */
-  private boolean updateNode(Node node, Node[] reaching) {
+  private boolean updateNode(Node node, Deletion[] reaching) {
     if (reaching.length == 0) {
       boolean wasLive = node.state == NodeState.LIVE;
       setState(node, NodeState.LIVE);
@@ -149,9 +148,9 @@ final class LivenessResolver {
     return true;
   }
 
-  private static boolean hasNewLateEdit(Node node, Node[] reaching) {
+  private static boolean hasNewLateEdit(Node node, Deletion[] reaching) {
     return !node.mayHaveLateEdit
-        && !Deletions.findLateEdits(node, node.text, reaching[reaching.length - 1]).isEmpty();
+        && !reaching[reaching.length - 1].findLateEdits(node, node.text).isEmpty();
   }
 
   /**

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
-import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
@@ -45,7 +44,7 @@ final class TextMembers {
       finder.addMissingEntries(before, after);
       finder.addMissingEntries(after, before);
     }
-    List<Entry.Boundary> boundaries = before.getList(EntryKind.TEXT_BOUNDARY);
+    List<Entry.Boundary> boundaries = before.getBoundaries(EntryKind.TEXT_BOUNDARY);
     LongArrayList members = new LongArrayList();
     finder.changedIndexes.stream()
         .forEach(index -> members.add(index == 0 ? before.id : boundaries.get(index - 1).member()));
@@ -79,6 +78,6 @@ final class TextMembers {
   }
 
   private int countBoundariesBefore(int[] key) {
-    return KeyRange.countBoundariesBefore(family, EntryKind.TEXT_BOUNDARY, key, sites);
+    return family.getBoundaries(EntryKind.TEXT_BOUNDARY).countBefore(key, sites);
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -32,7 +33,7 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
   /** Returns the ids of all members of the text family that {@code family} holds. */
   public static LongArrayList listMembers(Node family) {
     LongArrayList members = LongArrayList.of(family.id);
-    for (Entry.Boundary boundary : family.<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY)) {
+    for (Entry.Boundary boundary : family.getBoundaries(EntryKind.TEXT_BOUNDARY)) {
       members.add(boundary.member());
     }
     return members;
@@ -44,9 +45,9 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
     if (upper == null) {
       return null;
     }
-    List<Entry.Boundary> boundaries = family.getList(EntryKind.TEXT_BOUNDARY);
-    return boundaries.get(
-        KeyRange.countBoundariesBefore(family, EntryKind.TEXT_BOUNDARY, upper, sites));
+    Boundaries boundaries = family.getBoundaries(EntryKind.TEXT_BOUNDARY);
+    int index = boundaries.countBefore(upper, sites);
+    return index < boundaries.size() ? boundaries.get(index) : null;
   }
 
   public int length() {

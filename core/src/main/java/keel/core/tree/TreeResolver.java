@@ -3,16 +3,14 @@ package keel.core.tree;
 import java.util.ArrayList;
 import java.util.Objects;
 import keel.core.MalformedDataException;
-import keel.core.state.Entry;
 import keel.core.state.EntryKind;
-import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 
 /**
  * Brings the derived tree in line with the entries. Steps report what they change, and {@link
- * #resolve} then does the work once for the whole batch: cycles, child lists, liveness.
+ * #resolve} then does the work once for the whole batch: parts, cycles, child lists, liveness.
  */
 public final class TreeResolver {
   private static final int MAX_REUSED_LIST_SIZE = 4096;
@@ -20,6 +18,7 @@ public final class TreeResolver {
   private final NodeTable nodes;
   private final TreeSummary summary;
   private final ChildLists childLists;
+  private final PartResolver parts;
   private final CycleResolver cycles;
   private final UncachedSubtrees uncached;
   private final LivenessResolver liveness;
@@ -31,6 +30,7 @@ public final class TreeResolver {
     this.nodes = nodes;
     this.summary = summary;
     childLists = new ChildLists(nodes);
+    parts = new PartResolver(nodes, childLists, new PartListener());
     cycles = new CycleResolver(nodes, summary, this::detachNode);
     uncached = new UncachedSubtrees(nodes, summary);
     liveness = new LivenessResolver(nodes, summary, childLists, uncached);
@@ -44,6 +44,7 @@ public final class TreeResolver {
       }
       summary.rootId = node.id;
     }
+    parts.onNodeCreated(node);
     addPending(node);
   }
 
@@ -59,34 +60,21 @@ public final class TreeResolver {
 
   /** Reports that the list of {@code kind} in {@code node} has changed. */
   public void onListChanged(Node node, EntryKind kind) {
-    boolean changesCandidates = kind.isPlacement() || kind == EntryKind.SKIP;
-    if (changesCandidates || kind == EntryKind.DELETE) {
-      if (node.id == summary.rootId) {
-        throw new MalformedDataException("the root cannot have an entry of kind " + kind);
-      }
-      // No existing context covers a new skip marker, and only a move removes one.
-      if (kind != EntryKind.SKIP) {
-        addPending(node);
-      }
-      if (changesCandidates && (movedNodes.isEmpty() || movedNodes.getLast().id != node.id)) {
-        movedNodes.add(node);
-      }
-    } else {
+    if (!kind.changesTree()) {
       node.flagLateEdit();
+      return;
     }
-  }
-
-  /**
-   * Divides a child list at {@code boundary}, which is about to be inserted into {@code family}.
-   */
-  public void splitChildren(Node family, Entry.Boundary boundary, Node member) {
-    Node owner =
-        nodes.getNode(
-            KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, boundary.key(), nodes.sites));
-    childLists.splitChildren(owner, boundary.key(), member);
-    formerParents.add(owner);
-    movedNodes.add(owner); // A cycle through it may no longer exist.
-    movedNodes.add(member); // Each parent pointer that the boundary changes leads to the member.
+    if (node.id == summary.rootId) {
+      throw new MalformedDataException("the root cannot have an entry of kind " + kind);
+    }
+    parts.onListChanged(node, kind);
+    if (kind.isRanged()) {
+      addPending(node);
+    }
+    if ((kind.isPlacement() || kind == EntryKind.SKIP)
+        && (movedNodes.isEmpty() || movedNodes.getLast().id != node.id)) {
+      movedNodes.add(node);
+    }
   }
 
   /**
@@ -94,11 +82,17 @@ public final class TreeResolver {
    * subtree on the way, so that each record is read once. No candidate may be rejected. Before the
    * next {@link #resolve}, {@code root} must get that marker.
    */
-  public long[] prepareDelete(Node root) {
+  public DeleteContext prepareDelete(Node root) {
     return uncached.prepareDelete(root, this::addPending);
   }
 
+  /** Returns the highest id of each site in the content and positions of a subtree. */
+  public long[] readContext(Node root) {
+    return uncached.readContext(root);
+  }
+
   public void resolve() {
+    parts.resolve();
     if (pendingNodes.isEmpty() && movedNodes.isEmpty()) {
       return;
     }
@@ -117,6 +111,7 @@ public final class TreeResolver {
     for (int index = 0; index < pendingNodes.size(); index++) {
       pendingNodes.get(index).isPending = false;
     }
+    parts.discardPending();
     uncached.discardPending();
     liveness.discardPending();
     clearList(pendingNodes);
@@ -148,6 +143,26 @@ public final class TreeResolver {
     if (!node.isPending) {
       node.isPending = true;
       pendingNodes.add(node);
+    }
+  }
+
+  private final class PartListener implements PartResolver.Listener {
+    @Override
+    public void onChildrenTransferring(Node source, Node target) {
+      formerParents.add(source);
+      movedNodes.add(source); // A cycle through it may no longer exist.
+      movedNodes.add(target); // Each parent pointer that changes leads to it.
+    }
+
+    @Override
+    public void onReachChanged(Node node) {
+      addPending(node);
+    }
+
+    @Override
+    public void onInheritanceChanged(Node part) {
+      addPending(part);
+      movedNodes.add(part);
     }
   }
 }

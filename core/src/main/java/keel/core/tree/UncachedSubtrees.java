@@ -35,8 +35,8 @@ final class UncachedSubtrees {
    * See {@link TreeResolver#prepareDelete}. Each other child of a node that it deletes goes to
    * {@code pendingNodeSink}, as no walk reaches it.
    */
-  long[] prepareDelete(Node root, Consumer<Node> pendingNodeSink) {
-    DeleteContext context = new DeleteContext();
+  DeleteContext prepareDelete(Node root, Consumer<Node> pendingNodeSink) {
+    DeleteContext context = new DeleteContext(root.id, false);
     LongArrayList ids = LongArrayList.of(root.id);
     LongArrayList preparedChildren = new LongArrayList();
     while (!ids.isEmpty() || !preparedChildren.isEmpty()) {
@@ -58,7 +58,24 @@ final class UncachedSubtrees {
         if (isParentPrepared) {
           pendingNodeSink.accept(node);
         }
-        context.addNode(NodeText.of(nodes, node), nodes.sites);
+        context.addNode(nodes, node);
+        ChildLists.pushChildren(node, ids);
+      }
+    }
+    return context;
+  }
+
+  /** See {@link TreeResolver#readContext}. */
+  long[] readContext(Node root) {
+    DeleteContext context = new DeleteContext(root.id, true);
+    for (LongArrayList ids = LongArrayList.of(root.id); !ids.isEmpty(); ) {
+      long id = ids.popLong();
+      if (nodes.readOutline(id, outline, Detail.CONTENT) && outline.isPlain) {
+        context.addOutline(outline);
+        ChildLists.pushChildren(outline, ids);
+      } else {
+        Node node = nodes.getNode(id);
+        context.addNode(nodes, node);
         ChildLists.pushChildren(node, ids);
       }
     }
@@ -69,7 +86,7 @@ final class UncachedSubtrees {
    * Updates the descendants of {@code parent}, which the deletions {@code reaching} reach. Adds
    * each node that needs more than a new state to {@code visits}, and does not enter it.
    */
-  void updateDescendants(Node parent, Node[] reaching, List<Visit> visits) {
+  void updateDescendants(Node parent, Deletion[] reaching, List<Visit> visits) {
     if (parent.getChildCount() == 0) {
       return;
     }
@@ -105,12 +122,12 @@ final class UncachedSubtrees {
   }
 
   /** Returns true only if {@link #outline} follows its parent and has no new late edit. */
-  private boolean needsOnlyState(Node[] reachingParent) {
+  private boolean needsOnlyState(Deletion[] reachingParent) {
     return outline.state != NodeState.RETAINED
         && Deletions.followsParent(outline, reachingParent)
         && (reachingParent.length == 0
             || outline.mayHaveLateEdit
-            || Deletions.coversAll(reachingParent[reachingParent.length - 1], outline.contentIds));
+            || reachingParent[reachingParent.length - 1].coversAll(outline.contentIds));
   }
 
   private void setState(OverlayState state) {

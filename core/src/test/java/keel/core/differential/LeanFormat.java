@@ -134,6 +134,7 @@ record LeanFormat(SiteTable sites) {
   private EntryFields getFields(Entry entry) {
     EntryFields fields = new EntryFields();
     switch (entry) {
+      case Entry.UndoMarker _, Entry.NextSibling _ -> {}
       case Entry.Placement placement -> {
         fields.timestamp = placement.timestamp();
         fields.moveTimestamp = placement.moveTimestamp();

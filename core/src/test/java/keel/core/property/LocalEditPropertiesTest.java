@@ -13,7 +13,8 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
-import keel.core.tree.UndoneSplits;
+import keel.core.state.Entry;
+import keel.core.state.SiteTable;
 import org.junit.jupiter.api.Test;
 
 class LocalEditPropertiesTest {
@@ -23,8 +24,11 @@ class LocalEditPropertiesTest {
         400,
         history -> {
           history.editCheck =
-              (before, operation, replica, message) ->
+              (before, operation, replica, message) -> {
+                if (!repeatsSplit(message, history.sites, before)) {
                   checkEffect(before, operation, replica.document, message.created());
+                }
+              };
           history.runSteps(70);
         });
   }
@@ -112,11 +116,7 @@ class LocalEditPropertiesTest {
       if (operation instanceof Operation.Split split
           && created.getFirst().equals(current.parent())) {
         assertThat(old.parent()).isEqualTo(split.node());
-      } else if (operation instanceof Operation.Restore
-          && old.id().equals(named)
-          && isInUndoneSplit(before, old)) {
-        assertThat(document.getNode(current.parent()).type())
-            .isEqualTo(document.getNode(old.parent()).type());
+
       } else if (!(operation instanceof Operation.Move && old.id().equals(named))) {
         assertThat(current.parent()).as("parent of %s", old.id()).isEqualTo(old.parent());
       }
@@ -182,16 +182,6 @@ class LocalEditPropertiesTest {
         && document.getNode(id).state() == NodeState.DELETED;
   }
 
-  /** Such a node is restored in the first half; {@code UndoTest} checks its exact position. */
-  private static boolean isInUndoneSplit(List<NodeView> nodes, NodeView child) {
-    return nodes.stream()
-        .anyMatch(
-            node ->
-                node.id().equals(child.parent())
-                    && node.state() == NodeState.DELETED
-                    && node.attributes().containsKey(UndoneSplits.ATTRIBUTE));
-  }
-
   private static String findText(List<NodeView> nodes, Id id) {
     return nodes.stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow().text();
   }
@@ -211,5 +201,17 @@ class LocalEditPropertiesTest {
         }
       }
     }
+  }
+
+  /** An edit that names an undone part also splits it off again; {@code UndoTest} checks that. */
+  private static boolean repeatsSplit(
+      Replica.Message message, SiteTable sites, List<NodeView> before) {
+    return message.steps().stream()
+        .anyMatch(
+            step ->
+                step.isInsert()
+                    && step.entry() instanceof Entry.SplitMarker marker
+                    && before.stream()
+                        .anyMatch(node -> node.id().equals(sites.unpack(marker.sibling()))));
   }
 }

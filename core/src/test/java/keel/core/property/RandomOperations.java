@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -70,9 +71,18 @@ public record RandomOperations(Random random) {
             || isAncestorOrSelf(document, ancestor, document.getNode(node).parent()));
   }
 
+  /** A move that names an undone part first splits it off its host again. */
+  private static boolean mayFormCycle(DocumentView document, Id node, Id parent) {
+    return Stream.of(node, document.findTextHost(node))
+        .anyMatch(
+            ancestor ->
+                isAncestorOrSelf(document, ancestor, parent)
+                    || isAncestorOrSelf(document, ancestor, document.findTextHost(parent)));
+  }
+
   private Operation createTreeOperation(int kind, DocumentView document, NodeView node, Id other) {
     if (kind < 10) {
-      return isAncestorOrSelf(document, node.id(), other)
+      return mayFormCycle(document, node.id(), other)
           ? null
           : new Operation.Move(node.id(), other, pickPosition(document, other));
     }

@@ -26,6 +26,7 @@ final class RecomputedTree {
 
   private final ListState state;
   private final SiteTable sites;
+  private final RecomputedFamilies families;
   private final Map<Long, List<Entry.Placement>> candidates = new TreeMap<>();
   private final Map<Long, List<Long>> children = new TreeMap<>();
   private final Map<Long, StringBuilder> texts = new TreeMap<>();
@@ -37,9 +38,10 @@ final class RecomputedTree {
   RecomputedTree(ListState state, SiteTable sites, Random random) {
     this.state = state;
     this.sites = sites;
+    families = new RecomputedFamilies(state, sites);
     for (long node : state.entries.keySet()) {
-      List<Entry.Placement> placements = new ArrayList<>(getEntries(node, Entry.Placement.class));
-      getEntries(node, Entry.Skip.class)
+      List<Entry.Placement> placements = new ArrayList<>(getApplying(node, Entry.Placement.class));
+      getApplying(node, Entry.Skip.class)
           .forEach(skip -> placements.removeIf(placement -> placement.id() == skip.placementId()));
       candidates.put(node, placements);
     }
@@ -54,8 +56,10 @@ final class RecomputedTree {
               Comparator.comparing(
                   List::getFirst,
                   (a, b) ->
-                      order.compareTimes(
-                          a.moveTimestamp(), a.moveId(), b.moveTimestamp(), b.moveId())))
+                      a.moveId() == b.moveId()
+                          ? OrderKeys.compare(a.key(), b.key(), sites)
+                          : order.compareTimes(
+                              a.moveTimestamp(), a.moveId(), b.moveTimestamp(), b.moveId())))
           .orElseThrow()
           .removeFirst();
       rejectionCount++;
@@ -121,7 +125,7 @@ final class RecomputedTree {
     }
     joins.forEach(
         (member, candidateJoins) -> {
-          List<Entry.DeleteMarker> markers = getEntries(member, Entry.DeleteMarker.class);
+          List<Entry.DeleteMarker> markers = listMarkers(member);
           Set<Long> markerIds = markers.stream().map(Entry::id).collect(Collectors.toSet());
           candidateJoins.removeIf(join -> !markerIds.contains(join.markerId()));
           candidateJoins.forEach(join -> markerIds.remove(join.markerId()));
@@ -205,9 +209,12 @@ final class RecomputedTree {
   private boolean isReachedByDeletion(long node) {
     List<Long> path = getPath(node);
     for (int depth = 0; depth < path.size(); depth++) {
-      List<Entry.DeleteMarker> markers = getEntries(path.get(depth), Entry.DeleteMarker.class);
-      if (!markers.isEmpty()
-          && path.subList(0, depth + 1).stream().allMatch(member -> isObserved(member, markers))) {
+      List<Entry.DeleteMarker> markers = listMarkers(path.get(depth));
+      List<Long> below = path.subList(0, depth);
+      if (isObserved(path.get(depth), markers)
+          && markers.stream()
+              .anyMatch(
+                  marker -> below.stream().allMatch(member -> isObservedInside(member, marker)))) {
         return true;
       }
     }
@@ -224,11 +231,11 @@ final class RecomputedTree {
                         PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(entry.id())
                             && id >= entry.id());
     List<Long> skipped =
-        getEntries(node, Entry.Skip.class).stream()
+        getApplying(node, Entry.Skip.class).stream()
             .filter(isCovered)
             .map(Entry.Skip::placementId)
             .toList();
-    List<Entry.Placement> placements = getEntries(node, Entry.Placement.class);
+    List<Entry.Placement> placements = getApplying(node, Entry.Placement.class);
     Entry seen =
         placements.stream()
             .filter(placement -> !skipped.contains(placement.id()))
@@ -242,5 +249,35 @@ final class RecomputedTree {
 
   private <E extends Entry> List<E> getEntries(long node, Class<E> type) {
     return state.entries.get(node).stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private <E extends Entry> List<E> getApplying(long node, Class<E> type) {
+    return families.listApplyingEntries(node).stream()
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  private List<Entry.DeleteMarker> listMarkers(long node) {
+    List<Entry.DeleteMarker> markers = new ArrayList<>(getApplying(node, Entry.DeleteMarker.class));
+    for (Entry.Placement target : getApplying(node, Entry.Placement.class)) {
+      markers.removeIf(
+          marker ->
+              target.kind() == EntryKind.TARGET
+                  && marker.id() != node
+                  && target.supersedes(marker.id()));
+    }
+    return markers;
+  }
+
+  private boolean isObservedInside(long node, Entry.DeleteMarker marker) {
+    return isObserved(node, List.of(marker))
+        && getApplying(node, Entry.UndoMarker.class).stream()
+            .allMatch(
+                undo ->
+                    marker.covers(undo.id())
+                        || marker.namesNode(undo.node())
+                        || (!marker.covers(undo.node())
+                            && marker.namesNode(families.findHead(node))));
   }
 }

@@ -17,6 +17,7 @@ import keel.core.Operation;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.ot.Step;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import org.junit.jupiter.api.Test;
 
@@ -163,13 +164,23 @@ class ResolutionPropertiesTest {
         400,
         history -> {
           Map<Id, Id> movedNodes = new HashMap<>();
+          Map<Id, Set<Id>> parts = new HashMap<>();
           List<Map.Entry<Id, Set<Id>>> deletions = new ArrayList<>();
           history.editCheck =
               (_, operation, _, message) -> {
                 if (operation instanceof Operation.Move move) {
                   movedNodes.put(message.edit().getId(), move.node());
+                } else if (operation instanceof Operation.Undo undo) {
+                  movedNodes.remove(undo.edit());
                 }
                 for (Step step : message.steps()) {
+                  if (step.entry() instanceof Entry.Boundary boundary) {
+                    Set<Id> family =
+                        parts.computeIfAbsent(
+                            history.sites.unpack(step.node()), head -> new HashSet<>(Set.of(head)));
+                    family.add(history.sites.unpack(boundary.member()));
+                    parts.put(history.sites.unpack(boundary.member()), family);
+                  }
                   if (step.isInsert() && step.entry().kind() == EntryKind.DELETE) {
                     deletions.add(Map.entry(history.sites.unpack(step.node()), message.context()));
                   }
@@ -186,8 +197,14 @@ class ResolutionPropertiesTest {
                                   .anyMatch(
                                       deletion ->
                                           deletion.getValue().contains(move)
-                                              && RandomOperations.isAncestorOrSelf(
-                                                  document, deletion.getKey(), node)))
+                                              && parts
+                                                  .getOrDefault(
+                                                      deletion.getKey(), Set.of(deletion.getKey()))
+                                                  .stream()
+                                                  .anyMatch(
+                                                      part ->
+                                                          RandomOperations.isAncestorOrSelf(
+                                                              document, part, node))))
                       .as("P6 for move %s", move)
                       .isTrue());
         });

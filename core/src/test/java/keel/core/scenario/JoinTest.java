@@ -176,7 +176,7 @@ class JoinTest {
               peer.moveNode("c", "q", 0);
               peer.deleteNode("q");
             })
-        .assertConflicts("concurrent_move:c", "edited_while_deleted:q");
+        .assertConflicts("concurrent_move:c", "moved_while_deleted:c");
   }
 
   @Test
@@ -219,8 +219,8 @@ class JoinTest {
               peer.deleteNode("x");
             })
         .editOffline(split)
-        .assertConvergesTo("P(p'Open it. ' q'Set ' y'Nm. ' r'Close it.')")
-        .assertConflicts("concurrent_split:x");
+        .assertConvergesTo("P(p'Open it. ' q'Set ' r'Close it.')")
+        .assertConflicts();
   }
 
   @Test

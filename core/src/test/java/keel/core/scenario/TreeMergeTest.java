@@ -114,12 +114,12 @@ class TreeMergeTest {
   }
 
   @Test
-  void splitAgainstMoveOrDeleteIsConflict() {
+  void moveOrDeleteCoversAConcurrentPart() {
     race(TreeMergeTest::splitAtB, peer -> peer.moveNode("C", "D", 0))
-        .assertConvergesTo("P(N(b c d) D(C(a)))")
+        .assertConvergesTo("P(D(C(a) N(b c d)))")
         .assertConflicts("concurrent_split:C");
     race(TreeMergeTest::splitAtB, TreeMergeTest::deleteC)
-        .assertConvergesTo("P(N(b c d) D)")
+        .assertConvergesTo("P(D)")
         .assertConflicts("concurrent_split:C");
   }
 
@@ -179,11 +179,9 @@ class TreeMergeTest {
     race(script, script).assertConvergesTo("P(C(b c d) D)");
   }
 
-  /**
-   * The second peer has seen its move of n, and C is an ancestor of n once the edits are merged.
-   */
+  /** C is an ancestor of n only once the edits are merged. */
   @Test
-  void twoDeletionsOfOneNodeActAsOne() {
+  void nodeThatNoDeleterSawInsideStays() {
     Scenario.parseTree("P(C D n)")
         .editOffline(
             peer -> {
@@ -196,8 +194,8 @@ class TreeMergeTest {
               peer.relabelNode("C", "C");
               peer.deleteNode("C");
             })
-        .assertConvergesTo("P")
-        .assertConflicts("edited_while_deleted:n");
+        .assertConvergesTo("P(C*(D*(n)))")
+        .assertConflicts("moved_while_deleted:n");
   }
 
   @Test

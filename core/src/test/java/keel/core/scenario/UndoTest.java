@@ -126,7 +126,7 @@ class UndoTest {
     first.insertNode("N", 0, "c");
     first.deleteNode("N");
     first.restoreNode("c");
-    assertThat(first.renderTree()).isEqualTo("P(C(a b) N*(c) D p'check the seal')");
+    assertThat(first.renderTree()).isEqualTo("P(C(a) N*(c) D p'check the seal')");
   }
 
   @Test
@@ -142,16 +142,10 @@ class UndoTest {
 
   @Test
   void sectionSplitStaysIfItsUndoWouldMoveAChildBelowItself() {
-    first.insertNode("C", 2, "c");
-    Id undo = first.undoEdit(first.splitNode("C", "b", "N"));
-    Peer.synchronize(peers);
-    second.splitNode("C", "c", "M");
-    Id redo = first.undoEdit(undo);
-    Peer.synchronize(peers);
-    first.moveNode("M", "c", 0);
-    assertThat(first.renderTree()).isEqualTo("P(C(a) N(b c(M)) D p'check the seal')");
-    first.undoEdit(redo);
-    assertThat(first.renderTree()).isEqualTo("P(C(a) N(b c(M)) D p'check the seal')");
+    Id split = first.splitNode("C", "b", "N");
+    first.moveNode("C", "b", 0);
+    first.undoEdit(split);
+    assertThat(first.renderTree()).isEqualTo("P(N(b(C(a))) D p'check the seal')");
   }
 
   @Test
@@ -164,13 +158,13 @@ class UndoTest {
     second.insertNode("C", 1, "x");
     Peer.synchronize(peers);
     Id redo = first.undoEdit(undo);
-    assertThat(first.renderTree()).isEqualTo("P(C(a x) N(b y c z) D p'check the seal')");
+    assertThat(first.renderTree()).isEqualTo("P(C(a) N(x b y c z) D p'check the seal')");
     first.undoEdit(redo);
     assertThat(first.renderTree()).isEqualTo("P(C(a x b y c z) D p'check the seal')");
   }
 
   @Test
-  void redoneSectionSplitDoesNotPassANewerSplit() {
+  void redoneSectionSplitPrecedesANewerSplit() {
     first.insertNode("C", 2, "c");
     Id undo = first.undoEdit(first.splitNode("C", "b", "N"));
     Peer.synchronize(peers);
@@ -178,18 +172,18 @@ class UndoTest {
     second.splitNode("C", "c", "M");
     Peer.synchronize(peers);
     first.undoEdit(undo);
-    assertThat(first.renderTree()).isEqualTo("P(C(a b) M(c d) D p'check the seal')");
+    assertThat(first.renderTree()).isEqualTo("P(C(a) N(b) M(c d) D p'check the seal')");
   }
 
   @Test
-  void redoneSectionSplitDoesNotPassANewerSplitAmongReturnedChildren() {
+  void redoneSectionSplitPrecedesANewerSplitAmongReturnedChildren() {
     first.insertNode("C", 2, "c");
     Id outer = first.splitNode("C", "b", "O");
     Id undo = first.undoEdit(first.splitNode("C", "a", "N"));
     first.undoEdit(outer);
     first.splitNode("C", "c", "M");
     first.undoEdit(undo);
-    assertThat(first.renderTree()).isEqualTo("P(C(a b) M(c) D p'check the seal')");
+    assertThat(first.renderTree()).isEqualTo("P(C N(a b) M(c) D p'check the seal')");
   }
 
   @Test
@@ -360,8 +354,10 @@ class UndoTest {
     for (Peer peer : peers) {
       assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:p");
     }
-    first.undoEdit(first.undoEdit(deletion));
+    Id undo = first.undoEdit(deletion);
     assertThat(first.renderTree()).isEqualTo("P(C(a b) D p'check the seal')");
+    first.undoEdit(undo);
+    assertThat(first.describeConflicts()).containsExactly("edited_while_deleted:p");
   }
 
   @Test
@@ -380,7 +376,7 @@ class UndoTest {
     second.deleteNode("C");
     Peer.synchronize(peers);
     first.undoEdit(first.restoreNode("C"));
-    assertThat(first.renderTree()).isEqualTo("P(C(D a b) p'check the seal')");
+    assertThat(first.renderTree()).isEqualTo("P(C*(D) p'check the seal')");
   }
 
   @Test

@@ -1,0 +1,137 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import keel.core.state.Boundaries;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Extent;
+import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.state.PartKeys;
+import keel.core.tree.ChildLists;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a copy of each boundary that an entry relies on, so that a concurrent undo of the split
+ * leaves the boundary. The entry owns its copies, and they are removed with it.
+ */
+record BoundaryCopies(EditContext edit) {
+  /** Returns where the children and the text of {@code node} end now. */
+  Extent getExtent(Node node) {
+    Entry.Boundary childEnd = findEnd(node, EntryKind.CHILD_BOUNDARY);
+    Entry.Boundary textEnd = findEnd(node, EntryKind.TEXT_BOUNDARY);
+    return new Extent(
+        childEnd == null ? null : childEnd.key(), textEnd == null ? null : textEnd.key());
+  }
+
+  /** Copies the boundaries on all sides of {@code node}. */
+  void copyAll(Node node, long owner) {
+    copyStart(node, owner);
+    Boundaries.KINDS.forEach(kind -> copyEnd(node, kind, owner));
+  }
+
+  /** Copies the boundary at which {@code node} was split off, if any. */
+  void copyStart(Node node, long owner) {
+    if (node.isPart()) {
+      Node family = edit.nodes.getNode(node.getFamily(node.getSplitKind()));
+      insertCopy(family.id, family.getBoundaries(node.getSplitKind()).findStart(node.id), owner);
+    }
+  }
+
+  void copyEnd(Node node, EntryKind kind, long owner) {
+    insertCopy(node.getFamily(kind), findEnd(node, kind), owner);
+  }
+
+  /**
+   * Call it before {@code node} gets children or text, as {@code kind} says. The undo of a split of
+   * the other kind could not pass them on.
+   */
+  void renewForContent(Node node, EntryKind kind) {
+    if (node.isPart() && node.getSplitKind() != kind) {
+      long family = node.getFamily(node.getSplitKind());
+      List<Entry.Boundary> earlier = listCopies(family, node.getSplitKind(), node.id);
+      copyStart(node, node.id);
+      earlier.forEach(copy -> edit.removeEntry(family, copy.id()));
+    }
+  }
+
+  /** Copies the boundaries of the parts before which {@code key} in {@code family} is anchored. */
+  void copyAnchors(long family, int[] key, long owner) {
+    listAnchors(family, key).forEach(part -> copyStart(part, owner));
+  }
+
+  /** Reverts {@link #copyAnchors}. */
+  void removeAnchorCopies(long family, int[] key, long owner) {
+    listAnchors(family, key).forEach(part -> removeCopies(part, owner));
+  }
+
+  /**
+   * Removes the copies of {@code owner} from the families of {@code node}. A boundary that only
+   * copies have kept gets its own entry again: this author has seen the split in effect.
+   */
+  void removeCopies(Node node, long owner) {
+    for (EntryKind kind : Boundaries.KINDS) {
+      long family = node.getFamily(kind);
+      for (Entry.Boundary copy : listCopies(family, kind, owner)) {
+        if (edit.nodes.getNode(family).<Entry.Boundary>getList(kind).stream()
+            .noneMatch(
+                other -> other.member() == copy.member() && other.owner() == other.member())) {
+          insertCopy(family, copy, copy.member());
+        }
+        edit.removeEntry(family, copy.id());
+      }
+    }
+  }
+
+  /** Removes {@code entry} from {@code node}, with its copies. */
+  void removeEntry(Node node, Entry entry) {
+    edit.removeEntry(node.id, entry.id());
+    removeCopies(node, entry.id());
+    if (entry instanceof Entry.Placement placement) {
+      removeAnchorCopies(placement.family(), placement.key(), entry.id());
+    }
+  }
+
+  private List<Entry.Boundary> listCopies(long family, EntryKind kind, long owner) {
+    List<Entry.Boundary> entries = edit.nodes.getNode(family).getList(kind);
+    return entries.isEmpty()
+        ? entries
+        : entries.stream().filter(entry -> entry.owner() == owner).toList();
+  }
+
+  /** A part that has left its key has an entry that relies on its boundary, and is not needed. */
+  private List<Node> listAnchors(long familyId, int[] key) {
+    List<Node> parts = new ArrayList<>(0);
+    for (int[] partKey : PartKeys.listAnchors(key)) {
+      Node parent = findVisibleOwner(familyId, partKey);
+      int index =
+          parent == null ? 0 : ChildLists.getRank(edit.nodes, parent, partKey, PackedIds.NONE);
+      if (parent != null
+          && index < parent.getChildCount()
+          && Arrays.equals(ChildLists.getChildKey(edit.nodes, parent, index), partKey)) {
+        parts.add(edit.nodes.getNode(parent.getChild(index)));
+      }
+    }
+    return parts;
+  }
+
+  private @Nullable Node findVisibleOwner(long family, int[] key) {
+    return edit.nodes.findVisibleNode(edit.findOwner(family, key));
+  }
+
+  Entry.@Nullable Boundary findEnd(Node node, EntryKind kind) {
+    Node family = edit.nodes.getNode(node.getFamily(kind));
+    return family.hasKind(kind) ? family.getBoundaries(kind).findEnd(node.id) : null;
+  }
+
+  private void insertCopy(long family, Entry.@Nullable Boundary boundary, long owner) {
+    if (boundary != null && !boundary.isPermanent()) {
+      edit.insertEntry(
+          family,
+          new Entry.Boundary(
+              edit.createId(), boundary.kind(), boundary.key(), boundary.member(), owner));
+    }
+  }
+}

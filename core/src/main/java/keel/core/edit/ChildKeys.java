@@ -1,0 +1,90 @@
+package keel.core.edit;
+
+import keel.core.Position;
+import keel.core.state.Node;
+import keel.core.state.NodeTable;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.PartKeys;
+import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the order keys of children. */
+record ChildKeys(EditContext edit) {
+  /** The choice of a key considers this many siblings on each side, not all rows of a table. */
+  private static final int MAX_SIBLING_DISTANCE = 128;
+
+  /** Returns the index in the child list of {@code parent} before which {@code position} lies. */
+  int findIndex(Node parent, Position position) {
+    NodeTable nodes = edit.nodes;
+    return switch (position) {
+      case Position.First _ -> 0;
+      case Position.Last _ -> parent.getChildCount();
+      case Position.After after -> {
+        Node sibling =
+            nodes.getNode(
+                Joins.findHost(nodes, nodes.resolveUndonePart(edit.getNode(after.sibling()))));
+        int siblingIndex =
+            sibling.state.isVisible() == parent.state.isVisible()
+                ? ChildLists.findChild(nodes, parent, sibling.id)
+                : -1;
+        yield siblingIndex < 0 ? parent.getChildCount() : siblingIndex + 1;
+      }
+    };
+  }
+
+  /**
+   * Returns a key before {@code index} that spends {@code keyId}, ignoring the child {@code node}.
+   */
+  int[] createKey(Node parent, int index, long node, long keyId) {
+    ChildGap neighbours = findGap(parent, index, node);
+    PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
+    int[] suffix =
+        edit.keys.createKey(
+            gap.lower(),
+            gap.upper(),
+            PackedIds.getCounter(keyId),
+            1,
+            test -> {
+              int end = Math.min(parent.getChildCount(), index + MAX_SIBLING_DISTANCE);
+              for (int child = Math.max(0, index - MAX_SIBLING_DISTANCE); child < end; child++) {
+                if (test.test(
+                    KeyFactory.getId(ChildLists.getChildKey(edit.nodes, parent, child)))) {
+                  return true;
+                }
+              }
+              return false;
+            });
+    return OrderKeys.concatenate(gap.prefix(), suffix);
+  }
+
+  /** As {@link ChildGap#before}, but after the nodes that are joined to the left neighbour. */
+  ChildGap findGap(Node parent, int index, long excluded) {
+    ChildGap gap = ChildGap.before(edit.nodes, parent, index, excluded);
+    int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
+    Node left = leftIndex < 0 ? null : edit.nodes.findVisibleNode(parent.getChild(leftIndex));
+    if (left == null || !Joins.hasJoinInFamily(edit.nodes, left)) {
+      return gap;
+    }
+    NodeText text = NodeText.of(edit.nodes, left);
+    return new ChildGap(
+        text.findLastAdjacentMember(text.segments().size(), gap.right(), edit.sites)
+            .placement
+            .key(),
+        gap.right());
+  }
+
+  /** Returns the visible node before the listed {@code node} in its parent, or null. */
+  @Nullable Node findPreviousSibling(Node node) {
+    Node parent = edit.nodes.getOwner(node.placement);
+    Node sibling = null;
+    for (int index = ChildLists.findChild(edit.nodes, parent, node.id) - 1;
+        index >= 0 && sibling == null;
+        index--) {
+      sibling = edit.nodes.findVisibleNode(parent.getChild(index));
+    }
+    return sibling;
+  }
+}

@@ -1,0 +1,131 @@
+package keel.core.edit;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import keel.core.NodeState;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.tree.Joins;
+import keel.core.tree.TreeResolver;
+
+/** Delete, its undo and redo, and the undos that delete. */
+final class DeleteOperations {
+  private final EditContext edit;
+  private final TreeResolver tree;
+  private final TreeEntries entries;
+  private final BoundaryCopies copies;
+
+  DeleteOperations(EditContext edit, TreeResolver tree, TreeEntries entries) {
+    this.edit = edit;
+    this.tree = tree;
+    this.entries = entries;
+    copies = new BoundaryCopies(edit);
+  }
+
+  void deleteNode(Node node) {
+    insertDeleteMarker(node);
+    edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp));
+  }
+
+  /** Returns the id of the marker. The caller adds the inverse. */
+  long insertDeleteMarker(Node node) {
+    long markerId = entries.insertDeleteMarker(node);
+    tree.resolve();
+    return markerId;
+  }
+
+  /** Reverts an insert. Returns false, and keeps the subtree, if it has {@link ForeignContent}. */
+  boolean revertInsert(Node node) {
+    if (node.state != NodeState.LIVE
+        || new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInSubtree(node)) {
+      return false;
+    }
+    copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
+    deleteNode(node);
+    return true;
+  }
+
+  /**
+   * Withdraws this author's delete markers from {@code timestamp} on, so a concurrent deletion of
+   * the node or an ancestor still holds. Returns false if the node has been restored or moved
+   * since.
+   */
+  boolean revertDelete(Node node, long timestamp) {
+    boolean isReverted = false;
+    for (Entry.DeleteMarker marker : listOwnMarkers(node)) {
+      if (marker.timestamp() >= timestamp && !Joins.isJoinMarker(edit.nodes, node, marker)) {
+        for (Node part : entries.listAffectedNodes(node, marker)) {
+          edit.inverses.add(new Inverse.RepeatDelete(part.id, marker, capturePriorState(part)));
+        }
+        withdrawMarker(node, marker);
+        isReverted = true;
+      }
+    }
+    return isReverted;
+  }
+
+  /** Returns false, and keeps the subtree, if others have added to it since the undo. */
+  boolean repeatDelete(Node node, Inverse.RepeatDelete delete) {
+    if (node.isUndonePart() || !canHideAgain(node, delete.prior())) {
+      return false;
+    }
+    if (delete.prior().state() == NodeState.DELETED && hasChanged(node, delete.prior())) {
+      deleteNode(node);
+    } else {
+      entries.repeatDeleteMarker(node, delete.marker());
+      tree.resolve();
+      edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp));
+      deleteUnlessHidden(node, delete.prior());
+    }
+    return true;
+  }
+
+  /**
+   * Returns the markers that this author has put on {@code node} and that nobody has superseded.
+   */
+  List<Entry.DeleteMarker> listOwnMarkers(Node node) {
+    return node.<Entry.DeleteMarker>getList(EntryKind.DELETE).stream()
+        .filter(marker -> edit.isByUndoingAuthor(marker.id()) && !node.isSuperseded(marker.id()))
+        .toList();
+  }
+
+  /** The caller adds the inverse. */
+  void withdrawMarker(Node node, Entry.DeleteMarker marker) {
+    entries.withdrawEntry(node, marker);
+    entries.insertUndoMarker(node, node.id, marker.extent());
+    if (node.placement.id() == node.id && !node.isPart()) {
+      copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
+      copies.copyAnchors(node.placement.family(), node.placement.key(), node.id);
+    }
+    tree.resolve();
+  }
+
+  /** Returns what the undo of an operation that may restore {@code node} has to know. */
+  Inverse.PriorState capturePriorState(Node node) {
+    return new Inverse.PriorState(
+        node.state, node.state == NodeState.LIVE ? LongArrays.EMPTY_ARRAY : tree.readContext(node));
+  }
+
+  /** Returns whether {@code node} was not live, and nobody else has added to it since. */
+  boolean canHideAgain(Node node, Inverse.PriorState prior) {
+    return prior.state() != NodeState.LIVE
+        && !new ForeignContent(edit, prior.context()).isInSubtree(node);
+  }
+
+  /** Deletes a node that was deleted, unless its earlier markers are back and have seen it all. */
+  void deleteUnlessHidden(Node node, Inverse.PriorState prior) {
+    if (prior.state() == NodeState.DELETED
+        && (node.state != NodeState.DELETED || hasChanged(node, prior))) {
+      deleteNode(node);
+    }
+  }
+
+  private boolean hasChanged(Node node, Inverse.PriorState prior) {
+    return !Arrays.stream(tree.readContext(node))
+        .allMatch(id -> PackedIds.isCovered(id, prior.context()));
+  }
+}

@@ -1,0 +1,333 @@
+package keel.core.edit;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import keel.core.NodeState;
+import keel.core.state.Boundaries;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Extent;
+import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.NodeTable;
+import keel.core.state.PackedIds;
+import keel.core.state.PartKeys;
+import keel.core.tree.Candidates;
+import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import keel.core.tree.NodeViews;
+import keel.core.tree.SeparatedInserts;
+import keel.core.tree.TreeResolver;
+import org.jspecify.annotations.Nullable;
+
+/** The two splits, which insert a boundary and move nothing, and their undo, which removes it. */
+final class SplitOperations {
+  /** Attributes that identify an element, which a part must not repeat. */
+  private static final Set<String> IDENTIFYING_ATTRIBUTES = Set.of("id", "xml:id");
+
+  private final EditContext edit;
+  private final NodeTable nodes;
+  private final TreeResolver tree;
+  private final TreeEntries entries;
+  private final MoveOperations moves;
+  private final JoinOperations joins;
+  private final BoundaryCopies copies;
+  private final ChildKeys keys;
+
+  SplitOperations(
+      EditContext edit,
+      TreeResolver tree,
+      TreeEntries entries,
+      MoveOperations moves,
+      JoinOperations joins) {
+    this.edit = edit;
+    this.nodes = edit.nodes;
+    this.tree = tree;
+    this.entries = entries;
+    this.moves = moves;
+    this.joins = joins;
+    copies = new BoundaryCopies(edit);
+    keys = new ChildKeys(edit);
+  }
+
+  void splitChildren(Node node, Node at, @Nullable String label) {
+    checkSplittable(node);
+    int index = ChildLists.findChild(nodes, node, at.id);
+    if (index < 0) {
+      throw Arguments.createBadRequest(
+          "at="
+              + edit.sites.unpack(at.id)
+              + " is not a visible child of node "
+              + edit.sites.unpack(node.id));
+    }
+    String partLabel =
+        label == null ? NodeViews.getLabel(node) : Arguments.checkText("label", label);
+    int[] left = keys.findGap(node, index, PackedIds.NONE).left();
+    int[] boundary =
+        PartKeys.createBoundaryKey(left, at.placement.key(), edit.createId(), edit.sites);
+    Node family = nodes.getNode(node.childFamily);
+    insertBoundary(
+        family,
+        EntryKind.CHILD_BOUNDARY,
+        boundary,
+        () -> createPart(node, family, EntryKind.CHILD_BOUNDARY, boundary, partLabel));
+  }
+
+  /** Splits the node that shows the text at {@code cursor}. */
+  void splitText(TextCursor cursor) {
+    Node node = nodes.getNode(Joins.findHost(nodes, cursor.member()));
+    checkSplittable(node);
+    int[] boundary =
+        edit.keys.createTextBoundaryKey(
+            cursor.getLeftKey(), cursor.getRightKey(), PackedIds.getCounter(edit.createId()));
+    Node family = cursor.slice().family();
+    insertBoundary(
+        family,
+        EntryKind.TEXT_BOUNDARY,
+        boundary,
+        () -> createPart(node, family, EntryKind.TEXT_BOUNDARY, boundary, ""));
+  }
+
+  /** Returns {@code node}, split off again if the request that names it raced with an undo. */
+  Node activatePart(Node node) {
+    if (node.isUndonePart()) {
+      insertBoundary(node);
+    }
+    return node;
+  }
+
+  /** Returns false if the split is in effect again, or the node that it divided is not live. */
+  boolean repeatSplit(Node part) {
+    boolean isRepeatable =
+        part.isUndonePart()
+            && findHost(part.getSplitKind(), nodes.resolveUndonePart(part)).state == NodeState.LIVE;
+    if (isRepeatable) {
+      insertBoundary(part);
+    }
+    return isRepeatable;
+  }
+
+  /**
+   * Gives the children or the text of {@code part} back to the member before it. Returns false
+   * unless both are live and adjacent, and nothing else would be lost with the part.
+   */
+  boolean removeSplit(Node part) {
+    if (!part.isPart() || part.state != NodeState.LIVE || hasOwnContent(part)) {
+      return false;
+    }
+    EntryKind kind = part.getSplitKind();
+    Node family = nodes.getNode(part.getFamily(kind));
+    Boundaries boundaries = family.getBoundaries(kind);
+    int index = boundaries.findMember(part.id) - 1;
+    Node previous =
+        nodes.findVisibleNode(
+            kind == EntryKind.TEXT_BOUNDARY
+                ? Joins.findHost(nodes, boundaries.getMember(index))
+                : boundaries.getMember(index));
+    if (previous == null
+        || (kind == EntryKind.TEXT_BOUNDARY && family.wordChanges.size() > 0)
+        || !isDirectlyBefore(previous, boundaries.getMember(index), part)) {
+      return false;
+    }
+    boolean isJoined = previous.id != boundaries.getMember(index);
+    if (hasRejection(previous) || hasRejection(part)) {
+      entries.skipRejectedCandidates();
+    }
+    // The same entries must apply throughout a node, because a later part inherits them.
+    boolean needsMove = !isJoined && !listTreeEntryIds(previous).equals(listTreeEntryIds(part));
+    if ((needsMove && kind == EntryKind.TEXT_BOUNDARY) || hasWiderEntry(part)) {
+      return false;
+    }
+    removeBoundary(family, boundaries.get(index), previous, part, isJoined);
+    if (needsMove) {
+      edit.runWithoutInverses(
+          () -> moves.placeNode(previous, previous.placement.family(), previous.placement.key()));
+    }
+    edit.inverses.add(new Inverse.RepeatSplit(part.id));
+    return true;
+  }
+
+  private void checkSplittable(Node node) {
+    if (node.placement.family() == PackedIds.NONE) {
+      throw Arguments.createBadRequest("the root cannot be split");
+    }
+    Arguments.checkLive(node, edit.sites);
+  }
+
+  /** The initial placement is beside the family's own, and so in a family older than both. */
+  private Node createPart(Node source, Node family, EntryKind kind, int[] boundary, String label) {
+    boolean dividesChildren = kind == EntryKind.CHILD_BOUNDARY;
+    Entry.Placement initial = family.getInitialPlacement();
+    long id = edit.createId();
+    edit.createNode(
+        Entry.Placement.createInitial(
+            id, initial.family(), PartKeys.createPartKey(initial.key(), kind, boundary)),
+        source.type,
+        dividesChildren ? family.id : id,
+        dividesChildren ? id : family.id,
+        "");
+    Map<String, String> attributes = new TreeMap<>(NodeViews.getAttributes(source));
+    attributes.keySet().removeAll(IDENTIFYING_ATTRIBUTES);
+    edit.insertInitialValues(id, label, attributes);
+    if (source.getFirstPlacement().kind() == EntryKind.TARGET || source.hasKind(EntryKind.UNDO)) {
+      // The part inherits the entries of the node's move conflicts.
+      for (Entry.Dismissal dismissal : source.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
+        edit.insertEntry(id, new Entry.Dismissal(edit.createId(), dismissal.fingerprint()));
+      }
+    }
+    return nodes.getNode(id);
+  }
+
+  private void insertBoundary(Node part) {
+    EntryKind kind = part.getSplitKind();
+    insertBoundary(
+        activatePart(nodes.getNode(part.getFamily(kind))), kind, part.getBoundaryKey(), () -> part);
+  }
+
+  /** Gets the part from {@code partSupplier} once no other change has to be resolved before it. */
+  private void insertBoundary(Node family, EntryKind kind, int[] key, Supplier<Node> partSupplier) {
+    Node owner = nodes.getNode(KeyRange.findOwner(family, kind, key, edit.sites));
+    Node host = findHost(kind, owner);
+    boolean isLive = host.state == NodeState.LIVE && host.placement.family() != PackedIds.NONE;
+    if (kind == EntryKind.CHILD_BOUNDARY || hasRejection(owner)) {
+      entries.skipRejectedCandidates();
+    }
+    boolean isAdjacent =
+        !isLive
+            || isNextPosition(
+                host,
+                owner.placement.family(),
+                PartKeys.derivePartKey(owner, owner.placement, kind, key));
+    if (!isAdjacent && owner.id == host.id) {
+      moves.renewKey(host);
+    }
+    NodeText text = NodeText.of(nodes, host);
+    int headCount = text.findSegment(owner.id) + 1;
+    Node part = partSupplier.get();
+    Entry.Boundary boundary = new Entry.Boundary(edit.createId(), kind, key, part.id, part.id);
+    edit.insertEntry(family.id, boundary);
+    copies.copyStart(family, part.id);
+    if (!isAdjacent && owner.id != host.id) {
+      Node parent = nodes.getOwner(host.placement);
+      int index = ChildLists.findChild(nodes, parent, host.id) + 1;
+      entries.insertTarget(
+          part, parent.childFamily, keys.createKey(parent, index, part.id, edit.createId()), owner);
+    }
+    if (kind == EntryKind.CHILD_BOUNDARY) {
+      copies.copyAnchors(family.id, key, part.id);
+    }
+    edit.removeEntries(host, EntryKind.SPLIT);
+    edit.insertEntry(
+        host.id, new Entry.SplitMarker(edit.createId(), host.getFirstPlacement().id(), part.id));
+    tree.resolve();
+    if (kind == EntryKind.CHILD_BOUNDARY) {
+      SeparatedInserts.findChildren(nodes, host, boundary)
+          .forEach(child -> edit.removeEntries(child, EntryKind.NEXT_SIBLING));
+      moves.acknowledgeJoinsAround(part);
+      edit.inverses.add(new Inverse.RemoveSplit(part.id));
+    } else {
+      if (isLive) {
+        joins.moveTail(part, text.segments().subList(headCount, text.segments().size()));
+      }
+      edit.inverses.add(new Inverse.JoinText(part.id, family.id));
+    }
+  }
+
+  /**
+   * Returns whether {@code key} lies between {@code host} and its next sibling. A derived key does
+   * not if that sibling is anchored to a removed boundary or is a part of the other kind, or if the
+   * split text was joined from elsewhere.
+   */
+  private boolean isNextPosition(Node host, long family, int[] key) {
+    Node parent = nodes.getOwner(host.placement);
+    ChildGap gap =
+        ChildGap.before(
+            nodes, parent, ChildLists.findChild(nodes, parent, host.id) + 1, PackedIds.NONE);
+    return family == host.placement.family()
+        && edit.keys.isOrdered(gap.left(), key)
+        && edit.keys.isOrdered(key, gap.right());
+  }
+
+  private void removeBoundary(
+      Node family, Entry.Boundary boundary, Node previous, Node part, boolean keepsTargets) {
+    Extent extent = copies.getExtent(part);
+    for (Entry entry : part.getEntries()) {
+      if (entry instanceof Entry.UndoMarker marker) {
+        entries.insertUndoMarker(previous, marker.node(), extent);
+      }
+      if (entry.kind().isRanged() && entry.id() != part.id && !keepsTargets) {
+        copies.removeEntry(part, entry);
+      }
+    }
+    for (Entry.SplitMarker marker : previous.<Entry.SplitMarker>getList(EntryKind.SPLIT)) {
+      if (marker.sibling() == part.id) {
+        edit.removeEntry(previous.id, marker.id());
+      }
+    }
+    if (boundary.kind() == EntryKind.CHILD_BOUNDARY) {
+      copies.removeAnchorCopies(family.id, boundary.key(), part.id);
+    }
+    for (Entry.Boundary copy : family.<Entry.Boundary>getList(boundary.kind())) {
+      if (copy.member() == part.id) {
+        edit.removeEntry(family.id, copy.id());
+      }
+    }
+    copies.removeCopies(family, part.id);
+    tree.resolve();
+  }
+
+  /** Returns the node that shows the children or the text of {@code member}. */
+  private Node findHost(EntryKind kind, Node member) {
+    return kind == EntryKind.TEXT_BOUNDARY ? nodes.getNode(Joins.findHost(nodes, member)) : member;
+  }
+
+  /** Returns whether the live {@code host} precedes {@code part} and ends with {@code member}. */
+  private boolean isDirectlyBefore(Node host, long member, Node part) {
+    Node sibling = keys.findPreviousSibling(part);
+    return sibling != null
+        && sibling.id == host.id
+        && host.state == NodeState.LIVE
+        && (part.getSplitKind() == EntryKind.CHILD_BOUNDARY
+            || NodeText.of(nodes, host).segments().getLast().member().id == member);
+  }
+
+  private boolean hasOwnContent(Node part) {
+    return new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInValues(part)
+        || (part.getSplitKind() == EntryKind.CHILD_BOUNDARY
+            ? part.hasKind(EntryKind.TEXT_BOUNDARY)
+                || part.text.length() > 0
+                || NodeText.of(nodes, part).segments().size() > 1
+            : part.hasKind(EntryKind.CHILD_BOUNDARY) || part.getChildCount() > 0);
+  }
+
+  /** Returns whether a later part has inherited an own entry of {@code part}. */
+  private boolean hasWiderEntry(Node part) {
+    Extent extent = copies.getExtent(part);
+    return Arrays.stream(part.getEntries())
+        .anyMatch(
+            entry ->
+                entry instanceof Entry.Ranged ranged
+                    && entry.id() != part.id
+                    && !extent.contains(ranged.extent(), edit.sites));
+  }
+
+  private static boolean hasRejection(Node node) {
+    return Candidates.getFirst(node).id() != node.placement.id();
+  }
+
+  private static List<Long> listTreeEntryIds(Node node) {
+    return Arrays.stream(node.getEffectiveEntries())
+        .filter(
+            entry ->
+                entry.kind().isRanged() && entry.kind() != EntryKind.UNDO && entry.id() != node.id)
+        .map(Entry::id)
+        .toList();
+  }
+}

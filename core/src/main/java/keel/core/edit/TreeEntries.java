@@ -1,0 +1,190 @@
+package keel.core.edit;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import keel.core.state.Boundaries;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Extent;
+import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.tree.Candidates;
+import keel.core.tree.DeleteContext;
+import keel.core.tree.TreeResolver;
+import keel.core.tree.TreeSummary;
+
+/**
+ * Writes and withdraws targets and delete markers. The callers resolve the tree, and add inverses.
+ */
+final class TreeEntries {
+  /** A move keeps this many of the latest placements, so as many undos in a row need no target. */
+  private static final int RECENT_PLACEMENT_COUNT = 2;
+
+  /** The number of earlier parents that a rejected move can fall back to. */
+  private static final int MAX_ORIGIN_COUNT = 3;
+
+  private final EditContext edit;
+  private final TreeResolver tree;
+  private final TreeSummary summary;
+  private final BoundaryCopies copies;
+
+  TreeEntries(EditContext edit, TreeResolver tree, TreeSummary summary) {
+    this.edit = edit;
+    this.tree = tree;
+    this.summary = summary;
+    copies = new BoundaryCopies(edit);
+  }
+
+  /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
+  void skipRejectedCandidates() {
+    for (long id : summary.rejectingNodes) {
+      Node node = edit.nodes.getNode(id);
+      for (Entry.Placement first = Candidates.getFirst(node);
+          first.id() != node.placement.id();
+          first = Candidates.getFirst(node)) {
+        edit.insertEntry(id, new Entry.Skip(edit.createId(), first.id(), copies.getExtent(node)));
+      }
+    }
+    tree.resolve();
+  }
+
+  /**
+   * Gives {@code node} a target that supersedes the targets and delete markers of {@code source}:
+   * the node itself, or the member from which a new part is about to inherit.
+   */
+  void insertTarget(Node node, long family, int[] key, Node source) {
+    Extent extent = copies.getExtent(node);
+    removeOutdatedEntries(node, extent, edit.findOwner(family, key));
+    edit.removeEntries(node, EntryKind.JOIN_MARKER);
+    edit.removeEntries(node, EntryKind.SPLIT);
+    long id = edit.createId();
+    edit.insertEntry(
+        node.id,
+        Entry.Placement.createTarget(id, edit.timestamp, family, key)
+            .withScope(extent, listSeenIds(source)));
+    copies.copyAll(node, id);
+    copies.copyAnchors(family, key, id);
+  }
+
+  /** Deletes all that is in the subtree of {@code node} now, and returns the id of the marker. */
+  long insertDeleteMarker(Node node) {
+    if (node.id == summary.rootId) {
+      throw Arguments.createBadRequest("the root cannot be deleted");
+    }
+    skipRejectedCandidates();
+    DeleteContext context = tree.prepareDelete(node);
+    return insertMarker(
+        node, context.createMarker(edit.createId(), edit.timestamp, copies.getExtent(node)));
+  }
+
+  /** Deletes what the withdrawn marker {@code earlier} had deleted of {@code node}. */
+  void repeatDeleteMarker(Node node, Entry.DeleteMarker earlier) {
+    edit.removeEntries(node, EntryKind.SPLIT);
+    insertMarker(
+        node,
+        new Entry.DeleteMarker(
+            edit.createId(),
+            edit.timestamp,
+            earlier.context(),
+            copies.getExtent(node),
+            earlier.nodes()));
+  }
+
+  /** Removes a target or delete marker of {@code node}, as if it had never been written. */
+  void withdrawEntry(Node node, Entry.Ranged entry) {
+    copies.removeEntry(node, entry);
+  }
+
+  /** Returns {@code holder} and the parts that have inherited its {@code entry}. */
+  List<Node> listAffectedNodes(Node holder, Entry.Ranged entry) {
+    List<Node> affected = new ArrayList<>(List.of(holder));
+    for (int index = 0; index < affected.size(); index++) {
+      for (EntryKind kind : Boundaries.KINDS) {
+        Entry.Boundary end = copies.findEnd(affected.get(index), kind);
+        Node part =
+            end == null || (index == 0 && !entry.extent().contains(end, edit.sites))
+                ? null
+                : edit.nodes.getNode(end.member());
+        if (part != null
+            && part.getInheritedEntries().stream().anyMatch(other -> other.id() == entry.id())) {
+          affected.add(part);
+        }
+      }
+    }
+    return affected;
+  }
+
+  /** Gives {@code holder} an undo marker for {@code node}, in place of an earlier one. */
+  void insertUndoMarker(Node holder, long node, Extent extent) {
+    for (Entry.UndoMarker marker : holder.<Entry.UndoMarker>getList(EntryKind.UNDO)) {
+      if (marker.node() == node && extent.contains(marker.extent(), edit.sites)) {
+        edit.removeEntry(holder.id, marker.id());
+      }
+    }
+    edit.insertEntry(holder.id, new Entry.UndoMarker(edit.createId(), node, extent));
+  }
+
+  private long insertMarker(Node node, Entry.DeleteMarker marker) {
+    edit.insertEntry(node.id, marker);
+    copies.copyAll(node, marker.id());
+    return marker.id();
+  }
+
+  /**
+   * Removes the placements that neither an undo nor a rejected move will return to, with their skip
+   * markers and the delete markers that they supersede. An entry beyond {@code extent} stays,
+   * because another part has inherited it.
+   */
+  private void removeOutdatedEntries(Node node, Extent extent, long newParent) {
+    LongSet parents = LongOpenHashSet.of(newParent);
+    List<Entry.Placement> outdated = new ArrayList<>(1);
+    Entry[] entries = node.getEffectiveEntries();
+    for (int index = 0; entries[index].kind() != EntryKind.INITIAL; index++) {
+      Entry.Placement placement = (Entry.Placement) entries[index];
+      boolean isOrigin =
+          parents.size() <= MAX_ORIGIN_COUNT
+              && !Candidates.isSkipped(node, placement.id())
+              && parents.add(edit.findOwner(placement.family(), placement.key()));
+      boolean isCurrent =
+          placement.id() == node.placement.id()
+              || (placement.kind() == EntryKind.TARGET && !node.isSuperseded(placement.id()));
+      if (index >= RECENT_PLACEMENT_COUNT
+          && !isOrigin
+          && !isCurrent
+          && isRemovable(node, placement, extent)) {
+        outdated.add(placement);
+      }
+    }
+    for (Entry.Placement placement : outdated) {
+      for (Entry entry : node.getEntries()) {
+        if (entry.id() == placement.id()
+            || (entry instanceof Entry.Skip skip && skip.placementId() == placement.id())
+            || (entry instanceof Entry.DeleteMarker marker
+                && placement.supersedes(marker.id())
+                && isRemovable(node, marker, extent))) {
+          copies.removeEntry(node, entry);
+        }
+      }
+    }
+  }
+
+  private boolean isRemovable(Node node, Entry.Ranged entry, Extent extent) {
+    return node.findEntry(entry.id()) >= 0 && extent.contains(entry.extent(), edit.sites);
+  }
+
+  private long[] listSeenIds(Node node) {
+    Map<Integer, Long> highestIds = new TreeMap<>();
+    for (Entry entry : node.getEffectiveEntries()) {
+      if (entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE) {
+        highestIds.merge(PackedIds.getSiteIndex(entry.id()), entry.id(), Math::max);
+      }
+    }
+    highestIds.remove(edit.keys.siteIndex);
+    return new LongArrayList(highestIds.values()).toLongArray();
+  }
+}

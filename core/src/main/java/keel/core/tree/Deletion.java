@@ -1,0 +1,173 @@
+package keel.core.tree;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import keel.core.Conflict;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/** Some or all of the delete markers that apply to {@code node}; see {@link Deletions}. */
+record Deletion(Node node, List<Entry.DeleteMarker> markers) {
+  static Deletion of(Node node) {
+    return new Deletion(node, node.getDeleteMarkers());
+  }
+
+  Deletion selectMarkers(Predicate<Entry.DeleteMarker> filter) {
+    return new Deletion(node, markers.stream().filter(filter).toList());
+  }
+
+  boolean hasMarker(long markerId) {
+    return markers.stream().anyMatch(marker -> marker.id() == markerId);
+  }
+
+  /**
+   * Returns whether the markers delete their node. Their contexts count together, or it would
+   * return after two authors have each moved and deleted it.
+   */
+  boolean isInEffect() {
+    return !markers.isEmpty() && isObserved(node, this::covers);
+  }
+
+  /** Returns the markers whose authors saw {@code descendant} under its present parent. */
+  Deletion selectObservers(Node descendant) {
+    return selectMarkers(
+        marker -> isObserved(descendant, marker::covers) && areUndosObserved(descendant, marker));
+  }
+
+  /** Returns whether the context of some marker contains {@code id}. */
+  boolean covers(long id) {
+    for (int index = 0; index < markers.size(); index++) {
+      if (markers.get(index).covers(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean coversAll(LongArrayList ids) {
+    return matchesAll(ids, this::covers);
+  }
+
+  /** Returns whether the context of every marker contains {@code ids}. */
+  boolean eachCoversAll(LongArrayList ids) {
+    for (int index = 0; index < markers.size(); index++) {
+      if (!matchesAll(ids, markers.get(index)::covers)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the ids of the content of {@code deleted} and {@code text} that no deleter saw. */
+  LongArrayList findLateEdits(Node deleted, Text text) {
+    LongArrayList ids = new LongArrayList();
+    for (Entry entry : deleted.getEntries()) {
+      if (!covers(entry.id()) && isNewContent(deleted, entry)) {
+        ids.add(entry.id());
+      }
+    }
+    addLateText(text, ids);
+    return ids;
+  }
+
+  /** Adds to {@code ids} the {@link Run#forEachId ids} in {@code text} that no deleter saw. */
+  void addLateText(Text text, LongArrayList ids) {
+    if (!text.isInitial()) {
+      for (Run run : text.getRuns()) {
+        run.forEachId(
+            id -> {
+              if (!covers(id)) {
+                ids.add(id);
+              }
+            });
+      }
+    }
+  }
+
+  /** Returns whether no deleter saw {@code deleted}, nor the node from which it was split. */
+  boolean isInsertedLate(Node deleted) {
+    return !covers(deleted.id)
+        && !(deleted.isPart() && covers(deleted.getFamily(deleted.getSplitKind())));
+  }
+
+  List<Conflict.Side> createSides(SiteTable sites) {
+    List<Conflict.Side> sides = new ArrayList<>();
+    for (Entry marker : markers) {
+      sides.add(
+          new Conflict.Side(
+              Conflict.Action.DELETE, sites.unpack(marker.id()), null, sites.unpack(node.id)));
+    }
+    return sides;
+  }
+
+  /**
+   * A value without a timestamp came with its node, or an undo has brought it back. Of a part, only
+   * the label can be new; if the split node itself was deleted, the split is the conflict.
+   */
+  private boolean isNewContent(Node deleted, Entry entry) {
+    if (entry instanceof Entry.Value value) {
+      return (!value.isInitial() && !value.isLayout())
+          || (value.kind() == EntryKind.LABEL && deleted.isPart() && deleted.id != node.id);
+    }
+    return entry.kind() == EntryKind.INITIAL
+        ? isInsertedLate(deleted)
+        : entry.kind() == EntryKind.MARK && !deleted.hasKind(EntryKind.TEXT_BOUNDARY);
+  }
+
+  /** The deleter saw all moves of the node, and saw the node under the placement now in effect. */
+  private static boolean isObserved(Node node, LongPredicate isCovered) {
+    Entry.Placement seen = null;
+    for (Entry candidate : node.getEffectiveEntries()) {
+      Entry.Placement entry = (Entry.Placement) candidate;
+      if (entry.kind() == EntryKind.INITIAL) {
+        return (seen == null ? entry : seen).id() == node.placement.id();
+      }
+      if (!isCovered.test(entry.id())) {
+        return false;
+      }
+      if (seen == null && !isSkippedWithin(node, entry.id(), isCovered)) {
+        seen = entry;
+      }
+    }
+    throw new IllegalStateException("node without an initial placement");
+  }
+
+  private static boolean isSkippedWithin(Node node, long placementId, LongPredicate isCovered) {
+    for (Entry.Skip skip : node.<Entry.Skip>getEffectiveList(EntryKind.SKIP)) {
+      if (skip.placementId() == placementId && isCovered.test(skip.id())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A deleter who did not see a split saw the part inside the node that it was split from. */
+  private static boolean areUndosObserved(Node node, Entry.DeleteMarker marker) {
+    for (Entry.UndoMarker undo : node.<Entry.UndoMarker>getEffectiveList(EntryKind.UNDO)) {
+      long seenAs =
+          node.isPart() && !marker.covers(undo.node())
+              ? node.getFamily(node.getSplitKind())
+              : undo.node();
+      if (!marker.covers(undo.id()) && !marker.namesNode(seenAs)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean matchesAll(LongArrayList ids, LongPredicate test) {
+    for (int index = 0; index < ids.size(); index++) {
+      if (!test.test(ids.getLong(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,130 @@
+package keel.core.tree;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.NodeState;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.Text;
+
+/** Finds the conflicts that moves and deletions cause for the node of {@code text}. */
+record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
+
+  static Conflict.Side createMoveSide(NodeSource nodes, Entry.Placement placement) {
+    return new Conflict.Side(
+        Conflict.Action.MOVE,
+        nodes.sites.unpack(placement.id()),
+        null,
+        nodes.sites.unpack(nodes.getOwner(placement).id));
+  }
+
+  void addMoveConflicts() {
+    Node node = text.getNode();
+    List<Entry.Placement> rejected = new ArrayList<>();
+    List<Entry.Placement> others = new ArrayList<>(List.of(node.placement));
+    for (Entry.Placement target : Candidates.listLatestTargets(node)) {
+      if (node.findPlacement(target.id()) < node.findPlacement(node.placement.id())) {
+        rejected.add(target);
+      } else if (!target.hasSamePosition(node.placement)) {
+        others.add(target); // Two restorations to the same position agree.
+      }
+    }
+    if (!rejected.isEmpty()) {
+      sink.addConflict(Conflict.Kind.REJECTED_MOVE, createMoveSides(rejected));
+    }
+    if (others.size() > 1) {
+      sink.addConflict(Conflict.Kind.CONCURRENT_MOVE, createMoveSides(others));
+    }
+  }
+
+  /** The live node survives a deletion of itself or of an ancestor, which did not see its move. */
+  void addMoveAgainstDeleteConflict() {
+    Node node = text.getNode();
+    Entry.Placement first = node.getFirstPlacement();
+    List<Entry.UndoMarker> undos = node.getEffectiveList(EntryKind.UNDO);
+    if (first.kind() != EntryKind.TARGET && undos.isEmpty()) {
+      return;
+    }
+    Node parent = Objects.requireNonNull(nodes.getParent(node));
+    List<Conflict.Side> sides = Deletion.of(node).createSides(nodes.sites);
+    // A node that was inserted under a retained node, or restored there, is where it was created.
+    if (parent.state == NodeState.RETAINED
+        && !(node.placement.kind() == EntryKind.TARGET
+            && node.placement.hasSamePosition(node.getInitialPlacement()))) {
+      Deletion[] reaching = Deletions.findReaching(nodes, parent);
+      sides.addAll(reaching[reaching.length - 1].createSides(nodes.sites));
+    }
+    if (!sides.isEmpty()) {
+      sides.addFirst(
+          first.kind() == EntryKind.TARGET
+              ? createMoveSide(nodes, first)
+              : new Conflict.Side(
+                  Conflict.Action.MOVE,
+                  nodes.sites.unpack(undos.getFirst().id()),
+                  null,
+                  nodes.sites.unpack(parent.id)));
+      sink.addConflict(Conflict.Kind.MOVED_WHILE_DELETED, sides);
+    }
+  }
+
+  /** The deleted node has content that its deleters did not see. */
+  void addLateEditConflict(boolean isJoined) {
+    Node node = text.getNode();
+    if (!node.mayHaveLateEdit
+        && node.textFamily == node.id
+        && !node.hasKind(EntryKind.JOIN)
+        && !node.hasKind(EntryKind.TEXT_BOUNDARY)) {
+      return;
+    }
+    Deletion[] reaching = Deletions.findReaching(nodes, node);
+    Deletion innermost = reaching[reaching.length - 1];
+    boolean isOwn = innermost.node().id == node.id;
+    // Below the deleted node, all markers must count, as they do for Node.mayHaveLateEdit.
+    Deletion deletion = isOwn ? Joins.excludeJoinDeletions(nodes, node) : innermost;
+    Node parent = Objects.requireNonNull(nodes.getParent(node));
+    if (!isOwn
+        && !parent.state.isVisible()
+        && deletion.isInsertedLate(node)
+        && deletion.isInsertedLate(parent)) {
+      return; // The root of a subtree that was inserted late stands for all of it.
+    }
+    Map<Long, Conflict.Side> newestBySite = new TreeMap<>();
+    for (long id : findLateEdits(deletion, isJoined).longStream().sorted().toArray()) {
+
+      Id entry = nodes.sites.unpack(id);
+      newestBySite.put(entry.site(), new Conflict.Side(Conflict.Action.EDIT, entry, null, null));
+    }
+    if (!newestBySite.isEmpty()) {
+      List<Conflict.Side> sides = deletion.createSides(nodes.sites);
+      sides.addAll(newestBySite.values());
+      sink.addConflict(Conflict.Kind.EDITED_WHILE_DELETED, sides);
+    }
+  }
+
+  private LongArrayList findLateEdits(Deletion deletion, boolean isJoined) {
+    Node node = text.getNode();
+    if (isJoined) { // The host shows the text and its marks.
+      LongArrayList ids = deletion.findLateEdits(node, Text.EMPTY);
+      node.getList(EntryKind.MARK).forEach(mark -> ids.rem(mark.id()));
+      return ids;
+    }
+    LongArrayList ids = deletion.findLateEdits(node, text.segments().getFirst().slice().getText());
+    for (NodeText.Segment segment : text.listJoinedSegments()) {
+      deletion.addLateText(segment.slice().getText(), ids);
+    }
+    ids.addAll(JoinConflicts.findUnseenJoins(nodes, text, deletion));
+    return ids;
+  }
+
+  private List<Conflict.Side> createMoveSides(List<Entry.Placement> placements) {
+    return placements.stream().map(placement -> createMoveSide(nodes, placement)).toList();
+  }
+}
