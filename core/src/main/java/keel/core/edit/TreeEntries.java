@@ -66,7 +66,7 @@ final class TreeEntries {
     edit.insertEntry(
         node.id,
         Entry.Placement.createTarget(id, edit.timestamp, family, key)
-            .withScope(extent, listSeenIds(source)));
+            .withScope(extent, listSeenIds(node, source)));
     copies.copyAll(node, id);
     copies.copyAnchors(family, key, id);
   }
@@ -177,11 +177,13 @@ final class TreeEntries {
     return node.findEntry(entry.id()) >= 0 && extent.contains(entry.extent(), edit.sites);
   }
 
-  private long[] listSeenIds(Node node) {
+  private long[] listSeenIds(Node... holders) {
     Map<Integer, Long> highestIds = new TreeMap<>();
-    for (Entry entry : node.getEffectiveEntries()) {
-      if (entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE) {
-        highestIds.merge(PackedIds.getSiteIndex(entry.id()), entry.id(), Math::max);
+    for (Node node : holders) {
+      for (Entry entry : node.getEffectiveEntries()) {
+        if (entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE) {
+          highestIds.merge(PackedIds.getSiteIndex(entry.id()), entry.id(), Math::max);
+        }
       }
     }
     highestIds.remove(edit.keys.siteIndex);

@@ -49,6 +49,9 @@ public final class Reversion {
    * @param revision names the text of this state, so that later typing is kept
    */
   public List<Operation> planOperations(Set<Field> fields, String revision) {
+    if (node.isUndonePart()) { // Its content is in another node, from which a restore splits it.
+      return List.of(new Operation.Restore(view.id()));
+    }
     operations.clear();
     if (fields.contains(Field.LABEL) && !view.label().equals(earlier.label())) {
       operations.add(new Operation.Relabel(view.id(), earlier.label()));

@@ -130,6 +130,10 @@ class RecoveryPropertiesTest {
     if (!operations.isEmpty()) {
       replica.commitEdit(operations, 1);
     }
+    if (operations.equals(List.of(new Operation.Restore(id)))) { // It was an undone part.
+      checkVersions(history, replica, id);
+      return;
+    }
     assertSameContent(replica.document.getNode(id), earlier);
     List<Mark> marks = replica.document.getNode(id).marks();
     if (new TextComposition(new CachingView(replica.document)).listJoinedNodes(id).isEmpty()) {
