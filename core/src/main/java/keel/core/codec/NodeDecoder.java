@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import keel.core.ByteReader;
@@ -220,10 +221,14 @@ public final class NodeDecoder extends EntryDecoder {
       inheritance = null;
       return entries;
     }
-    inheritance =
-        new Inheritance(
-            List.of(Arrays.copyOfRange(entries, ownCount, entries.length, Entry.Ranged[].class)),
-            new EntryOrder(sites));
+    List<Entry.Ranged> inherited = new ArrayList<>();
+    for (int index = ownCount; index < entries.length; index++) {
+      if (!(entries[index] instanceof Entry.Ranged ranged)) {
+        throw new MalformedDataException("inherited entry of kind " + entries[index].kind());
+      }
+      inherited.add(ranged);
+    }
+    inheritance = new Inheritance(inherited, new EntryOrder(sites));
     return Arrays.copyOf(entries, ownCount);
   }
 

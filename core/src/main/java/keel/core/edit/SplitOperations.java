@@ -257,10 +257,13 @@ final class SplitOperations {
 
   private void removeBoundary(
       Node family, Entry.Boundary boundary, Node previous, Node part, boolean keepsTargets) {
-    Extent extent = copies.getExtent(part);
+    Extent extent = copies.getExtent(previous);
     for (Entry entry : part.getEntries()) {
       if (entry instanceof Entry.UndoMarker marker) {
-        entries.insertUndoMarker(previous, marker.node(), extent);
+        entries.insertUndoMarker(
+            previous,
+            marker.node(),
+            extent.withEnd(boundary.kind(), marker.extent().getEnd(boundary.kind())));
       }
       if (entry.kind().isRanged() && entry.id() != part.id && !keepsTargets) {
         copies.removeEntry(part, entry);
@@ -315,6 +318,7 @@ final class SplitOperations {
             entry ->
                 entry instanceof Entry.Ranged ranged
                     && entry.id() != part.id
+                    && entry.kind() != EntryKind.UNDO
                     && !extent.contains(ranged.extent(), edit.sites));
   }
 
@@ -322,11 +326,15 @@ final class SplitOperations {
     return Candidates.getFirst(node).id() != node.placement.id();
   }
 
-  private static List<Long> listTreeEntryIds(Node node) {
+  private List<Long> listTreeEntryIds(Node node) {
     return Arrays.stream(node.getEffectiveEntries())
         .filter(
             entry ->
                 entry.kind().isRanged() && entry.kind() != EntryKind.UNDO && entry.id() != node.id)
+        .filter(
+            entry ->
+                !(entry instanceof Entry.DeleteMarker marker
+                    && Joins.isJoinMarker(nodes, node, marker)))
         .map(Entry::id)
         .toList();
   }

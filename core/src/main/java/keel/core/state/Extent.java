@@ -19,11 +19,8 @@ public record Extent(int @Nullable [] childEnd, int @Nullable [] textEnd) {
     return kind == EntryKind.CHILD_BOUNDARY ? childEnd : textEnd;
   }
 
-  /** Returns this extent without the end of the other kind of boundary. */
-  public Extent selectEnd(EntryKind kind) {
-    return kind == EntryKind.CHILD_BOUNDARY
-        ? new Extent(childEnd, null)
-        : new Extent(null, textEnd);
+  public Extent withEnd(EntryKind kind, int @Nullable [] end) {
+    return kind == EntryKind.CHILD_BOUNDARY ? new Extent(end, textEnd) : new Extent(childEnd, end);
   }
 
   /** Returns whether the part that starts at {@code boundary} starts before the end. */

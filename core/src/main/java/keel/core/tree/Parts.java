@@ -59,7 +59,8 @@ public final class Parts {
   /** The other end of an extent lies in a family to which the part does not belong. */
   private static Entry.Ranged adaptEntry(
       Entry.Ranged entry, Node previous, Entry.Boundary boundary) {
-    Extent extent = entry.extent().selectEnd(boundary.kind());
+    Extent extent =
+        Extent.UNBOUNDED.withEnd(boundary.kind(), entry.extent().getEnd(boundary.kind()));
     return switch (entry) {
       case Entry.Placement placement ->
           placement

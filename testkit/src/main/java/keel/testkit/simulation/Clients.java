@@ -195,6 +195,8 @@ final class Clients {
     switch (request.operation) {
       case Operation.Move move when after.isLive(move.node()) -> moved.add(move.node());
       case Operation.Delete delete -> removed.add(delete.node());
+      case Operation.Split split -> simulation.ledger.addPart(created.getFirst(), split.node());
+      case Operation.SplitText split -> simulation.ledger.addPart(created.getFirst(), split.node());
       case Operation.Undo undo ->
           simulation.countBranch(
               peer.ownEdits.contains(undo.edit())
@@ -227,7 +229,15 @@ final class Clients {
     }
     simulation.ledger.addRecord(
         new EditRecord(
-            index, edit, request.key, request.disk, before.edits(), created, moved, removed));
+            index,
+            edit,
+            request.key,
+            request.disk,
+            before.edits(),
+            created,
+            moved,
+            removed,
+            before.tree()));
     peer.ownEdits.add(edit.getId());
   }
 

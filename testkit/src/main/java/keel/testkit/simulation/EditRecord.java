@@ -15,6 +15,7 @@ import keel.core.Id;
  * @param created the new nodes
  * @param moved the nodes that it moved, and that were live afterwards
  * @param removed the nodes that it deleted, or moved into the memory area
+ * @param view the tree that its author saw
  */
 record EditRecord(
     int index,
@@ -24,4 +25,5 @@ record EditRecord(
     BitSet dependencies,
     List<Id> created,
     List<Id> moved,
-    Set<Id> removed) {}
+    Set<Id> removed,
+    TreeView view) {}

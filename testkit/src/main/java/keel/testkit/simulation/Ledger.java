@@ -11,6 +11,9 @@ import keel.core.Version;
 
 /** Every edit of one run, in the order made, which is causal. */
 final class Ledger {
+  /** For each split-off node, the first node of its lineage. */
+  private final Map<Id, Id> lineages = new HashMap<>();
+
   private final List<EditRecord> records = new ArrayList<>();
   private final Map<Id, EditRecord> recordsById = new HashMap<>();
 
@@ -63,5 +66,13 @@ final class Ledger {
     BitSet difference = (BitSet) first.clone();
     difference.andNot(second);
     return difference;
+  }
+
+  void addPart(Id part, Id splitNode) {
+    lineages.put(part, getLineage(splitNode));
+  }
+
+  Id getLineage(Id node) {
+    return lineages.getOrDefault(node, node);
   }
 }

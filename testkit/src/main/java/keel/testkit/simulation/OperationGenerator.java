@@ -71,9 +71,16 @@ public record OperationGenerator(RandomGenerator random) {
   Operation.@Nullable Move createMove(Document document, TreeView tree, Id node, Id parent) {
     return !tree.nodesById().containsKey(node)
             || !tree.nodesById().containsKey(parent)
-            || tree.isAncestorOrSelf(node, parent)
+            || mayFormCycle(document, tree, node, parent)
         ? null
         : new Operation.Move(node, parent, pickPosition(document, parent));
+  }
+
+  /** A move that names an undone part first splits it off its host again. */
+  private static boolean mayFormCycle(Document document, TreeView tree, Id node, Id parent) {
+    Id parentHost = document.findTextHost(parent);
+    return List.of(node, document.findTextHost(node)).stream()
+        .anyMatch(id -> tree.isAncestorOrSelf(id, parent) || tree.isAncestorOrSelf(id, parentHost));
   }
 
   <E> E pickElement(List<E> elements) {

@@ -82,12 +82,11 @@ final class SafetyChecker {
   }
 
   /** Requires an edit that has seen {@code move}, and deleted {@code node} or an ancestor. */
-  private static void checkRemoval(
-      TreeView tree, Id node, EditRecord move, List<EditRecord> records) {
+  private void checkRemoval(TreeView tree, Id node, EditRecord move, List<EditRecord> records) {
     for (EditRecord record : records) {
       if (record.index() == move.index() || record.dependencies().get(move.index())) {
         for (Id id = node; id != null; id = tree.findParent(id)) {
-          if (record.removed().contains(id)) {
+          if (hasRemoved(record, id)) {
             return;
           }
         }
@@ -95,5 +94,15 @@ final class SafetyChecker {
     }
     throw new Violation(
         "P6", node + " is deleted, but nobody deleted it after its move in edit " + move.index());
+  }
+
+  /** An author who did not see {@code node} split off removed it with the node that held it. */
+  private boolean hasRemoved(EditRecord record, Id node) {
+    return record.removed().contains(node)
+        || (!record.view().isVisible(node)
+            && !ledger.getLineage(node).equals(node)
+            && record.removed().stream()
+                .map(ledger::getLineage)
+                .anyMatch(ledger.getLineage(node)::equals));
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import keel.core.Edit;
@@ -247,7 +248,8 @@ public final class Simulation {
             new BitSet(),
             nodes.stream().map(NodeView::id).toList(),
             List.of(),
-            Set.of());
+            Set.of(),
+            new TreeView(List.of(), Map.of(), true));
     ledger.addRecord(record);
     founder.diskRecord.addPromise(record);
     founder.diskRecord.isComplete = true;

@@ -153,9 +153,17 @@ class UpgradeTest {
     memory.forEach(item -> ((ObjectNode) item).remove("nodeCount"));
     assertFields(Json.MAPPER.valueToTree(memory), client.getJson("/memory").get("items"));
     for (JsonNode history : readExpected(name, "history")) {
-      assertFields(
-          history.get("items"),
-          client.getJson("/nodes/" + history.get("node").asText() + "/history").get("items"));
+      JsonNode items =
+          client.getJson("/nodes/" + history.get("node").asText() + "/history").get("items");
+      for (int index = 0; index < Math.min(items.size(), history.get("items").size()); index++) {
+        // The release showed a position in the second half of an undone split as in the first.
+        JsonNode parent = items.get(index).path("parent");
+        if (parent.isTextual()
+            && client.getNode(parent.asText()).get("attributes").has("keel-split-undone")) {
+          ((ObjectNode) history.get("items").get(index)).remove(List.of("parent", "parentLabel"));
+        }
+      }
+      assertFields(history.get("items"), items);
     }
   }
 
