@@ -5,6 +5,7 @@
 #   merge.sh indexed FIXTURES        times the integrator that peers run
 #   merge.sh scale TRACE FIXTURE     encodes a long trace whole, unless FIXTURE exists, and times it
 #   merge.sh heavy AGE FIXTURE       the same for a generated heavy shift after AGE earlier edits
+#   merge.sh laptop COUNT MIX FIXTURE  times the compositions of COUNT edits, and merged records
 #   merge.sh pairwise FIXTURES       times the pairwise integrator on the prefixes
 set -eu
 
@@ -66,13 +67,18 @@ case $#:${1:-} in
     [ -d "$3" ] || run_benchmark "-XX:+UseParallelGC -Xmx6g" heavy "$2" "$3"
     print_result C1 "$peer_options -Drounds=6" indexed "$3"
     ;;
+  4:laptop)
+    [ -d "$4" ] || run_benchmark "-XX:+UseParallelGC -Xmx6g" laptop "$2" "$3" "$4"
+    run_benchmark "$peer_options" composed "$4"
+    run_benchmark "$peer_options" records "$4"
+    ;;
   2:pairwise)
     fixtures=$2
     for divisor in 10 30 100; do print_result C2 -XX:+UseSerialGC pairwise "$2/$divisor"; done
     ;;
   *)
     echo "usage: merge.sh build | (prepare | scale) TRACE FIXTURES | heavy AGE FIXTURE |" \
-      "(indexed | pairwise) FIXTURES" >&2
+      "laptop COUNT MIX FIXTURE | (indexed | pairwise) FIXTURES" >&2
     exit 2
     ;;
 esac

@@ -1,6 +1,5 @@
 package keel.peer;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import keel.replication.PeerAddress;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,7 +98,11 @@ class HttpProtocolTest {
 
     String replies = exchangeText(requests + formatHead("GET", "/nodes/" + node, CLOSE));
 
-    assertThat(Pattern.compile("HTTP/1.1 (\\d+)").matcher(replies).results().map(match -> match.group(1)))
+    assertThat(
+            Pattern.compile("HTTP/1.1 (\\d+)")
+                .matcher(replies)
+                .results()
+                .map(match -> match.group(1)))
         .containsExactlyElementsOf(expectedStatuses);
     assertThat(replies).contains("\"text\":\"" + text + "\"");
   }

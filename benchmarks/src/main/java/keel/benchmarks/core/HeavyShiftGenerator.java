@@ -30,9 +30,6 @@ import keel.testkit.workload.PlannedEdit;
 final class HeavyShiftGenerator {
   private static final int NODE_COUNT = 400_000;
   private static final int PEER_COUNT = 150;
-  private static final int LAPTOP_COUNT = 45;
-  private static final int OFFLINE_EDIT_COUNT = 300_000;
-  private static final int EDIT_COUNT = 1_300_000;
 
   /** About as under live load, so that the checkpoint has several tables. */
   private static final int EDITS_PER_CHECKPOINT = 20_000;
@@ -40,11 +37,40 @@ final class HeavyShiftGenerator {
   /** The connected peers share their {@code document} and their {@code edits}. */
   private record Author(Document document, LocalSite site, List<Edit> edits) {}
 
+  /** Of the {@code editCount} edits, the laptops make {@code offlineEditCount}. */
+  private record Shift(
+      int laptopCount, int offlineEditCount, int editCount, EditGenerator.Mix mix) {}
+
+  private record Branches(List<Edit> connected, List<Edit> offline) {}
+
   private HeavyShiftGenerator() {}
+
+  /** Fills the fixture of one laptop, whose remote branch has {@code missingCount} edits. */
+  static void fillLaptopFixture(MergeFixture fixture, int missingCount, EditGenerator.Mix mix)
+      throws IOException {
+    Branches branches =
+        generateShift(
+            fixture, new Shift(1, missingCount / 3, missingCount + missingCount / 3, mix), 0, 1);
+    fixture.saveCommonState();
+    fixture.saveEdits("local", branches.offline(), EDITS_PER_CHECKPOINT);
+    fixture.writeEdits("remote", branches.connected());
+  }
 
   /** All peers make {@code earlierEditCount} edits together before the laptops are isolated. */
   static void fillFixture(MergeFixture fixture, int earlierEditCount, long seed)
       throws IOException {
+    Branches branches =
+        generateShift(
+            fixture,
+            new Shift(45, 300_000, 1_300_000, EditGenerator.Mix.USUAL),
+            earlierEditCount,
+            seed);
+    fixture.saveEdits("local", branches.connected(), EDITS_PER_CHECKPOINT);
+    fixture.writeEdits("remote", branches.offline());
+  }
+
+  private static Branches generateShift(
+      MergeFixture fixture, Shift shift, int earlierEditCount, long seed) throws IOException {
     Path manual = Files.createDirectories(fixture.directory()).resolve("manual.jsonl");
     ManualGenerator.writeManual(
         seed, NODE_COUNT, ManualGenerator.Shape.ORDINARY, Files.newOutputStream(manual));
@@ -60,25 +86,28 @@ final class HeavyShiftGenerator {
     EditGenerator generator = new EditGenerator(new ManualModel(listNodes(connected), seed), seed);
     long millis = System.currentTimeMillis();
     for (int index = 0; index < earlierEditCount; index++) {
-      addEdit(generator, authors, random.nextInt(PEER_COUNT), millis++);
+      addEdit(generator, shift.mix(), authors, random.nextInt(PEER_COUNT), millis++);
       generator.setReplicatedInsertCount(generator.getInsertCount());
     }
     fixture.saveEdits("base", connectedEdits, EDITS_PER_CHECKPOINT);
     connectedEdits.clear();
-    for (int peer = 0; peer < LAPTOP_COUNT; peer++) {
+    for (int peer = 0; peer < shift.laptopCount(); peer++) {
       Document laptop = fixture.openDocument();
       authors.set(
           peer,
           new Author(laptop, laptop.createLocalSite(peer, random.split()), new ArrayList<>()));
     }
-    for (int index = 0; index < EDIT_COUNT; index++) {
-      boolean isOffline = (long) index * OFFLINE_EDIT_COUNT % EDIT_COUNT < OFFLINE_EDIT_COUNT;
+    for (int index = 0; index < shift.editCount(); index++) {
+      boolean isOffline =
+          (long) index * shift.offlineEditCount() % shift.editCount() < shift.offlineEditCount();
       int peer =
-          isOffline ? random.nextInt(LAPTOP_COUNT) : random.nextInt(LAPTOP_COUNT, PEER_COUNT);
-      addEdit(generator, authors, peer, millis++);
+          isOffline
+              ? random.nextInt(shift.laptopCount())
+              : random.nextInt(shift.laptopCount(), PEER_COUNT);
+      addEdit(generator, shift.mix(), authors, peer, millis++);
     }
-    fixture.saveEdits("local", connectedEdits, EDITS_PER_CHECKPOINT);
-    fixture.writeEdits("remote", interleaveBatches(authors.subList(0, LAPTOP_COUNT)));
+    return new Branches(
+        connectedEdits, interleaveBatches(authors.subList(0, shift.laptopCount()), shift));
   }
 
   private static List<ExportedNode> listNodes(Document document) {
@@ -98,11 +127,15 @@ final class HeavyShiftGenerator {
   }
 
   private static void addEdit(
-      EditGenerator generator, List<Author> authors, int peer, long wallClockMillis)
+      EditGenerator generator,
+      EditGenerator.Mix mix,
+      List<Author> authors,
+      int peer,
+      long wallClockMillis)
       throws IOException {
     PlannedEdit edit;
     do {
-      edit = generator.generateEdits(EditGenerator.Mix.USUAL, List.of(peer)).getFirst();
+      edit = generator.generateEdits(mix, List.of(peer)).getFirst();
     } while (!applyEdit(authors.get(peer), edit, wallClockMillis));
   }
 
@@ -127,10 +160,10 @@ final class HeavyShiftGenerator {
   }
 
   /** Takes one batch of each laptop in turn, as they all upload at once. */
-  private static List<Edit> interleaveBatches(List<Author> laptops) {
+  private static List<Edit> interleaveBatches(List<Author> laptops, Shift shift) {
     List<Edit> edits = new ArrayList<>();
     int batchSize = MergeBenchmark.DEFAULT_BATCH_SIZE;
-    for (int start = 0; edits.size() < OFFLINE_EDIT_COUNT; start += batchSize) {
+    for (int start = 0; edits.size() < shift.offlineEditCount(); start += batchSize) {
       for (Author laptop : laptops) {
         laptop.edits().stream().skip(start).limit(batchSize).forEach(edits::add);
       }

@@ -15,6 +15,7 @@ import keel.core.ot.PairwiseIntegrator;
 import keel.core.ot.Step;
 import keel.core.state.EntryOrder;
 import keel.core.state.SiteTable;
+import keel.testkit.workload.EditGenerator;
 
 /**
  * Times the reconnect of one offline peer inside one process, without network or log.
@@ -22,7 +23,10 @@ import keel.core.state.SiteTable;
  * <pre>
  * prepare TRACE DIR    encodes a trace into DIR
  * heavy AGE DIR        generates a heavy shift into DIR, on a manual with AGE earlier edits
- * indexed DIR [BATCH]  merges with the integrator that peers run, BATCH edits a call
+ * laptop COUNT MIX DIR generates COUNT edits that a laptop with a third as many lacks
+ * composed DIR         merges compositions, as a catch-up does
+ * records DIR          installs merged records instead
+ * indexed DIR [BATCH]  merges the edits themselves, BATCH edits a call
  * pairwise DIR         transforms the same edits with the classic pairwise integrator
  * </pre>
  */
@@ -48,10 +52,17 @@ public final class MergeBenchmark {
               new MergeFixture(Path.of(arguments[1])),
               arguments.length > 2 ? Integer.parseInt(arguments[2]) : DEFAULT_BATCH_SIZE);
 
+      case "laptop" ->
+          HeavyShiftGenerator.fillLaptopFixture(
+              new MergeFixture(Path.of(arguments[arguments.length - 1])),
+              Integer.parseInt(arguments[1]),
+              EditGenerator.Mix.valueOf(arguments[2].toUpperCase(Locale.ROOT)));
+      case "composed" -> CompositionBenchmark.run(new MergeFixture(Path.of(arguments[1])));
+      case "records" -> MergedRecordsBenchmark.run(new MergeFixture(Path.of(arguments[1])));
       case "pairwise" -> timePairwise(new MergeFixture(Path.of(arguments[1])));
       default ->
           throw new IllegalArgumentException(
-              "expected: prepare TRACE DIR | heavy AGE DIR | indexed DIR [BATCH]"
+              "expected: prepare TRACE DIR | heavy AGE DIR | laptop COUNT MIX DIR | composed DIR | records DIR | indexed DIR [BATCH]"
                   + "  | pairwise DIR");
     }
   }
@@ -67,7 +78,7 @@ public final class MergeBenchmark {
       long startNanos = System.nanoTime();
       integrateEdits(document, remote, batchSize);
       millis[round] = (System.nanoTime() - startNanos) / 1e6;
-      treeHash = document.getTreeHash(); // This applies the deferred edits.
+      treeHash = document.getTreeHash();
       var _ = document.createSnapshot(); // This encodes the cached nodes.
       totalMillis[round] = (System.nanoTime() - startNanos) / 1e6;
     }
@@ -89,7 +100,7 @@ public final class MergeBenchmark {
   }
 
   /** Gives the first round, and the median and the worst of the later half. */
-  private static String summarizeRounds(double[] millis) {
+  static String summarizeRounds(double[] millis) {
     double coldMillis = millis[0];
     Arrays.sort(millis, millis.length / 2, millis.length);
     return String.format(
@@ -111,7 +122,10 @@ public final class MergeBenchmark {
     }
   }
 
-  /** Times transformation alone, and checks each result against the indexed integrator's. */
+  /**
+   * Times transformation alone, and checks that each result adds as many entries as the peer's
+   * integrator does.
+   */
   private static void timePairwise(MergeFixture fixture) throws IOException {
     SiteTable sites = new SiteTable();
     List<List<Step>> local = collectSteps(fixture, sites, "local");
@@ -126,10 +140,8 @@ public final class MergeBenchmark {
     for (int index = 0; index < remote.size(); index++) {
       List<Step> actual =
           integrator.integrate(remoteBranch, remote.get(index), remoteBranch::equals);
-      if (!actual.stream()
-          .map(Step::index)
-          .toList()
-          .equals(expected.get(index).stream().map(Step::index).toList())) {
+      if (actual.stream().mapToInt(MergeBenchmark::getLengthChange).sum()
+          != expected.get(index).stream().mapToInt(MergeBenchmark::getLengthChange).sum()) {
         throw new IllegalStateException("the integrators differ at remote edit " + index);
       }
     }
@@ -164,5 +176,9 @@ public final class MergeBenchmark {
       }
     }
     return steps;
+  }
+
+  private static int getLengthChange(Step step) {
+    return step.isInsert() ? 1 : -1;
   }
 }

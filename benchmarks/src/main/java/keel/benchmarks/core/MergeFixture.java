@@ -95,6 +95,15 @@ record MergeFixture(Path directory) {
     return getOfflinePeer().openReadOnly().document();
   }
 
+  /** Keeps the present state as that which both branches start from. */
+  void saveCommonState() {
+    getOfflinePeer().copyTo(new DataDirectory(getCommonDirectory()), List.of());
+  }
+
+  Path getCommonDirectory() {
+    return directory.resolve("common");
+  }
+
   private DataDirectory getOfflinePeer() {
     return new DataDirectory(directory.resolve("offline"));
   }

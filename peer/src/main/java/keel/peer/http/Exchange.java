@@ -340,7 +340,8 @@ public final class Exchange {
         getMethod().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(bytes);
     connection.writeReply(
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, content, replyHeaders, EmptyHttpHeaders.INSTANCE), isKeepAlive);
+            HttpVersion.HTTP_1_1, status, content, replyHeaders, EmptyHttpHeaders.INSTANCE),
+        isKeepAlive);
   }
 
   private void addStandardHeaders(String mediaType) {

@@ -1,6 +1,5 @@
 package keel.peer.http;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -27,15 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the requests of one connection one at a time, so that pipelined requests take effect and
- * are answered in order. Only the wait for durability overlaps; see {@link Exchange#allowOverlap}. Access, route and declared size are checked before the body is stored.
- * Reading stops while decoded input waits, which bounds {@link #backlog} by one read. Owned by the
- * event loop.
+ * are answered in order. Only the wait for durability overlaps; see {@link Exchange#allowOverlap}.
+ * Access, route and declared size are checked before the body is stored. Reading stops while
+ * decoded input waits, which bounds {@link #backlog} by one read. Owned by the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int BODY_TIMEOUT_SECONDS = 60;
   private static final int DISCARD_TIMEOUT_SECONDS = 5;
-
 
   /** With {@link #MAX_OVERLAPPING_BODY_BYTES}, bounds the memory outside the body budget. */
   private static final int MAX_OVERLAPPING_COUNT = 256;
@@ -121,7 +120,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   void allowOverlap(Exchange current) {
-    if (current.equals(exchange) && state == State.HANDLING && bodySize <= MAX_OVERLAPPING_BODY_BYTES) {
+    if (current.equals(exchange)
+        && state == State.HANDLING
+        && bodySize <= MAX_OVERLAPPING_BODY_BYTES) {
       overlapping.add(current);
       finishExchange(true);
     }
@@ -171,11 +172,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void scheduleDrain() {
     if (!isDrainScheduled) {
       isDrainScheduled = true;
-      channel.eventLoop().execute(() -> {
-        isDrainScheduled = false;
-        channel.flush();
-        drainBacklog();
-      });
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                isDrainScheduled = false;
+                channel.flush();
+                drainBacklog();
+              });
     }
   }
 
