@@ -12,6 +12,8 @@ export interface Action {
   /** Each may be one step of the undo history. */
   inputs: ((driver: Driver) => Promise<void>)[];
   updateModel(): void;
+  /** The model predicts the text in reading order, but not the blocks that hold it. */
+  predictsOnlyText?: boolean;
 }
 
 /** Returns undefined if the document has nothing that the command applies to. */
@@ -100,11 +102,33 @@ const moveByClipboard: ActionFactory = (model, random) => {
   };
 };
 
+function returnsToItsPosition(model: Model, [from, to]: ModelSelection): boolean {
+  // The rest of a title is pasted as a heading of its own.
+  if (from.field === "label") return from.offset === 0;
+  // Cells are pasted from their top left corner, which may lie in a merged cell that stayed.
+  const corner = model.listSelected([from, to])[0]!.node.slot;
+  if (corner && to.node.slot) return corner.column <= to.node.slot.column;
+  // Pasted steps follow all children of the caret's step, also those that the cut has left to it.
+  return (
+    !isItem(from.node) ||
+    from.offset === 0 ||
+    (to.node.children.length === 0 && !listNodes(from.node).includes(to.node))
+  );
+}
+
+const cutAndPasteBack: ActionFactory = (model, random) => {
+  const action = createReplacement("", (driver) => driver.cutSelection())(model, random);
+  if (!action || !returnsToItsPosition(model, action.selection)) return undefined;
+  action.inputs.push((driver) => driver.pasteText());
+  return { ...action, updateModel() {}, predictsOnlyText: true };
+};
+
 export const ACTIONS: Record<string, ActionFactory> = {
   delete: createReplacement("", (driver) => driver.pressKey("Delete")),
   backspace: createReplacement("", (driver) => driver.pressKey("Backspace")),
   type: createReplacement("x", (driver) => driver.typeText("x")),
   moveByClipboard,
+  cutAndPasteBack,
   enter: createCaretAction(isLine, (model, caret) => [
     (driver) => driver.pressKey("Enter"),
     () => model.splitLine(caret),

@@ -50,7 +50,7 @@ export class CommandDriver implements Driver {
     const queue = new DurableQueue({ getItem: () => null, setItem() {}, removeItem() {} }, "");
     this.session = new PageSession(peer.api, queue, {
       listSelectedNodes: () => [],
-      onRead: (aliases) => applyAliases(this.cut, aliases),
+      onRead: (aliases) => applyAliases([this.cut, this.range], aliases),
       onQueueChange() {},
       onRefusal() {},
     });
@@ -96,13 +96,19 @@ export class CommandDriver implements Driver {
 
   private runCommand(command: Command): Promise<void> {
     const references = { getSummary: () => null, findAnchor: () => null };
-    const renderer = new PageRenderer(this.session.model, references, undefined, new RenderCache());
+    const renderer = new PageRenderer(
+      this.session.model,
+      references,
+      this.range[1],
+      new RenderCache(),
+    );
     const { fields } = new FieldIndex(renderer.renderDocument());
     const draft = new Draft(this.session, fields, ...this.range, () =>
       this.history.beginStep(null),
     );
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
     command(draft);
+    if (draft.caret) [this.range, this.chosenFields] = [[draft.caret, draft.caret], []];
     if (draft.hasChanges) this.editCount++;
     return this.session.commitIntents();
   }

@@ -101,12 +101,14 @@ export class Model {
       selected.some(
         (line) => line.node === node && line.offset === 0 && line.end === node[field].length,
       );
+    const endsBeforeText = last.end === 0 && last.node[last.field] !== "";
     const isRemoved = (node: ModelNode) =>
       selected.length > 1 &&
       !node.slot &&
       selected.some((line) => listNodes(node).includes(line.node)) &&
       listFields(node).every(isCleared) &&
-      (!listNodes(node).includes(first.node) || (node.type === "section" && text === ""));
+      (!listNodes(node).includes(first.node) ||
+        ((node.type === "section" || endsBeforeText) && text === ""));
     const removed = listNodes(this.root).filter(isRemoved);
     for (const node of listNodes(this.root))
       node.children = node.children.filter((child) => !removed.includes(child));

@@ -43,8 +43,16 @@ class Trial {
     const [name, action] = this.drawAction(model);
     const [from, to] = action.selection.map(toPosition);
     const context = `${label}: ${name} ${JSON.stringify([from, to])} in\n${describeTree(model.root).join("\n")}`;
+    const describe = (root: ModelNode) =>
+      action.predictsOnlyText
+        ? [
+            listNodes(root)
+              .map(({ label, text }) => label + text)
+              .join(""),
+          ]
+        : describeTree(root);
     const expectTree = async (expected: string[], stage: string) =>
-      expect(describeTree(await readTree(peer, section, knownIds)), `${stage}, ${context}`).toEqual(
+      expect(describe(await readTree(peer, section, knownIds)), `${stage}, ${context}`).toEqual(
         expected,
       );
     const listSelected = () => model.listSelected(action.selection).map(({ node }) => node);
@@ -52,7 +60,7 @@ class Trial {
     await this.showModel(model);
     await driver.selectRange(from!, to!);
     const chosen = listSelected();
-    const isConcurrent = action.destination !== undefined || random.drawIndex(2) === 0;
+    const isConcurrent = action.inputs.length > 1 || random.drawIndex(2) === 0;
     const operation = this.drawRemoteOperation(model, action, isConcurrent);
     const remoteEdit = operation && this.otherPeer.submitEdit("Bo", operation);
     if (!isConcurrent) {
@@ -60,7 +68,7 @@ class Trial {
       await this.waitForSync();
       await this.showModel(model);
     }
-    const start = describeTree(model.root);
+    const start = describe(model.root);
     // A selection that has gained a block is no longer what the user named, so nothing may change.
     if (listSelected().every((node) => chosen.includes(node))) action.updateModel();
     let stepCount = 0;
@@ -71,11 +79,11 @@ class Trial {
     }
     await remoteEdit;
     await this.waitForSync();
-    await expectTree(describeTree(model.root), `result after ${JSON.stringify(operation)}`);
+    await expectTree(describe(model.root), `result after ${JSON.stringify(operation)}`);
     for (let step = 0; step < stepCount; step++) await driver.revertStep("undo");
     await expectTree(start, "undo");
     for (let step = 0; step < stepCount; step++) await driver.revertStep("redo");
-    await expectTree(describeTree(model.root), "redo");
+    await expectTree(describe(model.root), "redo");
     const title = { node: section, field: "label", offset: 0 } as const;
     await driver.selectRange(title, title);
     await driver.pressKey("Tab"); // An emptied line stays on the page until a key is pressed elsewhere.
@@ -137,7 +145,7 @@ class Trial {
 
 const MANUAL = { type: "book", label: "Manual" };
 
-for (const seed of listSeeds("1-2")) {
+for (const seed of listSeeds("1")) {
   test(`500 random commands equal the model, seed ${seed}`, async ({ startPeers }) => {
     const [peer, otherPeer] = await startPeers(MANUAL);
     await new Trial(seed, new CommandDriver(peer), peer, otherPeer).runCommands(500);

@@ -56,9 +56,14 @@ export function toNewNode({ type, label, text, marks, attributes, children }: Co
   return { type, label, text, marks, attributes, children: children?.map(toNewNode) };
 }
 
-/** Returns the text of `node` as a paragraph, and then its children. */
-export function unwrapNode({ text, marks, isFragment, children = [] }: CopiedNode): CopiedNode[] {
-  return text ? [{ type: "para", text, marks, isFragment }, ...children] : children;
+/** Returns the label and text of `node` as paragraphs, and then its children. */
+export function unwrapNode(node: CopiedNode): CopiedNode[] {
+  const { label, text, marks, isFragment, children = [] } = node;
+  const lines = [
+    { type: "para", text: label },
+    { type: "para", text, marks, isFragment },
+  ];
+  return [...lines.filter((line) => line.text), ...children];
 }
 
 export function createTable(rows: CopiedNode[][]): CopiedNode {

@@ -15,12 +15,13 @@ import {
   findCommonAncestor,
   getDepth,
   isInside,
+  isOnPage,
   listChildren,
   listPath,
   omitIds,
   type PageNode,
 } from "../model/page-model";
-import { isGridPart, type SelectionExtent } from "../model/selection";
+import { isGridPart, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
 import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
@@ -41,29 +42,30 @@ export function copySelection(draft: Draft): CopiedNode[] | undefined {
 export function cutSelection(
   draft: Draft,
 ): { nodes: CopiedNode[]; deleted: PageNode[] } | undefined {
-  const { model, fields } = draft;
+  const { model } = draft;
   const extent = draft.getExtent();
-  const isWholePage =
-    fields.length > 1 &&
-    extent.ranges.length === fields.length &&
-    draft.from.offset === 0 &&
-    draft.to.offset === draft.getText(draft.to).length;
-  if (isWholePage) {
+  const leavesUntitledSection = ({ node: id, field, from, to }: FieldRange) => {
+    const node = draft.getNode(id);
+    return (
+      node.isSection &&
+      field === "label" &&
+      from === 0 &&
+      to === node.label.length &&
+      to > 0 &&
+      !extent.coversBlock(node)
+    );
+  };
+  if (extent.ranges.length > 1 && extent.ranges.some(leavesUntitledSection)) {
     draft.refusal =
-      "Nothing was cut: references would stay on the emptied section. Move it in the outline.";
+      "Nothing was cut: references would stay on a section without its title. Select a whole subsection, or move it in the outline.";
     return undefined;
   }
-  const before = { ...model, nodes: new Map(model.nodes) };
+  const covered = [...model.nodes.values()].filter(({ id }) =>
+    listPath(model, id).some((node) => extent.coversBlock(node)),
+  );
   const nodes = copySelection(draft);
   if (!nodes || !deleteSelection(draft, "cut")) return undefined;
-  const isDetached = ({ id, parent }: PageNode) =>
-    extent.touchesNode(id) &&
-    draft.model.nodes.get(parent!)?.children.includes(id) === false &&
-    extent.coversBlock(before.nodes.get(id)!);
-  const deleted = [...before.nodes.values()].filter(({ id }) =>
-    listPath(before, id).some(isDetached),
-  );
-  return { nodes, deleted };
+  return { nodes, deleted: covered.filter(({ id }) => !isOnPage(draft.model, id)) };
 }
 
 class Copier {
@@ -134,7 +136,7 @@ class Copier {
     return { text: node[field].slice(from, to), marks, isFragment: to - from < node[field].length };
   }
 
-  /** Adds the rectangle around the selected cells. Its other slots become empty cells. */
+  /** Adds the rectangle around the selected cells. Its other slots become empty fragments. */
   private addRows(copy: CopiedNode, grid: Grid): void {
     const cells = grid.cells.filter(({ entries }) =>
       entries.some((id) => this.extent.touchesNode(id)),
@@ -143,7 +145,7 @@ class Copier {
     const bounds = computeBounds(cells);
     const { type } = this.draft.getNode(cells[0]!.entries[0]!);
     const slots = Array.from({ length: bounds.rowSpan }, () =>
-      Array<CopiedNode | null>(bounds.columnSpan).fill({ type }),
+      Array<CopiedNode | null>(bounds.columnSpan).fill({ type, isFragment: true }),
     );
     for (const cell of cells) {
       const [rowIndex, columnIndex] = [
@@ -181,6 +183,7 @@ class Copier {
     );
     return {
       ...first,
+      isFragment: !this.extent.coversNode(entries[0]!.id),
       attributes: {
         ...copyAttributes(entries[0]!),
         ...(table.columns && createSpanAttributes(cell)),

@@ -2,6 +2,7 @@
 import { deleteSelection } from "../commands/delete-selection";
 import type { Draft } from "../commands/draft";
 import { appendRow } from "../commands/table-commands";
+import { insertText } from "../commands/text-commands";
 import { computeBounds, findGridCell, layOutEntries, readGrid } from "../model/grid";
 import type { Area, Grid, GridCell } from "../model/grid";
 import { listChildren } from "../model/page-model";
@@ -14,10 +15,17 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   const { grid, cell } = findGridCell(draft.model, draft.from.node)!;
   const corner = computeBounds(rectangle?.grid.table === grid.table ? rectangle.cells : [cell]);
   const isSingle = rows.flat().length === 1;
-  const values = layOutEntries(rows).map(({ entry, ...area }) => ({
+  // A copy that starts in mid-row has slots that were not selected. They overwrite nothing.
+  const copies = layOutEntries(rows).filter(
+    ({ entry }) => !entry.isFragment || unwrapNode(entry).length > 0,
+  );
+  const hasWholeRows =
+    rows[0]?.[0]?.isFragment &&
+    computeBounds(layOutEntries(rows)).columnSpan === computeBounds(grid.cells).columnSpan;
+  const values = copies.map(({ entry, ...area }) => ({
     ...area,
     rowIndex: corner.rowIndex + area.rowIndex,
-    columnIndex: corner.columnIndex + area.columnIndex,
+    columnIndex: (hasWholeRows ? 0 : corner.columnIndex) + area.columnIndex,
     ...(isSingle && { rowSpan: 1, columnSpan: 1 }),
     blocks: unwrapNode(entry),
   }));
@@ -28,11 +36,17 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   for (let count = grid.rows.length; count < corner.rowIndex + rows.length; count++) {
     last = draft.getNode(appendRow(draft, grid.table, last)!.id);
   }
-  const slots = indexSlots(values);
+  const [slots, caret] = [indexSlots(values), draft.from];
   for (const target of readGrid(draft.model, draft.getNode(grid.table.id)).cells) {
     const value = slots.get(formatSlot(target));
-    if (value)
-      setCellContent(draft, target, formatSlot(value) === formatSlot(target) ? value.blocks : []);
+    if (!value) continue;
+    const blocks = formatSlot(value) === formatSlot(target) ? value.blocks : [];
+    if (blocks.length === 1 && blocks[0]!.isFragment && formatSlot(target) === formatSlot(cell)) {
+      draft.setCaret(caret);
+      insertText(draft, blocks[0]!.text!, blocks[0]!.marks);
+    } else {
+      setCellContent(draft, target, blocks);
+    }
   }
 }
 

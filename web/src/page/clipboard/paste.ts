@@ -85,7 +85,7 @@ class BlockPaster {
 
   private pasteAtLabel(blocks: CopiedNode[]): Gap {
     const { node, from, model } = this.draft;
-    const isBefore = from.offset === 0 && node.label !== "" && this.draft.indexOf(from) > 0;
+    const isBefore = from.offset === 0 && this.draft.indexOf(from) > 0;
     let gap: Gap = { parent: findBody(this.draft, node).id, after: null };
     if (!node.isSection || (isBefore && blocks.length === 0)) {
       gap = { parent: node.parent!, after: isBefore ? getSiblingId(model, node, -1) : node.id };
@@ -99,14 +99,18 @@ class BlockPaster {
     draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
     const item = this.findItem(copies);
     const blocks = item ? convertToItems(copies, item.type) : wrapItems(copies);
-    const hasOwnText = !isLine(draft.node) && draft.from.offset === 0;
-    if (
-      blocks[0] &&
-      isPlainText(blocks[0]) &&
-      (blocks[0].isFragment || (hasOwnText && !draft.node.text && !blocks[0].original))
-    ) {
-      const { text = "", marks } = blocks.shift()!;
-      insertText(draft, text, marks);
+    const [first] = blocks;
+    const fillsFrame = !isLine(draft.node) && !draft.node.text && !first?.original;
+    const isSameItem =
+      item?.id === draft.node.id &&
+      first?.type === item.type &&
+      item.text !== "" &&
+      draft.from.offset === item.text.length;
+    if (first && (isPlainText(first) || isSameItem) && (first.isFragment || fillsFrame)) {
+      insertText(draft, first.text ?? "", first.marks);
+      const caret = draft.from;
+      this.insertBlocks({ parent: caret.node, after: null }, blocks.shift()!.children ?? []);
+      if (blocks.length > 0) draft.setCaret(caret);
     }
     const { gap, tail } = this.openGap(item, blocks);
     const last = blocks.at(-1);
@@ -140,7 +144,7 @@ class BlockPaster {
     const { node, from, model } = draft;
     const path = listPath(model, node.id);
     const hasTail = from.offset < node.text.length;
-    const isAtStart = hasTail && from.offset === 0;
+    const isAtStart = from.offset === 0 && (hasTail || node.children.length > 0);
     const holder = path.find(
       (other) => !(other === node && isItem(node) && isAtStart) && canHold(other, blocks, node),
     );
@@ -192,7 +196,8 @@ class BlockPaster {
       this.draft.addChange({ kind: "operation", operation, subtree: this.listCutSubtree(cutNode) });
       return cutNode.id;
     }
-    const movesChildren = this.holdsCutNode(block) && getCopiedRole(block) !== "table";
+    const movesChildren =
+      !block.original && this.holdsCutNode(block) && getCopiedRole(block) !== "table";
     const { id } = this.draft.insertNode(
       parent,
       after,

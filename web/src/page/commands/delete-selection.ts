@@ -9,8 +9,8 @@ import { canJoin, joinText } from "./joins";
 
 /**
  * Decides whether a wholly selected block at the start of the selection stays, emptied. For
- * "replace" it takes the new text. For "delete" it keeps the caret, unless it is a section. For
- * "cut" it goes, so that a paste can move it.
+ * "replace" it takes the new text. For "delete" it keeps the caret, unless it is a section or the
+ * selection includes its line break. For "cut" it goes, so that a paste can move it.
  */
 type Purpose = "replace" | "delete" | "cut";
 
@@ -33,9 +33,7 @@ export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
   const end = extent.ranges.at(-1)!;
   const keepsEnd = ranges.includes(end);
   if (!startBlock) draft.setCaret(start);
-  else if (keepsEnd && end.field === "text" && !startBlock.isSection)
-    draft.setCaret({ ...ranges[0]!, offset: 0 });
-  else leaveBlock(draft, startBlock);
+  else leaveBlock(draft, startBlock, ranges[0]);
   for (const range of ranges) draft.replaceText(range, "");
   for (const { id } of blocks) draft.applyOperation({ op: "delete", node: id });
   if (!startBlock && keepsEnd && ranges.length > 1 && canJoin(draft, start, end))
@@ -51,7 +49,9 @@ function listDeletedBlocks(draft: Draft, extent: SelectionExtent, purpose: Purpo
       if (purpose === "replace" || !node.isSection) keptIds.add(node.id);
     }
   };
-  if (purpose !== "cut") keepField(extent.start);
+  const end = extent.ranges.at(-1)!;
+  const endsBeforeText = end.to === 0 && draft.getText(end) !== "";
+  if (purpose === "replace" || (purpose === "delete" && !endsBeforeText)) keepField(extent.start);
   const visitNode = (node: PageNode): PageNode[] => {
     if (!extent.touchesNode(node.id)) return [];
     if (extent.coversBlock(node) && !keptIds.has(node.id)) return [node];
@@ -63,9 +63,12 @@ function listDeletedBlocks(draft: Draft, extent: SelectionExtent, purpose: Purpo
   return visitNode(draft.getNode(model.section));
 }
 
-/** Puts the caret where a paste returns `block` to its position. */
-function leaveBlock(draft: Draft, block: PageNode): void {
+/** Puts the caret where a paste returns `block` to its position. `next` is the next kept field. */
+function leaveBlock(draft: Draft, block: PageNode, next: Field | undefined): void {
   if (block.isSection) return draft.setCaret(draft.getEnd(draft.findFieldBefore(block.id)!));
   const type = getRole(block) === "item" ? block.type : "para";
+  const sibling =
+    next && listPath(draft.model, next.node).find(({ parent }) => parent === block.parent);
+  if (sibling?.type === type) return draft.setCaret({ ...next!, offset: 0 });
   draft.setCaret(createTextPosition(draft.insertNode(block.parent!, block.id, { type }).id, 0));
 }

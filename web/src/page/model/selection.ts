@@ -75,13 +75,17 @@ export class SelectionExtent {
     return this.coverage.has(id);
   }
 
+  coversNode(id: NodeId): boolean {
+    return this.coverage.get(id) === "whole";
+  }
+
   /** Whether all of `node` is selected, and it can leave its parent. A cell or a row cannot. */
   coversBlock(node: PageNode): boolean {
     const isFixed =
       isInside(this.model, this.titleNode, node.id) ||
       WRAPPER_TYPES.has(node.type) ||
       isGridPart(node);
-    return !isFixed && this.coverage.get(node.id) === "whole";
+    return !isFixed && this.coversNode(node.id);
   }
 
   /** Returns the long lists of which the selection reaches children that are not on the page. */
