@@ -35,6 +35,7 @@ public final class Main {
           RecoveryCommands.History.class,
           RecoveryCommands.Revert.class,
           VerifyCommand.class,
+          RejoinCommand.class,
           BackupCommands.Backup.class,
           BackupCommands.Restore.class,
           ClusterCommand.class);

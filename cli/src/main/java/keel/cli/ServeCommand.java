@@ -82,6 +82,8 @@ final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    System.setOut(NonBlockingOutput.wrapStream(System.out));
+    System.setErr(NonBlockingOutput.wrapStream(System.err));
     if (isSupervised) {
       Thread.ofPlatform().name("keel-stdin").daemon().start(ServeCommand::exitOnStdinClose);
     }

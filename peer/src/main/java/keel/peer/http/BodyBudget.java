@@ -7,7 +7,6 @@ package keel.peer.http;
 final class BodyBudget {
   static final int MAX_BODY_BYTES = 16 << 20;
   static final int SMALL_BODY_BYTES = 64 << 10;
-  private static final int MAX_TOTAL_BYTES = 3 * MAX_BODY_BYTES;
 
   private int usedBytes;
 
@@ -23,9 +22,11 @@ final class BodyBudget {
   void growBody(int oldSize, int newSize) {
     checkBodySize(newSize);
     int newUsedBytes = usedBytes - computeCost(oldSize) + computeCost(newSize);
-    if (newUsedBytes > MAX_TOTAL_BYTES) {
+    if (newUsedBytes > MemoryLimits.MAX_TOTAL_BODY_BYTES) {
       throw HttpException.createBusy(
-          "large request bodies in progress exceed " + MAX_TOTAL_BYTES + " bytes; retry later");
+          "large request bodies in progress exceed "
+              + MemoryLimits.MAX_TOTAL_BODY_BYTES
+              + " bytes; retry later");
     }
     usedBytes = newUsedBytes;
   }

@@ -24,6 +24,7 @@ public final class HttpServer {
   public static ChannelFuture bindServer(
       EventLoop eventLoop, InetSocketAddress address, AccessGuard guard, Router router) {
     BodyBudget budget = new BodyBudget();
+    ReplyBudget replyBudget = new ReplyBudget();
     return new ServerBootstrap()
         .group(eventLoop)
         .channelFactory(NioServerSocketChannel::new)
@@ -36,6 +37,7 @@ public final class HttpServer {
                 channel
                     .pipeline()
                     .addLast(
+                        replyBudget,
                         new HttpRequestDecoder(),
                         new HttpResponseEncoder(),
                         new HttpConnection(channel, guard, router, budget));

@@ -228,6 +228,21 @@ public final class DataDirectory {
     return openIfPresent(environment);
   }
 
+  /**
+   * Sets the manual of a stopped peer aside, so that its next start joins again and reapplies the
+   * stored edits that the other peers lack.
+   */
+  public void prepareRejoin() {
+    requireManifest();
+    callLocked(
+        false,
+        () -> {
+          Migration.migrateFiles(disk);
+          new Repair(disk).discardManual();
+          return true;
+        });
+  }
+
   /** Returns the notes of {@link RepairStatus}. Needs no lock. */
   public List<String> readRepairNotes() {
     return Failures.call(new Quarantine(disk)::readNotes);
@@ -238,9 +253,13 @@ public final class DataDirectory {
     if (manifest != null) {
       return new OpenedManual(manifest, open(environment));
     }
+    Manifest pending = findManifestToRejoin();
+    return pending == null ? null : new OpenedManual(pending, null);
+  }
+
+  private @Nullable Manifest findManifestToRejoin() {
     try {
-      Manifest pending = Repair.findManifestToRejoin(view);
-      return pending == null ? null : new OpenedManual(pending, null);
+      return Repair.findManifestToRejoin(view);
     } catch (IOException e) {
       throw Failures.translate(e);
     }
@@ -252,7 +271,14 @@ public final class DataDirectory {
    */
   public CheckpointReceiver join(UUID manualId, byte[] secret, StorageEnvironment environment) {
     RandomGenerator random = environment.random();
-    Manifest manifest = new Manifest(manualId, secret.clone(), random.nextInt(Integer.MAX_VALUE));
+    // Idempotency keys and the editor's unsent typing belong to a device, so a second join keeps
+    // its id.
+    Manifest previous = findManifestToRejoin();
+    Manifest manifest =
+        new Manifest(
+            manualId,
+            secret.clone(),
+            previous == null ? random.nextInt(Integer.MAX_VALUE) : previous.deviceId());
     Failures.run(disk::createDirectory);
     Closeable lock = acquireLock(false);
     boolean hasSalvagedEdits;

@@ -2,19 +2,26 @@ package keel.storage.migration;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.document.StoredTreeHash;
+import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Encodings;
+import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
+import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the files of format version 1, each from its own bytes.
+ * Converts the files of format version 1.
  *
  * <p>Version 2 only adds to the encodings of edits, records, blocks and log records. So an edit has
  * the same bytes on every peer, whenever that peer migrates, and a large file only needs a new
@@ -44,8 +51,12 @@ final class FormatOne {
         || format == FileFormat.SALVAGE;
   }
 
-  /** Converts a file of two envelopes. If both are damaged, so is the result. */
-  static byte[] convertEnvelopes(FileFormat format, byte[] bytes) {
+  /**
+   * Converts a file of two envelopes. If both are damaged, so is the result.
+   *
+   * @param tables the directory, in which tables have version 2
+   */
+  static byte[] convertEnvelopes(FileFormat format, byte[] bytes, Disk tables) {
     int half = bytes.length / 2;
     int end = half - Integer.BYTES;
     for (int start = 0; start <= half && end >= FileFormat.HEADER_BYTES; start += half) {
@@ -53,7 +64,7 @@ final class FormatOne {
       if (ByteBuffer.wrap(copy).getInt(end) == FileFormat.computeChecksum(copy, end)) {
         byte[] payload = Arrays.copyOfRange(copy, FileFormat.HEADER_BYTES, end);
         return format.encodeTwice(
-            format == FileFormat.CHECKPOINT ? convertCheckpoint(payload) : payload);
+            format == FileFormat.CHECKPOINT ? convertCheckpoint(payload, tables) : payload);
       }
     }
     return format.encodeHeader();
@@ -71,31 +82,41 @@ final class FormatOne {
     return null;
   }
 
-  private static byte[] convertCheckpoint(byte[] payload) {
+  /** Only the document header changes: its version, and its hash, which now covers all content. */
+  private static byte[] convertCheckpoint(byte[] payload, Disk tables) {
     ByteReader reader = new ByteReader(payload);
-    ByteWriter writer = new ByteWriter(payload.length + 64);
-    Encodings.writeField(writer, convertDocumentHeader(Encodings.readField(reader)));
-    // The live tables, the memory-area segments and the reply tables.
-    for (int list = 0; list < 3; list++) {
-      int nameCount = reader.readCount();
-      writer.writeVarint(nameCount);
-      for (int index = 0; index < nameCount; index++) {
-        writer.writeString(reader.readString());
-      }
-    }
-    writer.writeByte(reader.readByte()); // hasMemoryArea
-    writer.writeVarint(reader.readVarint()); // firstLog
-    int gapCount = reader.readCount();
-    writer.writeVarint(gapCount);
-    for (int index = 0; index < gapCount; index++) {
-      writer.writeVarint(reader.readVarint());
-      Encodings.writeField(writer, Encodings.readField(reader));
-    }
+    byte[] header = Encodings.readField(reader);
+    int headerEnd = reader.getPosition();
+    header[0] = Edit.FORMAT_VERSION;
+    ByteWriter writer = new ByteWriter(payload.length + 16);
+    Encodings.writeField(writer, correctTreeHash(header, reader, tables));
+    writer.writeBytes(payload, headerEnd, payload.length - headerEnd);
     return writer.toByteArray();
   }
 
-  private static byte[] convertDocumentHeader(byte[] header) {
-    header[0] = Edit.FORMAT_VERSION;
-    return header;
+  /**
+   * If a record is unfetched or damaged, the hash stays: the join or repair replaces the header.
+   */
+  private static byte[] correctTreeHash(byte[] header, ByteReader names, Disk disk) {
+    List<RecordTable> live = new ArrayList<>();
+    List<RecordTable> memory = new ArrayList<>();
+    byte[][] corrected = {header};
+    Failures.findDamage(
+        () -> {
+          for (List<RecordTable> tables : List.of(live, memory)) {
+            for (int remaining = names.readCount(); remaining > 0; remaining--) {
+              tables.add(RecordTable.open(disk, names.readString()));
+            }
+          }
+          for (int replyTableCount = names.readCount(); replyTableCount > 0; replyTableCount--) {
+            names.readString();
+          }
+          boolean hasMemoryArea = names.readByte() != 0;
+          if (hasMemoryArea) {
+            corrected[0] = StoredTreeHash.correctHeader(new TableStore(header, live, memory, true));
+          }
+        });
+    TableStore.concatenate(live, memory).forEach(RecordTable::closeDescriptor);
+    return corrected[0];
   }
 }

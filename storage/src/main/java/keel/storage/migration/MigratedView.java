@@ -2,6 +2,8 @@ package keel.storage.migration;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.disk.ForwardingDisk;
@@ -14,6 +16,9 @@ import keel.storage.file.FileFormat;
  * read use it, so they accept a backup of an earlier release on a read-only medium.
  */
 public final class MigratedView extends ForwardingDisk {
+  /** The converted content of small files, by their stored content. A checkpoint takes a scan. */
+  private final Map<ByteBuffer, byte[]> conversions = new ConcurrentHashMap<>();
+
   public MigratedView(Disk disk) {
     super(disk);
   }
@@ -29,7 +34,10 @@ public final class MigratedView extends ForwardingDisk {
       if (!FormatOne.hasEnvelopes(format)) {
         return new PatchedFile(file, format.encodeHeader(), file.getSize());
       }
-      byte[] content = FormatOne.convertEnvelopes(format, DiskFiles.readFile(disk, name));
+      byte[] stored = DiskFiles.readFile(disk, name);
+      byte[] content =
+          conversions.computeIfAbsent(
+              ByteBuffer.wrap(stored), _ -> FormatOne.convertEnvelopes(format, stored, this));
       return new PatchedFile(file, content, content.length);
     } catch (IOException | RuntimeException e) {
       DiskFiles.closeQuietly(file);

@@ -38,6 +38,8 @@ public final class Repair {
   private final List<String> replyProblems = new ArrayList<>();
   private final List<String> damagedTables = new ArrayList<>();
 
+  private boolean isDiscarding;
+
   public Repair(Disk disk) {
     this.disk = disk;
     this.quarantine = new Quarantine(disk);
@@ -52,6 +54,12 @@ public final class Repair {
       }
     }
     return null;
+  }
+
+  /** As {@link #repairFiles}, but sets the manual aside even if it is intact, to join it again. */
+  public void discardManual() throws IOException {
+    isDiscarding = true;
+    repairFiles();
   }
 
   public void repairFiles() throws IOException {
@@ -119,7 +127,11 @@ public final class Repair {
     if (store == null && archive.problems.isEmpty()) {
       store = new TableRebuild(disk).replayArchive(archive, version);
     }
-    if (store == null) {
+    if (isDiscarding) {
+      quarantine.addNote(
+          "`keel rejoin` set the manual aside; it is fetched from another peer, and the stored edits are reapplied");
+    }
+    if (store == null || isDiscarding) {
       prepareRejoin(manifest, archive, firstLog, replyTables);
       return;
     }
@@ -147,7 +159,15 @@ public final class Repair {
       damagedTables.add(FileNames.CHECKPOINT);
       return null;
     }
-    return read.getFirst();
+    Checkpoint checkpoint = read.getFirst();
+    problem =
+        nodeProblems.isEmpty()
+            ? Failures.findDamage(() -> Scrubber.checkTreeHash(checkpoint.store()))
+            : null;
+    if (problem != null) {
+      nodeProblems.add(problem);
+    }
+    return checkpoint;
   }
 
   private List<RecordTable> openTable(String name) {

@@ -2,6 +2,7 @@ package keel.storage.repair;
 
 import java.io.IOException;
 import java.util.List;
+import keel.core.document.StoredTreeHash;
 import keel.storage.StorageException;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
@@ -18,6 +19,7 @@ import keel.storage.log.LogFormat;
 import keel.storage.log.LogIndex;
 import keel.storage.segment.EditSegment;
 import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
 
 /**
  * Reads every stored byte that is in use, so that damage is repaired while the other tier, or
@@ -33,9 +35,11 @@ public final class Scrubber {
       for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
         checkComposition(disk, file.toString());
       }
-      for (RecordTable table : Checkpoint.read(disk).listTables()) {
+      Checkpoint checkpoint = Checkpoint.read(disk);
+      for (RecordTable table : checkpoint.listTables()) {
         checkBlocks(disk, table.file);
       }
+      checkTreeHash(checkpoint.store());
       for (ArchiveSegment stored : ArchiveSegment.selectCurrent(disk.listFiles())) {
         // After a failed job, a file may exist that only the next start would use.
         if (!segments.contains(stored)) {
@@ -68,6 +72,19 @@ public final class Scrubber {
     byte[] bytes = DiskFiles.readFileIfPresent(disk, name);
     if (bytes != null) {
       FileFormat.COMPOSITION.decodeEnvelope(name, bytes);
+    }
+  }
+
+  /** Finds a record that was wrong before its checksum was computed. */
+  static void checkTreeHash(TableStore store) {
+    try {
+      if (store.hasMemoryArea()
+          && !Failures.call(
+              () -> Failures.decode(FileNames.CHECKPOINT, () -> StoredTreeHash.isCorrect(store)))) {
+        throw Failures.createCorrupt(FileNames.CHECKPOINT, "its tables do not have its tree hash");
+      }
+    } finally {
+      store.listTables().forEach(RecordTable::closeDescriptor);
     }
   }
 

@@ -66,6 +66,7 @@ public final class Verifier {
           }
           checkTree(
               recovery.document().createSnapshot(), recovery.checkpoint().store().hasMemoryArea());
+          Scrubber.checkTreeHash(recovery.checkpoint().store());
         });
     return new VerificationReport(fileCount, editCount, nodeCount, List.copyOf(problems));
   }

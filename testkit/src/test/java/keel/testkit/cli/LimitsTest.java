@@ -148,6 +148,32 @@ class LimitsTest {
     assertThat(paused.createClient().getExport("all").equals(export)).isTrue();
   }
 
+  @Test
+  void editThatWouldFillTheHeapIsRefused() throws Exception {
+    String node =
+        "{\"type\":\"a\",\"children\":["
+            + "{\"type\":\"a\"},".repeat(490_000)
+            + "{\"type\":\"a\"}]}";
+
+    assertThat(client.sendRequest("POST", "/edits", formatEdit(formatInsert(node))).statusCode())
+        .isEqualTo(413);
+    client.postEdit(createInsert("root", "afterwards"));
+  }
+
+  @Test
+  void stalledEventStreamsShareOneMemoryBudget() throws Exception {
+    for (int index = 0; index < 150; index++) {
+      openSocket(formatHead("GET /api/v1/events", ""));
+    }
+
+    for (int index = 0; index < 100; index++) {
+      client.postEdit(createInsert("root", "x".repeat(100_000)));
+    }
+
+    assertThat(client.getExport("all").lines()).hasSize(104);
+    assertThat(peer.readLog()).doesNotContain("OutOf");
+  }
+
   private PeerProcess joinPeer(String name) throws Exception {
     String invitation = queryPeer("invite", peer.getDataDirectory()).strip();
     return workspace.startPeer(CAPPED_KEEL, directory.resolve(name), "--join", invitation);

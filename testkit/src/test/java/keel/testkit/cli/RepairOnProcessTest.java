@@ -5,10 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import keel.storage.directory.DataDirectory;
+import keel.storage.disk.LocalDisk;
+import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
+import keel.storage.log.LogContent;
+import keel.storage.log.LogFormat;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
@@ -64,6 +72,77 @@ class RepairOnProcessTest extends ProcessFixture {
     peer.restart();
     assertThat(peer.createClient().getExport("all")).isEqualTo(expected);
     assertThat(peer.readLog()).contains(".wal is corrupt", "restored from");
+  }
+
+  /** A mapped page beyond the end of its file raises SIGBUS, as an unreadable one does. */
+  @Test
+  void unreadablePageOfATableIsRepaired() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    String expected = peer.createClient().getExport("all");
+
+    try (DirectoryStream<Path> tables = Files.newDirectoryStream(data, "*.live")) {
+      for (Path table : tables) {
+        Files.write(table, new byte[0]);
+      }
+    }
+
+    awaitRepair(peer, expected);
+  }
+
+  @Test
+  void differentLabelRaisesAnAlarmThatRejoinEnds() throws Exception {
+    PeerClient colleague = workspace.startPeer(data).createClient();
+    PeerProcess laptop = joinPeer("laptop");
+    laptop.createClient().postEdit(Map.of("op", "relabel", "node", "root", "label", "Torque 50"));
+    PeerClient.awaitSameVersion(List.of(colleague, laptop.createClient()));
+    laptop.stop();
+    rewriteLoggedText(laptop.getDataDirectory(), "Torque 50", "Torque 60");
+    laptop.restart();
+    Polling.waitUntil(
+        "a peer raises the alarm",
+        () ->
+            laptop.createClient().getStatus().hasNonNull("divergence")
+                || colleague.getStatus().hasNonNull("divergence"));
+    laptop.createClient().setOnline(false);
+    laptop.createClient().postEdit(createInsert("root", "unsent"));
+    laptop.stop();
+
+    Workspace.queryPeer("rejoin", laptop.getDataDirectory());
+    laptop.restart();
+
+    PeerClient.awaitSameVersion(List.of(colleague, laptop.createClient()));
+    assertThat(laptop.createClient().getExport("all"))
+        .isEqualTo(colleague.getExport("all"))
+        .contains("Torque 50", "unsent");
+    assertThat(laptop.createClient().getStatus().get("treeHash"))
+        .isEqualTo(colleague.getStatus().get("treeHash"));
+  }
+
+  @Test
+  void onlyPeerRefusesToRejoin() throws Exception {
+    Workspace.assertFailure(
+        Workspace.KEEL.runCommand("rejoin", "--data", data), 1, "no other peer");
+  }
+
+  /** Changes a record and its checksum, as a fault in memory before the write would have. */
+  private static void rewriteLoggedText(Path dataDirectory, String text, String replacement)
+      throws IOException {
+    LogFormat format =
+        new LogFormat(
+            new DataDirectory(dataDirectory).readManifest().deviceId(),
+            FileNames.listNumbered(new LocalDisk(dataDirectory), FileNames.Kind.LOG)
+                .getLast()
+                .number());
+    Path log = dataDirectory.resolve(format.getFileName());
+    long endOffset = LogContent.parse(Files.readAllBytes(log), format).endOffset();
+    byte[] bytes =
+        Files.readString(log, StandardCharsets.ISO_8859_1)
+            .replace(text, replacement)
+            .getBytes(StandardCharsets.ISO_8859_1);
+    for (int offset = FileFormat.HEADER_BYTES; offset < endOffset; ) {
+      offset += format.replaceChecksum(bytes, offset);
+    }
+    Files.write(log, bytes);
   }
 
   private static void damageFiles(Path dataDirectory, String glob) throws IOException {

@@ -8,18 +8,16 @@ import keel.core.Id;
 import keel.core.Operation;
 import keel.formats.JsonReader;
 import keel.peer.http.HttpException;
+import keel.peer.http.MemoryLimits;
 
 /** The body of {@code POST /edits}. */
 public record EditRequest(String author, List<Operation> operations) {
   static final int MAX_OPERATION_COUNT = 100_000;
   static final int MAX_AUTHOR_LENGTH = 200;
 
-  /** Bounds the heap that a parsed request takes, whatever its shape. */
-  static final int MAX_JSON_VALUE_COUNT = 1_000_000;
-
   /** Parses {@code body} on any thread; {@code rootId} replaces the alias {@code root}. */
   public static EditRequest parse(InputStream body, Id rootId) throws IOException {
-    try (JsonReader reader = new JsonReader(body, MAX_JSON_VALUE_COUNT)) {
+    try (JsonReader reader = new JsonReader(body, MemoryLimits.MAX_JSON_VALUE_COUNT)) {
       reader.nextDocument();
       reader.expectObject();
       String author = "";

@@ -40,7 +40,7 @@ public final class EditSubmissionResource implements Handler {
         });
   }
 
-  static @Nullable String getIdempotencyKey(Exchange exchange) {
+  public static @Nullable String getIdempotencyKey(Exchange exchange) {
     String key = exchange.getHeader("idempotency-key");
     if (key != null && (key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
       throw HttpException.createBadRequest(

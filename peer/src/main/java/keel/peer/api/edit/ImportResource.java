@@ -1,6 +1,7 @@
 package keel.peer.api.edit;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
+import keel.peer.http.MemoryLimits;
 
 /** {@code POST /import}: inserts the subtrees of a {@link StagedImport} as one edit. */
 public final class ImportResource implements Handler {
@@ -47,7 +49,13 @@ public final class ImportResource implements Handler {
 
   private List<NodeContent> readSubtrees(String fileName) throws IOException {
     try {
-      return StagedImport.readSubtrees(dataDirectory.resolve(fileName));
+      Path file = dataDirectory.resolve(fileName);
+      if (Files.size(file) > MemoryLimits.MAX_IMPORT_BYTES) {
+        throw HttpException.createTooLarge(
+            "the import has %d bytes, and the heap of the running peer allows %d; import it in parts, or stop the peer first"
+                .formatted(Files.size(file), MemoryLimits.MAX_IMPORT_BYTES));
+      }
+      return StagedImport.readSubtrees(file);
     } catch (NoSuchFileException e) {
       throw HttpException.createBadRequest("the data directory has no file " + fileName);
     } catch (ImportException e) {
@@ -58,7 +66,9 @@ public final class ImportResource implements Handler {
   private void submitEdit(Exchange exchange, ImportTarget target, List<NodeContent> subtrees) {
     List<Operation> operations = target.createOperations(context.replica().getDocument(), subtrees);
     exchange.sendJsonWhenDone(
-        context.replica().submitEdit("", operations, null),
+        context
+            .replica()
+            .submitEdit("", operations, EditSubmissionResource.getIdempotencyKey(exchange)),
         receipt ->
             json -> {
               json.writeStringField("edit", receipt.edit().toString());

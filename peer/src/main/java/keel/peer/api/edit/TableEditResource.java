@@ -1,13 +1,15 @@
 package keel.peer.api.edit;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.Executor;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * snapshot, one slice of rows at a time. The plan is applied as edits of bounded size, each after
  * the previous one is durable, so other saves run between them. The worker plans the next slices
  * meanwhile.
+ *
+ * <p>The last edit has the request's idempotency key, and each earlier one that key and its index.
+ * So a retry finds the edits that were saved, plans only the remainder, and replies with all.
  */
 public final class TableEditResource implements Handler {
   /** About 2 ms of the event loop. */
@@ -34,27 +39,27 @@ public final class TableEditResource implements Handler {
 
   private final ApiContext context;
 
+  /** The commands in progress by idempotency key. Owned by the event loop. */
+  private final Map<String, CompletableFuture<List<EditReceipt>>> executions = new HashMap<>();
+
   public TableEditResource(ApiContext context) {
     this.context = context;
   }
 
   @Override
-  public void handleRequest(Exchange exchange) {
+  public void handleRequest(Exchange exchange) throws IOException {
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
-    if (first != null) {
-      exchange.sendJsonWhenDone(first, receipt -> createReply(List.of(receipt)));
-      return;
+    CompletableFuture<List<EditReceipt>> result = key == null ? null : executions.get(key);
+    if (result == null) {
+      result = new Execution(exchange, key).start();
+      if (key != null) {
+        executions.put(key, result);
+        result =
+            result.whenCompleteAsync(
+                (_, _) -> executions.keySet().remove(key), exchange.getEventLoop());
+      }
     }
-    DocumentView snapshot = context.replica().getDocument().createSnapshot();
-    Id table = RequestIds.parseNodeId(exchange.getPathParameter(), snapshot.getRootId());
-    exchange.runStepOn(
-        context.requestWorker(),
-        _ -> {
-          try (JsonReader reader = new JsonReader(exchange.openBody())) {
-            new Execution(exchange, new TableCommand(table, reader), snapshot, key).start();
-          }
-        });
+    exchange.sendJsonWhenDone(result, TableEditResource::createReply);
   }
 
   private static JsonFields createReply(List<EditReceipt> receipts) {
@@ -65,34 +70,54 @@ public final class TableEditResource implements Handler {
     };
   }
 
-  /** One command in progress. One step at a time plans, on a worker, and one submits edits. */
+  /** One command in progress. One step at a time plans, on a worker, and one saves edits. */
   private final class Execution {
-    private final Exchange exchange;
+    private final Executor eventLoop;
+    private final @Nullable String key;
+    private final DocumentView snapshot = context.replica().getDocument().createSnapshot();
     private final TableCommand command;
-    private final Iterator<DocumentView> slices;
-    private final @Nullable String idempotencyKey;
+    private final List<EditReceipt> receipts = new ArrayList<>();
 
     /** A set, because each slice's plan marks a deleted column. */
     private final Set<Operation> changes = new LinkedHashSet<>();
 
-    Execution(
-        Exchange exchange,
-        TableCommand command,
-        DocumentView snapshot,
-        @Nullable String idempotencyKey) {
-      this.exchange = exchange;
-      this.command = command;
-      this.idempotencyKey = idempotencyKey;
-      slices = command.iterateSlices(snapshot);
+    Execution(Exchange exchange, @Nullable String key) throws IOException {
+      this.key = key;
+      eventLoop = exchange.getEventLoop();
+      Id table = RequestIds.parseNodeId(exchange.getPathParameter(), snapshot.getRootId());
+      try (JsonReader reader = new JsonReader(exchange.openBody())) {
+        command = new TableCommand(table, reader);
+      }
     }
 
-    /** Runs on a worker. */
-    void start() {
-      submitPins(planPins());
+    /** Collects the receipts of earlier attempts, and then executes what they have left. */
+    CompletableFuture<List<EditReceipt>> start() {
+      CompletableFuture<EditReceipt> part = findReceipt(getNextPartKey());
+      if (part != null) {
+        return part.thenAccept(receipts::add).thenComposeAsync(_ -> start(), eventLoop);
+      }
+      CompletableFuture<EditReceipt> last = findReceipt(key);
+      CompletableFuture<Void> done =
+          last != null
+              ? last.thenAccept(receipts::add)
+              : CompletableFuture.supplyAsync(
+                      () -> command.iterateSlices(snapshot), context.requestWorker())
+                  .thenComposeAsync(
+                      slices -> savePins(planPins(slices), slices), context.requestWorker());
+      return done.thenApply(_ -> receipts);
+    }
+
+    private @Nullable CompletableFuture<EditReceipt> findReceipt(@Nullable String editKey) {
+      return editKey == null ? null : context.replica().findReceipt(editKey);
+    }
+
+    /** No header can hold a line feed, so no client's key equals the result. */
+    private @Nullable String getNextPartKey() {
+      return key == null ? null : key + '\n' + receipts.size();
     }
 
     /** Plans slices until their pins fill an edit. An empty result means that all are planned. */
-    private List<Operation> planPins() {
+    private List<Operation> planPins(Iterator<DocumentView> slices) {
       List<Operation> pins = new ArrayList<>();
       while (pins.size() < MAX_OPERATION_COUNT && slices.hasNext()) {
         TablePlan plan = command.planSlice(slices.next());
@@ -105,67 +130,37 @@ public final class TableEditResource implements Handler {
     }
 
     /** Runs on a worker. All pins precede all changes, so that the changes stay undoable. */
-    @SuppressWarnings("FutureReturnValueIgnored") // submitEdit turns a failure into the reply.
-    private void submitPins(List<Operation> pins) {
+    private CompletableFuture<Void> savePins(List<Operation> pins, Iterator<DocumentView> slices) {
       if (pins.isEmpty()) {
-        submitChanges();
-        return;
+        if (changes.isEmpty() && receipts.isEmpty()) {
+          throw command.createMissingColumnError();
+        }
+        return saveOperations(List.copyOf(changes), /* isUndoable= */ true);
       }
-      CompletableFuture<List<EditReceipt>> saved = new CompletableFuture<>();
-      submitEdits(pins, null, new ArrayList<>(), saved::complete);
-      List<Operation> nextPins = planPins();
-      saved.thenRun(() -> exchange.runStepOn(context.requestWorker(), _ -> submitPins(nextPins)));
+      CompletableFuture<Void> saved = saveOperations(pins, /* isUndoable= */ false);
+      List<Operation> nextPins = planPins(slices);
+      return saved.thenComposeAsync(_ -> savePins(nextPins, slices), context.requestWorker());
     }
 
-    private void submitChanges() {
-      if (changes.isEmpty()) {
-        throw command.createMissingColumnError();
+    private CompletableFuture<Void> saveOperations(List<Operation> operations, boolean isUndoable) {
+      CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
+      for (int start = 0; start < operations.size(); start += MAX_OPERATION_COUNT) {
+        int end = Math.min(operations.size(), start + MAX_OPERATION_COUNT);
+        EditRequest request = new EditRequest(command.getAuthor(), operations.subList(start, end));
+        saved =
+            saved.thenComposeAsync(
+                _ ->
+                    isUndoable
+                        ? saveEdit(request, end == operations.size() ? key : getNextPartKey())
+                            .thenAccept(receipts::add)
+                        : saveEdit(request, null).thenAccept(_ -> {}),
+                eventLoop);
       }
-      submitEdits(
-          List.copyOf(changes),
-          idempotencyKey,
-          new ArrayList<>(),
-          receipts -> exchange.sendJson(createReply(receipts)));
+      return saved;
     }
 
-    /** Only the last edit has {@code key}: a retry before it plans the remainder again. */
-    private void submitEdits(
-        List<Operation> operations,
-        @Nullable String key,
-        List<EditReceipt> receipts,
-        Consumer<List<EditReceipt>> onDone) {
-      int count = Math.min(operations.size(), MAX_OPERATION_COUNT);
-      List<Operation> remainder = operations.subList(count, operations.size());
-      // A retry must find only a completed command, but any key lets an undo survive a restart.
-      submitEdit(
-          operations.subList(0, count),
-          remainder.isEmpty() || key == null ? key : UUID.randomUUID().toString(),
-          receipt -> {
-            receipts.add(receipt);
-            if (remainder.isEmpty()) {
-              onDone.accept(receipts);
-            } else {
-              submitEdits(remainder, key, receipts, onDone);
-            }
-          });
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback turns a failure into the reply.
-    private void submitEdit(
-        List<Operation> operations, @Nullable String key, Consumer<EditReceipt> onDurable) {
-      exchange.runStepOn(
-          exchange.getEventLoop(),
-          _ ->
-              new EditSubmissionResource(context)
-                  .saveEdit(new EditRequest(command.getAuthor(), operations), key)
-                  .whenComplete(
-                      (receipt, error) -> {
-                        if (error != null) {
-                          exchange.sendError(error);
-                        } else {
-                          exchange.runStep(_ -> onDurable.accept(receipt));
-                        }
-                      }));
+    private CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String editKey) {
+      return new EditSubmissionResource(context).saveEdit(request, editKey);
     }
   }
 }

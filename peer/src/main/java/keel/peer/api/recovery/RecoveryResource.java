@@ -58,6 +58,13 @@ public final class RecoveryResource {
 
   public void revertNode(Exchange exchange) throws IOException {
     RevertRequest request = parseRequest(exchange);
+    String key = EditSubmissionResource.getIdempotencyKey(exchange);
+    EditSubmissionResource edits = new EditSubmissionResource(context);
+    if (key != null && context.replica().findReceipt(key) != null) {
+      // A retry gets the first reply, and planning it again could fail as unchanged.
+      edits.submitEdit(exchange, new EditRequest(request.author(), List.of()), key);
+      return;
+    }
     Document document = context.replica().getDocument();
     Id node = RequestIds.parseNodeId(exchange.getPathParameter(), document.getRootId());
     String revision = document.getRevision(node);
@@ -67,9 +74,7 @@ public final class RecoveryResource {
         _ -> {
           EditRequest edit =
               new EditRequest(request.author(), planOperations(pages, node, revision, request));
-          exchange.runStepOn(
-              exchange.getEventLoop(),
-              _ -> new EditSubmissionResource(context).submitEdit(exchange, edit, null));
+          exchange.runStepOn(exchange.getEventLoop(), _ -> edits.submitEdit(exchange, edit, key));
         });
   }
 
