@@ -723,13 +723,14 @@ components:
         peakResidentBytes: { type: integer }
     Member:
       type: object
-      required: [deviceId, address, connected, lastSeenMillis, missingIdCount]
+      required: [deviceId, address, connected, lastSeenMillis, missingIdCount, needsUpgrade]
       properties:
         deviceId: { type: integer }
         address: { type: string }
         connected: { type: boolean }
         lastSeenMillis: { type: integer }
         missingIdCount: { type: integer }
+        needsUpgrade: { type: boolean }
     Network:
       type: object
       required: [online]

@@ -72,10 +72,7 @@ final class StatusReport {
     }
     if (isTrue("/catchingUp")) {
       lines.add(
-          formatRow(
-              "Fetching",
-              "a backlog; edits announced so far: %,d",
-              getNumber("/pendingEditCount")));
+          formatRow("Fetching", "a backlog; edits arriving: %,d", getNumber("/pendingEditCount")));
     }
     if (!isTrue("/hasMemoryArea") || !isTrue("/hasHistory")) {
       lines.add(formatRow("Fetching", "deleted nodes or old edits have not all arrived"));
@@ -92,6 +89,13 @@ final class StatusReport {
     List<Member> members = new ArrayList<>();
     while (values.containsKey("/members/" + members.size() + "/address")) {
       String prefix = "/members/" + members.size();
+      if (isTrue(prefix + "/needsUpgrade")) {
+        lines.add(
+            formatRow(
+                "Upgrade",
+                "%s runs an older Keel, and exchanges no edits until it is upgraded",
+                getText(prefix + "/address")));
+      }
       members.add(
           new Member(
               getText(prefix + "/address"),

@@ -38,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  * failures by {@link keel.storage.StorageException}.
  */
 public final class Manuals {
-  private static final int MAX_OWN_ADDRESS_COUNT = 3;
-  private static final int MAX_INVITATION_ADDRESS_COUNT = 6;
+  /** Generous, since no rule tells for certain which interface is on the local network. */
+  private static final int MAX_OWN_ADDRESS_COUNT = 12;
+
+  private static final int MAX_OTHER_ADDRESS_COUNT = 5;
   private static final List<String> COPIED_SIDE_FILES =
       List.of(
           Synchronizer.ADDRESS_FILE_NAME,
@@ -167,9 +169,8 @@ public final class Manuals {
           .limit(MAX_OWN_ADDRESS_COUNT)
           .forEach(addresses::add);
     }
-    addresses.addAll(otherAddresses);
-    List<String> texts =
-        addresses.stream().limit(MAX_INVITATION_ADDRESS_COUNT).map(PeerAddress::toString).toList();
+    otherAddresses.stream().limit(MAX_OTHER_ADDRESS_COUNT).forEach(addresses::add);
+    List<String> texts = addresses.stream().map(PeerAddress::toString).toList();
     return new Invitation(manualId, secret, texts).encode();
   }
 }

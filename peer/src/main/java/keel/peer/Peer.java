@@ -372,6 +372,11 @@ public final class Peer implements AutoCloseable {
     }
 
     @Override
+    public void onTrace(String line) {
+      getLogger().log(Level.INFO, "trace " + line);
+    }
+
+    @Override
     public void onEphemeral(byte[] payload) {
       Objects.requireNonNull(network).notifyListeners(listener -> listener.onEphemeral(payload));
     }

@@ -13,13 +13,14 @@ import keel.peer.access.AccessException;
 import keel.peer.access.DeviceNames;
 import keel.peer.api.context.NetworkControl;
 import keel.peer.discovery.MulticastDiscovery;
+import keel.peer.link.AddressMonitor;
 import keel.peer.link.Addresses;
 import keel.peer.link.Exclusion;
 import keel.peer.link.NettyTransport;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
-import keel.replication.Replicator;
+import keel.replication.engine.Replicator;
 import keel.storage.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class PeerNetwork implements NetworkControl {
   private final Synchronizer synchronizer;
   private final Replicator replicator;
   private final NettyTransport transport;
+  private final AddressMonitor addressMonitor;
   private final List<Listener> listeners = new ArrayList<>();
   private InetSocketAddress boundAddress = DEFAULT_ADDRESS;
   private @Nullable MulticastDiscovery discovery;
@@ -55,6 +57,7 @@ final class PeerNetwork implements NetworkControl {
     this.access = access;
     this.synchronizer = synchronizer;
     replicator = synchronizer.getReplicator();
+    addressMonitor = new AddressMonitor(() -> threads.execute(replicator::onNetworkChanged));
     transport =
         new NettyTransport(
             threads.getEventLoop(),
@@ -87,6 +90,9 @@ final class PeerNetwork implements NetworkControl {
     access.startTransport(transport, replicator, DeviceNames.chooseName(options.dataDirectory()));
     replicator.start(transport, getAdvertisedAddress());
     seeds.forEach(replicator::addAddress);
+    if (!boundAddress.getAddress().isLoopbackAddress()) {
+      addressMonitor.start();
+    }
     updateDiscovery();
   }
 
@@ -109,6 +115,7 @@ final class PeerNetwork implements NetworkControl {
   void close() {
     isClosed = true;
     updateDiscovery();
+    addressMonitor.close();
     access.close();
     synchronizer.close();
     transport.close();
@@ -176,7 +183,10 @@ final class PeerNetwork implements NetworkControl {
     if (isRequired && discovery == null) {
       discovery =
           MulticastDiscovery.start(
-              threads.getEventLoop(), access.getPolicy(), boundAddress, replicator::addAddress);
+              threads.getEventLoop(),
+              access.getPolicy(),
+              boundAddress,
+              replicator::addDiscoveredAddress);
     } else if (!isRequired && discovery != null) {
       discovery.close();
       discovery = null;

@@ -20,12 +20,6 @@ public interface Link {
    */
   boolean isWritable();
 
-  /**
-   * Suspends or resumes the delivery of frames and of a close. It is a hint that saves wake-ups:
-   * frames may still arrive while {@code isReading} is false.
-   */
-  default void setReading(boolean isReading) {}
-
   /** Closes the link or abandons the attempt. Flushed frames are delivered on a best effort. */
   void close();
 

@@ -12,6 +12,9 @@ public interface LinkListener {
   /** An outgoing or accepted link is authenticated and can carry frames. */
   void onLinkOpened(Link link);
 
+  /** At least one byte has arrived, which may be far less than a frame on a slow link. */
+  void onBytesReceived(Link link);
+
   /** A frame has arrived. The listener keeps the array. */
   void onFrameReceived(Link link, byte[] frame);
 

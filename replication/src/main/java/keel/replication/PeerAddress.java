@@ -6,7 +6,7 @@ package keel.replication;
  * @param host a name or an IP address, without brackets
  */
 public record PeerAddress(String host, int port) {
-  static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = 65_535;
   private static final int MAX_HOST_LENGTH = 255;
 
   public PeerAddress {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectedPeerCount the peers with a link that is not silent
  * @param isCatchingUp whether a neighbour has a backlog or a checkpoint for this peer
- * @param pendingEditCount the edits that a neighbour has announced and that are not merged yet
- * @param unsentEditCount the edits made on this device that no other peer has confirmed
+ * @param pendingEditCount the edits of a catch-up that are arriving or wait for their merge
+ * @param unsentEditCount the edits made on this device whose history no other peer has confirmed
  * @param transfer the checkpoint download in progress, or null
  * @param divergence the message of {@link ReplicationListener#onDivergence}, or null
  */
@@ -37,11 +37,13 @@ public record ReplicationStatus(
    * @param lastSeenMillis the wall-clock time at which some peer last heard from it
    * @param missingIdCount a lower bound of the ids that it lacked then, of those that this peer
    *     holds now; an edit takes at least one id
+   * @param needsUpgrade whether it then ran an older release, with which no edits are exchanged
    */
   public record Member(
       int deviceId,
       PeerAddress address,
       boolean isConnected,
       long lastSeenMillis,
-      long missingIdCount) {}
+      long missingIdCount,
+      boolean needsUpgrade) {}
 }

@@ -105,6 +105,21 @@ class ArchitectureTest {
   }
 
   @Test
+  void replicationPackagesDependInOneDirection() {
+    assertPackageOrder(
+        "keel.replication",
+        "",
+        "version",
+        "member",
+        "wire",
+        "overlay",
+        "stream",
+        "transfer",
+        "catchup",
+        "engine");
+  }
+
+  @Test
   void coreAndReplicationUseNoFileOrSocket() {
     noClasses()
         .that()

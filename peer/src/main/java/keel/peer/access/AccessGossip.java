@@ -84,6 +84,11 @@ final class AccessGossip implements LinkListener {
   }
 
   @Override
+  public void onBytesReceived(Link link) {
+    delegate.onBytesReceived(link);
+  }
+
+  @Override
   public void onFrameReceived(Link link, byte[] frame) {
     if (frame.length == 0 || frame[0] != (byte) FRAME_PREFIX) {
       delegate.onFrameReceived(link, frame);

@@ -10,10 +10,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import keel.replication.PeerAddress;
 
 /** Converts between peer addresses and the socket addresses of this machine. */
 public final class Addresses {
+  /**
+   * Matches the interfaces of containers, virtual machines and tunnels. It affects only the order.
+   */
+  private static final Pattern VIRTUAL_NAME =
+      Pattern.compile("(?i)^(docker|br-|veth|virbr|vmnet|vboxnet|u?tun|tap|wg)|virtual|vpn");
+
   private Addresses() {}
 
   /** Returns {@code address} with the host as it was given, without a reverse DNS query. */
@@ -43,10 +50,13 @@ public final class Addresses {
     return addresses;
   }
 
-  private static List<InetAddress> listInterfaceAddresses() {
+  /** Returns the addresses of the physical interfaces, then those of the virtual ones. */
+  static List<InetAddress> listInterfaceAddresses() {
     List<InetAddress> hosts = new ArrayList<>();
     try {
-      for (NetworkInterface candidate : Collections.list(NetworkInterface.getNetworkInterfaces())) {
+      List<NetworkInterface> candidates = Collections.list(NetworkInterface.getNetworkInterfaces());
+      candidates.sort(Comparator.comparing(Addresses::isVirtual));
+      for (NetworkInterface candidate : candidates) {
         if (candidate.isUp() && !candidate.isLoopback()) {
           hosts.addAll(Collections.list(candidate.getInetAddresses()));
         }
@@ -56,6 +66,10 @@ public final class Addresses {
     }
     hosts.removeIf(host -> host.isLinkLocalAddress() && !(host instanceof Inet4Address));
     return hosts;
+  }
+
+  private static boolean isVirtual(NetworkInterface candidate) {
+    return VIRTUAL_NAME.matcher(String.valueOf(candidate.getDisplayName())).find();
   }
 
   private static int rankAddress(InetAddress host) {

@@ -84,13 +84,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
-  public void setReading(boolean isReading) {
-    if (state == State.OPEN) {
-      getChannel().config().setAutoRead(isReading);
-    }
-  }
-
-  @Override
   public void close() {
     if (markClosed() && channel != null) {
       closeChannel(channel);
@@ -179,7 +172,18 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     // Netty logs a warning when this timeout expires, which is routine for an unreachable peer.
     // closeChannel applies CLOSE_TIMEOUT_MILLIS instead.
     sslHandler.setCloseNotifyFlushTimeoutMillis(0);
-    getChannel().pipeline().addLast(sslHandler, this);
+    getChannel().pipeline().addLast(new ActivityReporter(), sslHandler, this);
+  }
+
+  /** Sees the encrypted bytes, since on a slow link even one TLS record takes seconds. */
+  private final class ActivityReporter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (state == State.OPEN) {
+        listener.onBytesReceived(NettyLink.this);
+      }
+      context.fireChannelRead(message);
+    }
   }
 
   /** Closes an open link whose device the transport's current policy no longer admits. */

@@ -1,5 +1,6 @@
 package keel.peer.sync;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import keel.replication.AddressStore;
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class AddressFile implements AddressStore {
   private static final String FILE_NAME = Synchronizer.ADDRESS_FILE_NAME;
 
+  private record Pending(byte[] state, CompletableFuture<Void> written) {}
+
   private final DataDirectory directory;
   private final StorageEnvironment environment;
   private final BooleanSupplier hasManual;
   private final ReplicationListener listener;
-  private final AtomicReference<byte @Nullable []> pending = new AtomicReference<>();
+  private final AtomicReference<@Nullable Pending> pending = new AtomicReference<>();
 
   AddressFile(
       DataDirectory directory,
@@ -46,23 +49,33 @@ final class AddressFile implements AddressStore {
   }
 
   @Override
-  public void writeState(byte[] state) {
-    if (hasManual.getAsBoolean() && pending.getAndSet(state) == null) {
-      environment.worker().execute(this::writePending);
+  public CompletableFuture<Void> writeState(byte[] state) {
+    if (!hasManual.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
     }
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    Pending replaced =
+        pending.getAndUpdate(older -> new Pending(state, older == null ? written : older.written));
+    if (replaced != null) {
+      return replaced.written;
+    }
+    environment.worker().execute(this::writePending);
+    return written;
   }
 
   /** Writes the unwritten state, if any, on the calling thread. */
   synchronized void writePending() {
-    byte[] state = pending.getAndSet(null);
+    Pending next = pending.getAndSet(null);
+    if (next == null) {
+      return;
+    }
     try {
-      if (state != null) {
-        directory.writeSideFile(FILE_NAME, state);
-      }
+      directory.writeSideFile(FILE_NAME, next.state);
     } catch (StorageException e) {
       environment
           .owner()
           .execute(() -> listener.onWarning("cannot save the peer addresses: " + e.getMessage()));
     }
+    next.written.complete(null);
   }
 }

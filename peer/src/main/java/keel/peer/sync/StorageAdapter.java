@@ -5,11 +5,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import keel.core.Completeness;
+import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.Version;
 import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
+import keel.storage.DifferenceCursor;
 import keel.storage.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +55,13 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public boolean hasMemoryArea() {
-    return getReplica().hasMemoryArea();
+  public Completeness getCompleteness() {
+    return getReplica().getDocument().getCompleteness();
+  }
+
+  @Override
+  public Version getRequiredVersion() {
+    return getReplica().getRequiredVersion();
   }
 
   @Override
@@ -77,21 +85,19 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public boolean hasDeferredEdits() {
-    return getReplica().getDocument().hasPendingSteps();
-  }
-
-  @Override
-  public void applyDeferredEdits(int nodeCount) {}
-
-  @Override
   public void mergeEdits(List<Edit> edits) {
     getReplica().appendRemoteEdits(edits);
   }
 
   @Override
-  public CompletableFuture<Void> flush() {
-    return getReplica().flush();
+  public CompletableFuture<Void> mergeComposition(Difference.Composition composition) {
+    return getReplica().mergeComposition(composition.bytes());
+  }
+
+  @Override
+  public @Nullable DifferenceReader openDifferenceReader(EditRange range, boolean maySendState) {
+    DifferenceCursor cursor = getReplica().readDifference(range, maySendState);
+    return cursor == null ? null : cursor::readNext;
   }
 
   @Override
@@ -102,19 +108,8 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public long estimateEditBytes(long idCount) {
-    return getReplica().estimateEditBytes(idCount);
-  }
-
-  @Override
-  public long getCheckpointBytes() {
-    return getReplica().getCheckpointBytes();
-  }
-
-  @Override
-  public @Nullable EditRange getHistoryGap() {
-    keel.core.EditRange gap = getReplica().getHistoryGap();
-    return gap == null ? null : new EditRange(gap.from(), gap.to());
+  public List<EditRange> listHistoryGaps() {
+    return getReplica().listHistoryGaps();
   }
 
   @Override
@@ -125,12 +120,6 @@ final class StorageAdapter implements keel.replication.Replica {
   @Override
   public CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId) {
     return getReplica().openCheckpointSource(resumedId).thenApply(Source::new);
-  }
-
-  @Override
-  public CompletableFuture<CheckpointSource> openCatchUpSource(
-      long resumedId, boolean mayOmitEdits) {
-    return getReplica().openCatchUpSource(resumedId, mayOmitEdits).thenApply(Source::new);
   }
 
   @Override
@@ -174,11 +163,6 @@ final class StorageAdapter implements keel.replication.Replica {
     @Override
     public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
       return receiver.acceptChunk(chunk);
-    }
-
-    @Override
-    public void deferCommit() {
-      receiver.deferCommit();
     }
 
     @Override

@@ -9,8 +9,8 @@ import keel.core.MalformedDataException;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationListener;
 import keel.replication.ReplicationStatus;
-import keel.replication.Replicator;
 import keel.replication.Scheduler;
+import keel.replication.engine.Replicator;
 import keel.storage.CheckpointReceiver;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
@@ -162,7 +162,7 @@ public final class Synchronizer {
 
           @Override
           public void onRemoteEditsUnblocked() {
-            replicator.onRemoteEditsUnblocked();
+            replicator.onDocumentReplaced();
           }
         });
   }

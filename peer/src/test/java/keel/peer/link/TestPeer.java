@@ -77,6 +77,9 @@ final class TestPeer implements LinkListener, AutoCloseable {
   }
 
   @Override
+  public void onBytesReceived(Link link) {}
+
+  @Override
   public void onFrameReceived(Link link, byte[] frame) {
     frames.add(frame);
   }

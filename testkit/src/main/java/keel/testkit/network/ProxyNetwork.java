@@ -72,6 +72,25 @@ public final class ProxyNetwork implements Network {
     oneWayDelayNanos = roundTrip.toNanos() / 2;
   }
 
+  /** Closes every connection at each {@code interval} from now on, with the data in flight. */
+  public void resetConnectionsEvery(Duration interval) {
+    executor.execute(
+        () -> {
+          try {
+            while (true) {
+              Thread.sleep(interval);
+              for (Closeable socket : openSockets) {
+                if (socket instanceof Socket) {
+                  socket.close();
+                }
+              }
+            }
+          } catch (IOException | InterruptedException e) {
+            // The network is closing.
+          }
+        });
+  }
+
   private void acceptConnections(ServerSocket server, int target) {
     try {
       while (true) {

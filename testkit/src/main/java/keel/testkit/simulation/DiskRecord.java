@@ -61,11 +61,6 @@ final class DiskRecord {
     return hasUnmirroredDamage || flippedBitCount > 1;
   }
 
-  /** A peer that has met a flipped bit is not observed until it has repaired itself. */
-  boolean mayHaveHeldCompletely(BitSet edits) {
-    return flippedBitCount > 0 || Ledger.subtract(edits, shownCompletely).isEmpty();
-  }
-
   DiskRecord copy() {
     DiskRecord copy = new DiskRecord();
     copy.promised.or(promised);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keel.simulateddisk.MemoryDisk;
+import keel.testkit.network.simulation.AccessLink;
 import keel.testkit.network.simulation.SimulatedLink;
 import keel.testkit.network.simulation.SimulatedNetwork;
 
@@ -46,6 +47,11 @@ final class FaultInjector {
       }
       case FLAPPING_PARTITION -> flapPartition(machine, random.nextInt(3, 12));
       case LINK_RESET -> runOnPeer(machine, this::resetLinks);
+      case SLOW_LINK -> {
+        machine.setAccessLink(new AccessLink(random.nextDouble(0.25, 8), random.nextInt(40)));
+      }
+      // An inviter stays reachable, since it may be the only address that a joiner knows.
+      case BLOCKED_INBOUND_PORT -> machine.setInboundBlocked(!simulation.isInviter(machine));
       case OFFLINE -> switchPeer(machine, FaultInjector::setOffline);
       case CLEAN_RESTART -> runOnPeer(machine, SimulatedPeer::close);
       case KILL -> machine.crashAndRestart(false);
@@ -88,12 +94,15 @@ final class FaultInjector {
     }
   }
 
-  /** Ends every fault except the clock errors, and starts every stopped peer. */
+  /**
+   * Ends every fault except the clock errors and the blocked ports, and starts every stopped peer.
+   */
   void endFaults() {
     healNetwork();
     network.lossRate = 0;
     network.delayMicros = Math.min(network.delayMicros, 25_000);
     for (Machine machine : machines) {
+      machine.setAccessLink(null);
       machine.disk.setSyncFailing(false);
       machine.disk.setCapacityBytes(Long.MAX_VALUE);
       machine.disk.crashAfterSteps(Integer.MAX_VALUE);

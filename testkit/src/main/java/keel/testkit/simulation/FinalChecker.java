@@ -1,6 +1,5 @@
 package keel.testkit.simulation;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -9,12 +8,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import keel.core.Completeness;
 import keel.core.Conflict;
-import keel.core.Edit;
 import keel.core.MemoryNodeStore;
-import keel.core.Version;
 import keel.core.document.Document;
-import keel.simulateddisk.MemoryDisk;
 import keel.storage.Replica;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +33,7 @@ record FinalChecker(Simulation simulation) {
         return elapsedMillis;
       }
       if (elapsedMillis >= CONVERGENCE_MILLIS) {
-        if (!replaceStrandedJoins()) {
-          throw obstacle;
-        }
-        elapsedMillis = 0;
+        throw obstacle;
       }
       simulation.runFor(POLL_MILLIS);
     }
@@ -77,8 +71,11 @@ record FinalChecker(Simulation simulation) {
     expectedConflicts.forEach(this::countConflict);
     for (Machine machine : simulation.machines) {
       simulation.activeMachine = machine;
-      Document document =
-          Objects.requireNonNull(Objects.requireNonNull(machine.peer).replica).getDocument();
+      Document document = getDocument(machine);
+      if (document.getCompleteness() == Completeness.PROVISIONAL) {
+        checkProvisionalState(machine, document);
+        continue;
+      }
       if (!TreeView.read(document, true).isEquivalent(expectedTree)
           || !document.listConflicts().equals(expectedConflicts)
           || !document.listMemoryRoots().equals(reference.listMemoryRoots())) {
@@ -109,89 +106,26 @@ record FinalChecker(Simulation simulation) {
   }
 
   /**
-   * A peer without the memory area cannot go on if it shows an edit of which faults have destroyed
-   * every stored copy and every complete state. That takes the loss of its source and of every
-   * witness. Its user has to join again in an empty directory.
+   * A state may stay provisional only if faults have destroyed a disk. The peers must still show
+   * the same manual.
    */
-  private boolean replaceStrandedJoins() {
-    BitSet obtainable = new BitSet();
-    List<SimulatedPeer> peers = new ArrayList<>();
-    for (Machine machine : simulation.machines) {
-      SimulatedPeer peer = machine.peer;
-      if (peer != null && peer.replica != null && peer.observation != null) {
-        peers.add(peer);
-        if (peer.replica.hasMemoryArea()) {
-          obtainable.or(peer.observation.edits());
-        }
+  private void checkProvisionalState(Machine machine, Document document) {
+    simulation.countBranch(Branch.STATE_STAYED_PROVISIONAL);
+
+    for (Machine other : simulation.machines) {
+
+      Document otherDocument = getDocument(other);
+      if (!TreeView.read(document, false).isEquivalent(TreeView.read(otherDocument, false))) {
+        throw new Violation("P2", machine + " and " + other + " show different manuals");
       }
     }
-    boolean hasReplaced = false;
-    for (SimulatedPeer peer : peers) {
-      Replica replica = Objects.requireNonNull(peer.replica);
-      BitSet unique = Ledger.subtract(Objects.requireNonNull(peer.observation).edits(), obtainable);
-      for (EditRecord record : simulation.ledger.listRecords(unique)) {
-        Machine machine = peer.machine;
-        if (!peer.isStopped()
-            && isDestroyed(record.disk())
-            && countDestroyedHolders(record) >= 2
-            && !isStored(replica, record.edit())) {
-          checkStrandedJoin(peer, replica);
-          simulation.countBranch(Branch.JOIN_STRANDED);
-          machine.replaceDisk(new MemoryDisk(), new DiskRecord());
-          hasReplaced = true;
-        }
-      }
-    }
-    return hasReplaced;
-  }
-
-  /** Requires that a stranded peer reports its state, and still shows every edit that it saved. */
-  private void checkStrandedJoin(SimulatedPeer peer, Replica replica) {
-    if (replica.getRepairStatus().notes().stream()
-        .noneMatch(note -> note.startsWith("the join is blocked"))) {
-      throw new Violation("P2", peer.machine + " is stranded, and its status does not say so");
-    }
-    Violation loss = findLostEdit(peer.machine, Objects.requireNonNull(peer.observation).edits());
-    if (loss != null) {
-      throw loss;
+    if (!simulation.hasDestroyedDisk()) {
+      throw new Violation("P2", machine + " stays provisional, although no disk is lost");
     }
   }
 
-  private static boolean isStored(Replica replica, Edit edit) {
-    return replica.canReadEdits(
-        new SiteVersion(edit.site(), edit.firstCounter() - 1),
-        new SiteVersion(edit.site(), edit.lastCounter()));
-  }
-
-  private record SiteVersion(long site, int counter) implements Version {
-    @Override
-    public int getCounter(long other) {
-      return other == site ? counter : 0;
-    }
-
-    @Override
-    public void forEachSite(SiteConsumer consumer) {
-      consumer.accept(site, counter);
-    }
-
-    @Override
-    public long getDigest() {
-      return Version.hashComponent(site, counter);
-    }
-  }
-
-  private long countDestroyedHolders(EditRecord record) {
-    BitSet edit = new BitSet();
-    edit.set(record.index());
-    return simulation.listDiskRecords().stream()
-        .filter(disk -> isDestroyed(disk) && disk.mayHaveHeldCompletely(edit))
-        .count();
-  }
-
-  /** Returns whether a directory is damaged or gone. */
-  private boolean isDestroyed(DiskRecord disk) {
-    return disk.flippedBitCount > 0
-        || simulation.machines.stream().noneMatch(machine -> machine.diskRecord.equals(disk));
+  private static Document getDocument(Machine machine) {
+    return Objects.requireNonNull(Objects.requireNonNull(machine.peer).replica).getDocument();
   }
 
   private BitSet getShownEdits() {
@@ -208,6 +142,10 @@ record FinalChecker(Simulation simulation) {
           || peer.observation == null
           || !peer.observation.tree().hasMemoryArea()) {
         return new Violation("P2", machine + " does not show the whole manual");
+      }
+      if (getDocument(machine).getCompleteness()
+          != getDocument(simulation.machines.getFirst()).getCompleteness()) {
+        return new Violation("P2", machine + " and the first peer differ in completeness");
       }
       if (!peer.observation.edits().equals(getShownEdits())) {
         return new Violation(

@@ -9,6 +9,7 @@ import keel.replication.PeerAddress;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException;
 import keel.storage.disk.DiskFile;
+import keel.testkit.network.simulation.AccessLink;
 import org.jspecify.annotations.Nullable;
 
 /** A computer: its address, clock and disk, and the peer that runs on it, if any. */
@@ -32,6 +33,8 @@ final class Machine {
 
   private final Simulation simulation;
   private int side;
+  private @Nullable AccessLink accessLink;
+  private boolean isInboundBlocked;
   private long clockOffsetMillis;
 
   Machine(Simulation simulation, int index) {
@@ -44,6 +47,20 @@ final class Machine {
     this.side = side;
     if (peer != null) {
       peer.side = side;
+    }
+  }
+
+  void setAccessLink(@Nullable AccessLink link) {
+    accessLink = link;
+    if (peer != null) {
+      peer.accessLink = link;
+    }
+  }
+
+  void setInboundBlocked(boolean isBlocked) {
+    isInboundBlocked = isBlocked;
+    if (peer != null) {
+      peer.isInboundBlocked = isBlocked;
     }
   }
 
@@ -62,6 +79,8 @@ final class Machine {
     simulation.trace(this, "starts");
     SimulatedPeer started = new SimulatedPeer(simulation, this);
     peer = started;
+    setAccessLink(accessLink);
+    setInboundBlocked(isInboundBlocked);
     setSide(side);
     setClockOffset(clockOffsetMillis);
     try {

@@ -47,11 +47,13 @@ record QuiescenceChecker(Simulation simulation) {
     }
   }
 
-  /** Once all peers hold the same edits, none may go on reporting unsent ones or a backlog. */
+  /**
+   * Once all peers hold the same edits, none may go on reporting unsent ones or a backlog, or lack
+   * history that no fault has destroyed.
+   */
   void awaitIdleStatus() {
     for (int elapsedMillis = 0; ; elapsedMillis += 100) {
-      Machine busy =
-          simulation.machines.stream().filter(QuiescenceChecker::isBusy).findAny().orElse(null);
+      Machine busy = simulation.machines.stream().filter(this::isBusy).findAny().orElse(null);
       if (busy == null) {
         return;
       }
@@ -62,9 +64,12 @@ record QuiescenceChecker(Simulation simulation) {
     }
   }
 
-  private static boolean isBusy(Machine machine) {
+  private boolean isBusy(Machine machine) {
     ReplicationStatus status = getStatus(machine);
-    return status.isCatchingUp() || status.unsentEditCount() > 0;
+    return status.isCatchingUp()
+        || status.unsentEditCount() > 0
+        || (!Objects.requireNonNull(Objects.requireNonNull(machine.peer).replica).hasHistory()
+            && !simulation.hasDestroyedDisk());
   }
 
   private static ReplicationStatus getStatus(Machine machine) {

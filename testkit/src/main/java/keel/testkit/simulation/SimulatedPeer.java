@@ -16,7 +16,7 @@ import keel.peer.sync.Synchronizer;
 import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.ReplicationListener;
-import keel.replication.Replicator;
+import keel.replication.engine.Replicator;
 import keel.storage.CompositionPolicy;
 import keel.storage.Manifest;
 import keel.storage.OpenedManual;
@@ -44,7 +44,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   private static final int SLOW_MERGE_MICROS = 3000;
 
   private static final int MAINTENANCE_INTERVAL_MILLIS = 1000;
-  private static final int FRAGMENT_BYTES = 256 << 10;
+
   private static final String UNCONFIRMED_TAIL = "has an unconfirmed tail";
 
   final Machine machine;
@@ -238,12 +238,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   @Override
   protected void receiveFrame(Link link, byte[] frame) {
     simulation.addToFingerprint(Arrays.hashCode(frame));
-    if (frame.length > FRAGMENT_BYTES) {
-      simulation.countBranch(Branch.FRAGMENTED_MESSAGE);
-    }
+
     super.receiveFrame(link, frame);
     if (getReplicator().getStatus().pendingEditCount() > 0) {
-      simulation.countBranch(Branch.BATCH_CATCH_UP);
+      simulation.countBranch(Branch.DIFFERENCE_DOWNLOADED);
     }
   }
 
@@ -312,7 +310,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   @Override
   public void onWarning(String message) {
     simulation.trace(machine, "warns: " + message);
-    if (message.startsWith("closed the link") && !message.contains("cannot store")) {
+    if (message.startsWith("closed the link")) {
       simulation.reportViolation("protocol", message);
     }
   }
@@ -355,10 +353,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     }
   }
 
-  /**
-   * A peer that joins again must show its saved edits at once, unless a dependency is missing. One
-   * that lacks the memory area must be able to obtain it from two other directories.
-   */
+  /** A peer that joins again must show its saved edits at once, unless a dependency is missing. */
   private void checkJoin(Replica joined) {
     simulation.countBranch(Branch.JOIN_COMPLETED);
     BitSet edits = simulation.ledger.selectEdits(joined.getDocument().getVersion());
@@ -376,17 +371,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
         .forEach(disk -> unsent.andNot(disk.shownCompletely));
     if (unsent.intersects(machine.diskRecord.promised)) {
       simulation.countBranch(Branch.EDIT_SALVAGED);
-    }
-    if (joined.hasMemoryArea()) {
-      return;
-    }
-    long holderCount =
-        simulation.listDiskRecords().stream()
-            .filter(disk -> disk.mayHaveHeldCompletely(edits))
-            .count();
-    if (holderCount < 2) {
-      simulation.reportViolation(
-          "P1", machine + " is editable, but only its source has the memory area for " + edits);
     }
   }
 

@@ -115,6 +115,10 @@ public final class Simulation {
     return List.of(machines.get(inviter).address);
   }
 
+  boolean isInviter(Machine machine) {
+    return machine.index <= (machines.size() - 2) / 8;
+  }
+
   /** Returns the records of all present and former disks. */
   List<DiskRecord> listDiskRecords() {
     List<DiskRecord> records = new ArrayList<>();
@@ -123,6 +127,14 @@ public final class Simulation {
       records.add(machine.diskRecord);
     }
     return records;
+  }
+
+  /** Returns whether some directory is damaged or gone. */
+  boolean hasDestroyedDisk() {
+    return machines.stream()
+        .anyMatch(
+            machine ->
+                machine.diskRecord.flippedBitCount > 0 || !machine.formerDiskRecords.isEmpty());
   }
 
   /** Fails the run from within a callback, whose exceptions the product might catch. */

@@ -2,6 +2,7 @@ package keel.testkit.cli;
 
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import keel.testkit.network.PeerAddresses;
 import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,16 @@ abstract class ProcessFixture {
   @AfterEach
   void killPeers() {
     workspace.close();
+  }
+
+  static String[] listProxyOptions(PeerAddresses addresses, int peer) {
+    String host = PeerAddresses.getHost(peer) + ":";
+    return new String[] {
+      "--listen",
+      host + addresses.listenPort(),
+      "--advertise",
+      host + addresses.getProxyAddress(peer).getPort()
+    };
   }
 
   /** Joins the manual of the peer that runs on {@link #data}, in a new directory {@code name}. */

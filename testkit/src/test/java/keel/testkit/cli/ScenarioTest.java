@@ -264,16 +264,6 @@ class ScenarioTest extends ProcessFixture {
     Workspace.KEEL.runCommand("init", "--data", data, "--import", file).requireSuccess();
   }
 
-  private static String[] listProxyOptions(PeerAddresses addresses, int peer) {
-    String host = PeerAddresses.getHost(peer) + ":";
-    return new String[] {
-      "--listen",
-      host + addresses.listenPort(),
-      "--advertise",
-      host + addresses.getProxyAddress(peer).getPort()
-    };
-  }
-
   /** Returns the id of a new chapter whose paragraphs each compress to {@code byteCount} bytes. */
   private String insertChapter(PeerClient client, String parent, int paragraphCount, int byteCount)
       throws IOException, InterruptedException {

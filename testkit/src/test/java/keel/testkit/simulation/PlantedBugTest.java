@@ -60,7 +60,7 @@ public class PlantedBugTest {
 
   @Test
   void droppedRelayIsCaught() throws Exception {
-    assertCaught("P2", "keel.replication.Merger", "enqueue", (code, _) -> code.pop2());
+    assertCaught("P2", "keel.replication.stream.Streams", "enqueueEdits", (code, _) -> code.pop2());
   }
 
   @Test

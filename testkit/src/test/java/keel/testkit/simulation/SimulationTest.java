@@ -13,7 +13,10 @@ class SimulationTest {
 
   /** These take thousands of seeds; a long run of the command shows them. */
   private static final Set<Branch> RAREST_BRANCHES =
-      EnumSet.of(Branch.ARCHIVE_FILES_MERGED, Branch.SALVAGED_EDIT_WAITED, Branch.JOIN_STRANDED);
+      EnumSet.of(
+          Branch.ARCHIVE_FILES_MERGED,
+          Branch.SALVAGED_EDIT_WAITED,
+          Branch.STATE_STAYED_PROVISIONAL);
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRareBranches() throws InterruptedException {

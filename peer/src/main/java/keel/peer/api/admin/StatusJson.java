@@ -89,6 +89,7 @@ public final class StatusJson {
       json.writeBooleanField("connected", member.isConnected());
       json.writeNumberField("lastSeenMillis", member.lastSeenMillis());
       json.writeNumberField("missingIdCount", member.missingIdCount());
+      json.writeBooleanField("needsUpgrade", member.needsUpgrade());
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -8,12 +8,13 @@ import keel.replication.Link;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a TCP connection. Each flush is one packet. A lost packet holds back all later ones,
- * and is retransmitted with exponential backoff.
+ * One end of a TCP connection. Each flush is one packet, or on a slow link several. A lost packet
+ * holds back all later ones, and is retransmitted with exponential backoff.
  */
 public final class SimulatedLink implements Link {
   private static final byte[] END_OF_STREAM = new byte[0];
   private static final int HIGH_WATER_BYTES = 256 << 10;
+  private static final int SEGMENT_BYTES = 1448;
   private static final long MIN_BACKOFF_MICROS = 200_000;
   private static final long MAX_BACKOFF_MICROS = 120_000_000;
 
@@ -23,16 +24,12 @@ public final class SimulatedLink implements Link {
   private final List<byte[]> unflushed = new ArrayList<>();
   private final ArrayDeque<List<byte[]>> inFlight = new ArrayDeque<>();
 
-  /** The packets that have arrived and that the other end has not read. */
-  private final ArrayDeque<List<byte[]>> arrived = new ArrayDeque<>();
-
   private @Nullable SimulatedLink remote;
   private boolean isOpen;
   private boolean isClosed;
-  private boolean isReading = true;
+
   private long unreadBytes;
   private long backoffMicros;
-  private long busyUntilMicros;
 
   public SimulatedLink(SimulatedProcess owner) {
     this.owner = owner;
@@ -78,28 +75,38 @@ public final class SimulatedLink implements Link {
 
   @Override
   public void flush() {
-    if (!unflushed.isEmpty() && remote != null) {
-      inFlight.add(List.copyOf(unflushed));
-      network.packetCount++;
-      long queueMicros = reserveBandwidth(unflushed);
-      unflushed.clear();
-      if (backoffMicros == 0) {
-        network.schedule(queueMicros + network.drawDelay(), () -> transmit(false));
+    if (unflushed.isEmpty() || remote == null) {
+      return;
+    }
+    boolean isSegmented = owner.accessLink != null || remote.owner.accessLink != null;
+    List<byte[]> completed = new ArrayList<>();
+    int byteCount = 0;
+    for (byte[] frame : unflushed) {
+      for (byteCount += frame.length;
+          isSegmented && byteCount > SEGMENT_BYTES;
+          byteCount -= SEGMENT_BYTES) {
+        sendPacket(completed, SEGMENT_BYTES);
+        completed = new ArrayList<>();
       }
+      completed.add(frame);
+    }
+    sendPacket(completed, byteCount);
+    unflushed.clear();
+  }
+
+  /** Sends a packet that holds the last byte of each of the {@code completed} frames. */
+  private void sendPacket(List<byte[]> completed, int byteCount) {
+    inFlight.add(completed);
+    network.packetCount++;
+    long queueMicros = network.reservePath(owner, getRemoteEnd().owner, byteCount);
+    if (backoffMicros == 0) {
+      network.schedule(queueMicros + network.drawDelay(), () -> transmit(false));
     }
   }
 
   @Override
   public boolean isWritable() {
     return unreadBytes < HIGH_WATER_BYTES;
-  }
-
-  @Override
-  public void setReading(boolean isReading) {
-    this.isReading = isReading;
-    if (isReading && remote != null && !remote.arrived.isEmpty()) {
-      owner.execute(remote::deliverPackets);
-    }
   }
 
   @Override
@@ -115,6 +122,14 @@ public final class SimulatedLink implements Link {
   @Override
   public String getRemoteHost() {
     return getRemoteEnd().owner.address.host();
+  }
+
+  /** Closes both ends at once, and drops what is in flight. */
+  public void reset() {
+    for (SimulatedLink end : List.of(this, getRemoteEnd())) {
+      end.inFlight.clear();
+      end.owner.execute(end::reportClosed);
+    }
   }
 
   /** Drops what is unsent, as a power loss does. */
@@ -146,18 +161,6 @@ public final class SimulatedLink implements Link {
     }
   }
 
-  /** Returns the time until {@code frames} have left. */
-  private long reserveBandwidth(List<byte[]> frames) {
-    if (network.linkBytesPerSecond == 0) {
-      return 0;
-    }
-    long byteCount = frames.stream().mapToLong(frame -> frame.length).sum();
-    busyUntilMicros =
-        Math.max(busyUntilMicros, network.getMicros())
-            + byteCount * 1_000_000 / network.linkBytesPerSecond;
-    return busyUntilMicros - network.getMicros();
-  }
-
   private void transmit(boolean isRetransmission) {
     if (inFlight.isEmpty() || (backoffMicros > 0 && !isRetransmission)) {
       return;
@@ -180,23 +183,16 @@ public final class SimulatedLink implements Link {
     }
     do {
       List<byte[]> frames = inFlight.remove();
-      receiver.execute(
-          () -> {
-            arrived.add(frames);
-            deliverPackets();
-          });
+      receiver.execute(() -> deliverFrames(frames));
     } while (isRetransmission && !inFlight.isEmpty());
-  }
-
-  private void deliverPackets() {
-    while (getRemoteEnd().isReading && !arrived.isEmpty()) {
-      deliverFrames(arrived.remove());
-    }
   }
 
   private void deliverFrames(List<byte[]> frames) {
     SimulatedLink target = getRemoteEnd();
     boolean wasWritable = isWritable();
+    if (!target.isClosed) {
+      target.owner.getLinkListener().onBytesReceived(target);
+    }
     for (byte[] frame : frames) {
       unreadBytes -= frame.length;
       if (frame.length == 0) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The event queue, virtual clock and packet faults of one simulation. Used by one thread. */
 public final class SimulatedNetwork {
   private static final long POLL_MILLIS = 5;
+  private static final int HANDSHAKE_BYTES = 1200;
 
   private record Event(long micros, long sequence, Runnable task) implements Comparable<Event> {
     @Override
@@ -28,9 +29,6 @@ public final class SimulatedNetwork {
   public long delayMicros = 200;
 
   public double lossRate;
-
-  /** The throughput of each direction of a link, as congestion control limits it; 0 is no limit. */
-  public long linkBytesPerSecond;
 
   /** Whether packets still pass from a lower {@link SimulatedProcess#side} to a higher one. */
   public boolean isPartitionOneWay;
@@ -100,9 +98,25 @@ public final class SimulatedNetwork {
     return delayMicros / 2 + random.nextLong(delayMicros);
   }
 
+  /**
+   * Queues a packet on the slow links between two processes, and returns the delay that they add.
+   */
+  long reservePath(SimulatedProcess source, SimulatedProcess target, int byteCount) {
+    AccessLink first = source.accessLink;
+    AccessLink last = target.accessLink;
+    if (first != null && first == last) {
+      return first.local.reserve(nowMicros, byteCount);
+    }
+    return (first == null ? 0 : first.upward.reserve(nowMicros, byteCount))
+        + (last == null ? 0 : last.downward.reserve(nowMicros, byteCount));
+  }
+
   /** Draws whether one packet arrives. */
   boolean isDelivered(SimulatedProcess source, SimulatedProcess target) {
     return (source.side == target.side || (isPartitionOneWay && source.side < target.side))
+        && !(source.accessLink != null
+            && source.accessLink == target.accessLink
+            && source.accessLink.isolatesClients)
         && !source.isAsleep()
         && !target.isAsleep()
         && (lossRate == 0 || random.nextDouble() >= lossRate);
@@ -112,17 +126,33 @@ public final class SimulatedNetwork {
     attemptCount++;
     SimulatedLink near = new SimulatedLink(client);
     SimulatedProcess server = processes.get(address);
-    if (server == null || !isDelivered(client, server) || !isDelivered(server, client)) {
+    if (server == null
+        || server.isInboundBlocked
+        || !isDelivered(client, server)
+        || !isDelivered(server, client)) {
       client.schedule(near::reportClosed, timeoutMillis);
     } else if (server.isStopped()) {
       schedule(2 * drawDelay(), () -> client.execute(near::reportClosed));
     } else {
       handshakeCount++;
       SimulatedLink far = near.createRemoteEnd(server);
-      schedule(2 * drawDelay(), () -> client.execute(near::reportConnected));
-      schedule(4 * delayMicros, () -> server.execute(() -> completeHandshake(near, far)));
+      long connectMicros = reservePath(client, server, 0) + reservePath(server, client, 0);
+      schedule(
+          connectMicros + 2 * drawDelay(), () -> client.execute(() -> startHandshake(near, far)));
     }
     return near;
+  }
+
+  private void startHandshake(SimulatedLink near, SimulatedLink far) {
+    near.reportConnected();
+    if (!near.isClosed()) {
+      long queueMicros =
+          reservePath(near.owner, far.owner, HANDSHAKE_BYTES)
+              + reservePath(far.owner, near.owner, HANDSHAKE_BYTES);
+      schedule(
+          queueMicros + 2 * delayMicros,
+          () -> far.owner.execute(() -> completeHandshake(near, far)));
+    }
   }
 
   private static void completeHandshake(SimulatedLink near, SimulatedLink far) {

@@ -8,6 +8,7 @@ import keel.replication.LinkListener;
 import keel.replication.PeerAddress;
 import keel.replication.Scheduler;
 import keel.replication.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** One process on a {@link SimulatedNetwork}: its task queue, clocks and sockets. */
 public abstract class SimulatedProcess implements Scheduler, Transport {
@@ -18,6 +19,12 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
 
   /** Packets pass only between processes on the same side of a partition. */
   public int side;
+
+  /** The slow link behind which this process is, or null on the wired network. */
+  public @Nullable AccessLink accessLink;
+
+  /** Whether a firewall drops the connection attempts of other processes. */
+  public boolean isInboundBlocked;
 
   /** The error of the wall clock. */
   public long clockOffsetMillis;

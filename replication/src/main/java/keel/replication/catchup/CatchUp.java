@@ -1,0 +1,55 @@
+package keel.replication.catchup;
+
+import keel.replication.stream.Merger;
+import keel.replication.stream.Streams;
+import keel.replication.transfer.Transfers;
+import keel.replication.wire.Context;
+
+/** Joins the streams, their merge and the three downloads, and starts each when it is due. */
+public final class CatchUp {
+  public final Streams streams;
+  public final Merger merger;
+  public final Transfers transfers;
+  public final HistoryDownload history;
+  public final CheckpointDownload checkpoint;
+
+  private final Context context;
+  private final Runnable afterRound;
+  private final StateDownloads state;
+
+  /** {@code afterRound} runs after each round of the {@link Merger}. */
+  public CatchUp(Context context, Runnable afterRound) {
+    this.afterRound = afterRound;
+    this.context = context;
+    this.streams = new Streams(context);
+    Merger rounds = new Merger(context, streams, this::startDownloads);
+    this.merger = rounds;
+    this.transfers =
+        new Transfers(context, new TransferServer(context), () -> rounds.scheduleRound(0));
+    this.history = new HistoryDownload(context, transfers);
+    this.checkpoint = new CheckpointDownload(context, transfers);
+    this.state = new StateDownloads(context, streams, merger, transfers);
+  }
+
+  /** Returns whether a neighbour has state that this peer lacks, other than live edits. */
+  public boolean isCatchingUp() {
+    return !context.replica.hasManual()
+        || checkpoint.isDownloading()
+        || state.isBehind()
+        || merger.hasBacklog();
+  }
+
+  /** Returns the edits of the differences that are arriving or wait for their merge. */
+  public long countPendingEdits() {
+    return state.countArrivingEdits() + merger.getQueuedEditCount();
+  }
+
+  private void startDownloads() {
+    afterRound.run();
+    merger.scheduleRound(checkpoint.startDownload());
+    merger.scheduleRound(state.startDownloads());
+    // A download from a child is limited by that child's link, which history does not use.
+    merger.scheduleRound(
+        history.startDownload(checkpoint.isDownloading() || state.isDownloadingFromParent()));
+  }
+}

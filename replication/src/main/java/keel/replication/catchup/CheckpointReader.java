@@ -1,0 +1,106 @@
+package keel.replication.catchup;
+
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Completeness;
+import keel.core.Version;
+import keel.replication.Replica;
+import keel.replication.transfer.Part;
+import keel.replication.transfer.PartReader;
+import keel.replication.version.Counters;
+import keel.replication.wire.Context;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the live part or the memory area of a checkpoint for a {@link CheckpointDownload}. They are
+ * separate transfers, so that the memory area never delays a joiner's first edit.
+ */
+final class CheckpointReader implements PartReader {
+  /** The chunks that workers compress at once. */
+  private static final int READ_AHEAD_COUNT = 4;
+
+  /** The description of a part: which chunk it is. */
+  record Chunk(long checkpointId, int index, int liveChunkCount, int chunkCount) {
+    static Chunk decode(byte[] description) {
+      ByteReader reader = new ByteReader(description);
+      return new Chunk(
+          reader.readVarint(),
+          reader.readInt(Integer.MAX_VALUE - 1),
+          reader.readInt(Integer.MAX_VALUE),
+          reader.readInt(Integer.MAX_VALUE));
+    }
+
+    byte[] encode() {
+      ByteWriter writer = new ByteWriter(32);
+      LongStream.of(checkpointId, index, liveChunkCount, chunkCount).forEach(writer::writeVarint);
+      return writer.toByteArray();
+    }
+  }
+
+  private final Context context;
+  private final long resumedId;
+  private final ArrayDeque<CompletableFuture<Optional<Part>>> reads = new ArrayDeque<>();
+  private Replica.@Nullable CheckpointSource source;
+  private int nextIndex;
+  private int endIndex;
+
+  private CheckpointReader(Context context, long resumedId, int resumedIndex) {
+    this.context = context;
+    this.resumedId = resumedId;
+    this.nextIndex = resumedIndex;
+  }
+
+  /**
+   * Returns the request for what follows {@code last} of a checkpoint that holds {@code required}.
+   */
+  static byte[] encodeParameters(@Nullable Chunk last, Version required) {
+    ByteWriter writer = new ByteWriter(32);
+    writer.writeVarint(last == null ? 0 : last.checkpointId);
+    writer.writeVarint(last == null ? 0 : last.index + 1);
+    Counters.copyOf(required).writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  static @Nullable PartReader open(Context context, ByteReader parameters) {
+    PartReader reader =
+        new CheckpointReader(
+            context, parameters.readVarint(), parameters.readInt(Integer.MAX_VALUE));
+    return context.replica.getCompleteness() != Completeness.LIVE_PART
+            && Counters.readFrom(parameters).isCoveredBy(context.version)
+        ? reader
+        : null;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Part>> readPart() {
+    if (source == null) {
+      return context
+          .replica
+          .openCheckpointSource(resumedId)
+          .thenComposeAsync(this::readFirstPart, context.scheduler);
+    }
+    for (; nextIndex < endIndex && reads.size() < READ_AHEAD_COUNT; nextIndex++) {
+      Chunk chunk =
+          new Chunk(source.getId(), nextIndex, source.getLiveChunkCount(), source.getChunkCount());
+      reads.add(
+          source
+              .readChunk(nextIndex)
+              .thenApply(bytes -> Optional.of(new Part(chunk.encode(), bytes))));
+    }
+    return reads.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : reads.remove();
+  }
+
+  private CompletableFuture<Optional<Part>> readFirstPart(Replica.CheckpointSource opened) {
+    source = opened;
+    nextIndex = opened.getId() == resumedId ? nextIndex : 0;
+    endIndex =
+        nextIndex < opened.getLiveChunkCount()
+            ? opened.getLiveChunkCount()
+            : opened.getChunkCount();
+    return readPart();
+  }
+}

@@ -1,0 +1,46 @@
+package keel.replication.catchup;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import keel.core.Difference;
+import keel.core.Edit;
+import keel.replication.Replica;
+import keel.replication.transfer.Part;
+import keel.replication.transfer.PartReader;
+import keel.replication.wire.Context;
+
+/** Reads the edits of several readers, one after the other, as compressed parts. */
+final class EditPartReader implements PartReader {
+  /** The edits of a larger part would outlive the young generation on both peers. */
+  private static final int PART_BYTES = 256 << 10;
+
+  private final Context context;
+  private final ArrayDeque<Replica.EditReader> readers;
+
+  EditPartReader(Context context, List<Replica.EditReader> readers) {
+    this.context = context;
+    this.readers = new ArrayDeque<>(readers);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Part>> readPart() {
+    return readers.isEmpty()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : readers
+            .element()
+            .readEdits(PART_BYTES)
+            .thenComposeAsync(this::encodePart, context.scheduler);
+  }
+
+  private CompletableFuture<Optional<Part>> encodePart(List<Edit> edits) {
+    if (edits.isEmpty()) {
+      readers.remove();
+      return readPart();
+    }
+    return CompletableFuture.supplyAsync(
+        () -> Optional.of(DifferenceParts.encodePart(new Difference.Edits(edits))),
+        context.replica.getWorker());
+  }
+}

@@ -1,0 +1,89 @@
+package keel.replication.catchup;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.ByteReader;
+import keel.replication.transfer.PartReader;
+import keel.replication.transfer.TransferKind;
+import keel.replication.transfer.Transfers;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the neighbours' requests, unless another source would serve them better.
+ *
+ * <p>While the parent downloads state or history, neighbours other than children are refused: they
+ * will get the same through the tree, so a backlog crosses this peer's link once. Joiners beyond a
+ * few are refused too. They turn to the peers that have just joined, so that the number of sources
+ * grows with each wave.
+ */
+final class TransferServer implements Transfers.Server {
+  private static final int MAX_CHECKPOINT_UPLOAD_COUNT = 4;
+
+  private final Context context;
+  private final List<Connection> checkpointReceivers = new ArrayList<>();
+  private final UpwardUpload state;
+  private final UpwardUpload history;
+
+  /** The upload of one kind to the parent, or to the former parent that resumes it. */
+  private final class UpwardUpload {
+    final Reservation reservation = new Reservation(context);
+    @Nullable Connection receiver;
+    long startMillis;
+
+    boolean excludes(Connection other) {
+      boolean isTaken = receiver != null && receiver != other && !receiver.isSuspect();
+      return !other.remote.isChild() && (isTaken || !reservation.admits(other));
+    }
+  }
+
+  TransferServer(Context context) {
+    this.context = context;
+    this.state = new UpwardUpload();
+    this.history = new UpwardUpload();
+  }
+
+  @Override
+  public boolean isBusy(Connection receiver, TransferKind kind) {
+    if (kind != TransferKind.CHECKPOINT) {
+      return getUpward(kind).excludes(receiver);
+    }
+    return checkpointReceivers.stream().filter(other -> !other.isSuspect()).count()
+        >= MAX_CHECKPOINT_UPLOAD_COUNT;
+  }
+
+  @Override
+  public @Nullable PartReader openReader(TransferKind kind, ByteReader parameters) {
+    return switch (kind) {
+      case STATE -> StateDownloads.openReader(context, parameters);
+      case CHECKPOINT -> CheckpointReader.open(context, parameters);
+      case HISTORY -> HistoryDownload.openReader(context, parameters);
+    };
+  }
+
+  @Override
+  public void onUploadStarted(Connection receiver, TransferKind kind) {
+    if (kind == TransferKind.CHECKPOINT) {
+      checkpointReceivers.add(receiver);
+    } else if (receiver.isParent || getUpward(kind).reservation.isHeldBy(receiver)) {
+      getUpward(kind).receiver = receiver;
+      getUpward(kind).startMillis = context.getMillis();
+    }
+  }
+
+  @Override
+  public void onUploadEnded(Connection receiver, TransferKind kind) {
+    UpwardUpload upward = getUpward(kind);
+    if (kind == TransferKind.CHECKPOINT) {
+      checkpointReceivers.remove(receiver);
+    } else if (upward.receiver == receiver) {
+      upward.receiver = null;
+      upward.reservation.reserveFor(receiver, context.getMillis() - upward.startMillis);
+    }
+  }
+
+  private UpwardUpload getUpward(TransferKind kind) {
+    return kind == TransferKind.STATE ? state : history;
+  }
+}

@@ -1,0 +1,142 @@
+package keel.replication.engine;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Completeness;
+import keel.replication.Replica;
+import keel.replication.catchup.HistoryDownload;
+import keel.replication.member.Member;
+import keel.replication.overlay.Overlay;
+import keel.replication.overlay.Route;
+import keel.replication.overlay.SpanningTree;
+import keel.replication.stream.Streams;
+import keel.replication.version.Counters;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import keel.replication.wire.MessageType;
+import keel.replication.wire.NeighborState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and reads heartbeats. Besides the periodic ones, a link gets one when its neighbour must
+ * act on a change.
+ *
+ * <pre>
+ * heartbeat = timestamps, neighbour state, and if the sender holds the manual:
+ *             device id, id count, version digest, tree hash, route,
+ *             the sender's unconfirmed sites with their confirmed counters,
+ *             the receiver's such sites with the counters whose history the sender stores
+ * </pre>
+ */
+final class Heartbeats {
+  /** The part of a heartbeat that does not wait for the next periodic one. */
+  private record Urgent(
+      @Nullable Completeness completeness,
+      boolean isParent,
+      boolean acceptsEdits,
+      List<Long> path) {}
+
+  private final Context context;
+  private final Overlay overlay;
+  private final SpanningTree tree;
+  private final Streams streams;
+  private final HistoryDownload history;
+  private final UnsentEdits unsentEdits;
+  private final DivergenceAlarm alarm;
+  private final Map<Connection, Urgent> sent = new HashMap<>();
+  private final Map<Connection, Counters> sitesToConfirm = new HashMap<>();
+
+  Heartbeats(
+      Context context,
+      Overlay overlay,
+      SpanningTree tree,
+      Streams streams,
+      HistoryDownload history,
+      UnsentEdits unsentEdits) {
+    this.context = context;
+    this.overlay = overlay;
+    this.tree = tree;
+    this.streams = streams;
+    this.history = history;
+    this.unsentEdits = unsentEdits;
+    this.alarm = new DivergenceAlarm(context);
+  }
+
+  @Nullable String getDivergence() {
+    return alarm.getMessage();
+  }
+
+  /** Sends a heartbeat on every link, or on those whose neighbour must act on a change. */
+  void sendHeartbeats(boolean isPeriodic) {
+    if (isPeriodic) {
+      sent.keySet().removeIf(Connection::isClosed);
+      sitesToConfirm.keySet().removeIf(Connection::isClosed);
+    }
+    for (Connection connection : context.neighbors) {
+      if (isPeriodic || !getUrgent(connection).equals(sent.get(connection))) {
+        queueHeartbeat(connection, MessageType.HEARTBEAT.startMessage());
+        streams.openStreams(connection);
+      }
+      connection.flush();
+    }
+  }
+
+  private Urgent getUrgent(Connection connection) {
+    Replica replica = context.replica;
+    return new Urgent(
+        replica.hasManual() ? replica.getCompleteness() : null,
+        connection.isParent,
+        streams.acceptsEdits(connection),
+        tree.getPath());
+  }
+
+  /** Appends a heartbeat to the start of a message in {@code writer}, and queues the result. */
+  void queueHeartbeat(Connection connection, ByteWriter writer) {
+    Urgent urgent = getUrgent(connection);
+    sent.put(connection, urgent);
+    connection.roundTrip.writeTimestamps(writer, context.getMillis());
+    int neighborCount = overlay.countResponsiveNeighbors();
+    new NeighborState(
+            urgent.completeness,
+            neighborCount,
+            urgent.isParent,
+            urgent.acceptsEdits,
+            history.getStoredPartCount())
+        .writeTo(writer);
+    if (context.replica.hasManual()) {
+      writer.writeVarint(context.replica.getDeviceId());
+      writer.writeVarint(context.version.getIdCount());
+      alarm.writeHashes(writer);
+      tree.getOfferedRoute(connection).writeTo(writer);
+      unsentEdits.listUnconfirmedSites().writeTo(writer);
+      Counters stored = new Counters();
+      sitesToConfirm
+          .getOrDefault(connection, stored)
+          .forEachEntry(
+              (site, from) ->
+                  stored.setCounter(site, history.findStoredCounter(connection, site, from)));
+      stored.writeTo(writer);
+    }
+    connection.send(writer.toByteArray());
+  }
+
+  void readHeartbeat(Connection connection, ByteReader reader) {
+    connection.roundTrip.readTimestamps(reader, context.getMillis());
+    connection.remote = NeighborState.readFrom(reader);
+    if (connection.remote.hasManual()) {
+      Member member = Objects.requireNonNull(connection.member);
+      member.deviceId = reader.readInt(Integer.MAX_VALUE);
+      member.idCount = reader.readVarint();
+      member.lastSeenMillis = context.scheduler.getWallClockMillis();
+      member.needsUpgrade = false;
+      alarm.compareHashes(connection, reader);
+      tree.onRoute(connection, Route.readFrom(reader));
+      sitesToConfirm.put(connection, Counters.readFrom(reader));
+      Counters.readFrom(reader).forEachSite(unsentEdits::confirmEdits);
+    }
+  }
+}

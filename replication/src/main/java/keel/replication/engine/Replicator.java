@@ -1,0 +1,435 @@
+package keel.replication.engine;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import keel.core.ByteReader;
+import keel.core.Edit;
+import keel.core.MalformedDataException;
+import keel.replication.AddressStore;
+import keel.replication.Link;
+import keel.replication.LinkListener;
+import keel.replication.PeerAddress;
+import keel.replication.Replica;
+import keel.replication.ReplicationListener;
+import keel.replication.ReplicationStatus;
+import keel.replication.Scheduler;
+import keel.replication.Transport;
+import keel.replication.catchup.CatchUp;
+import keel.replication.catchup.DifferenceParts;
+import keel.replication.member.Member;
+import keel.replication.member.MemberTable;
+import keel.replication.overlay.Dialer;
+import keel.replication.overlay.MemberDirectory;
+import keel.replication.overlay.Overlay;
+import keel.replication.overlay.SpanningTree;
+import keel.replication.stream.EphemeralBroadcast;
+import keel.replication.version.Counters;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Connection.State;
+import keel.replication.wire.Context;
+import keel.replication.wire.MessageType;
+import keel.replication.wire.NeighborState;
+import keel.replication.wire.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replication state machine of one peer: it dispatches link events and timers to the other
+ * packages. Every method runs on the scheduler's thread.
+ */
+public final class Replicator implements LinkListener {
+  private static final long HEARTBEAT_MILLIS = 500;
+
+  /** Limits the rate at which routes change, and at which failed attempts are replaced. */
+  private static final long MIN_MAINTENANCE_MILLIS = 10;
+
+  private static final long REPLACEMENT_GRACE_MILLIS = 50;
+
+  /** A heartbeat that is this late by the wall clock follows a suspension of the computer. */
+  private static final long WAKE_MILLIS = 5000;
+
+  private final Context context;
+  private final Overlay overlay;
+  private final Dialer dialer;
+  private final SpanningTree tree;
+  private final MemberDirectory directory;
+  private final CatchUp catchUp;
+  private final UnsentEdits unsentEdits;
+  private final StoredState storedState;
+  private final Hellos hellos;
+  private final Heartbeats heartbeats;
+  private final EphemeralBroadcast ephemeral;
+  private final Timer timer;
+  private @Nullable Transport transport;
+  private @Nullable PeerAddress advertisedAddress;
+  private boolean isOnline = true;
+  private boolean isJoining;
+  private long maintainedMillis = -MIN_MAINTENANCE_MILLIS;
+  private long heartbeatMillis;
+  private long heartbeatWallClockMillis;
+
+  /** Creates a replicator that opens no link until {@link #start}. */
+  public Replicator(
+      Replica replica,
+      AddressStore addressStore,
+      Scheduler scheduler,
+      RandomGenerator random,
+      ReplicationListener listener) {
+    context = new Context(replica, scheduler, random, listener);
+    isJoining = !replica.hasManual();
+    if (!isJoining) {
+      context.version.raiseCounters(replica.getSendableVersion());
+    }
+    timer = new Timer(context, this::runMaintenance);
+    catchUp = new CatchUp(context, this::sendUrgentHeartbeats);
+    overlay = new Overlay(context, this::onNeighborRemoved);
+    dialer = new Dialer(context, overlay);
+    tree = new SpanningTree(context);
+    directory = new MemberDirectory(context, overlay);
+    Counters confirmed = new Counters();
+    try {
+      confirmed = StoredState.decodeState(addressStore.readState(), overlay.table);
+    } catch (MalformedDataException e) {
+      context.reportWarning("ignored the stored peer addresses: " + e.getMessage());
+    }
+    unsentEdits = new UnsentEdits(context, confirmed);
+    storedState = new StoredState(context, addressStore, overlay.table, directory, unsentEdits);
+    hellos = new Hellos(context, overlay.table);
+    heartbeats =
+        new Heartbeats(context, overlay, tree, catchUp.streams, catchUp.history, unsentEdits);
+    ephemeral = new EphemeralBroadcast(context);
+  }
+
+  /**
+   * Returns the members in the state of an {@link AddressStore}, most recently seen first, each
+   * with its lag behind {@code idCount} ids.
+   *
+   * @throws MalformedDataException if {@code state} is corrupt or too new
+   */
+  public static List<ReplicationStatus.Member> listStoredMembers(byte[] state, long idCount) {
+    MemberTable table = new MemberTable();
+    StoredState.decodeState(state, table);
+    return table.listByRecency().stream()
+        .map(member -> MemberDirectory.describeMember(member, false, idCount))
+        .toList();
+  }
+
+  /**
+   * Starts to connect.
+   *
+   * @param advertisedAddress where this peer listens; other peers replace a wildcard host by the
+   *     address that they observe
+   */
+  public void start(Transport transport, PeerAddress advertisedAddress) {
+    this.transport = transport;
+    this.advertisedAddress = advertisedAddress;
+    heartbeatMillis = context.getMillis();
+    heartbeatWallClockMillis = context.scheduler.getWallClockMillis();
+    onNetworkChanged();
+    context.replica.getWorker().execute(DifferenceParts::loadCompressor);
+  }
+
+  /** Closes all links, saves the addresses and stops the timers. */
+  public void stop() {
+    transport = null;
+    context.isStopped = true;
+    overlay.closeAll(false);
+    catchUp.checkpoint.discardProgress();
+    storedState.saveState();
+  }
+
+  /** Adds an address from an invitation or the command line, which is tried before all others. */
+  public void addAddress(PeerAddress address) {
+    addMember(address).isGiven = true;
+  }
+
+  /** Adds an address at which a peer has just announced itself. */
+  public void addDiscoveredAddress(PeerAddress address) {
+    addMember(address).discoveredMillis = context.getMillis();
+  }
+
+  private Member addMember(PeerAddress address) {
+    Member member = overlay.table.getOrAdd(address);
+    if (member.instanceId == context.instanceId) {
+      // The address was this peer's own, but DHCP may since have given it to another peer.
+      member.instanceId = 0;
+    }
+    member.isUnreachable &= overlay.countResponsiveNeighbors() >= Overlay.MIN_NEIGHBOR_COUNT;
+    requestMaintenance();
+    return member;
+  }
+
+  /** Reports that this computer's addresses have changed, so that it probes at once. */
+  public void onNetworkChanged() {
+    dialer.onNetworkChanged();
+    requestMaintenance();
+  }
+
+  /** While offline, the peer closes and refuses all links. */
+  public void setOnline(boolean isOnline) {
+    this.isOnline = isOnline;
+    if (!isOnline) {
+      overlay.closeAll(true);
+    }
+    onNetworkChanged();
+  }
+
+  /** Sends a local edit. Call it for each one, in order, once the edit is durable. */
+  public void publishLocalEdit(Edit edit) {
+    catchUp.merger.publishLocalEdit(edit);
+    if (unsentEdits.addEdit(edit)) {
+      storedState.saveState();
+    }
+  }
+
+  /**
+   * Reports that the replica has changed other than by a local edit or {@link Replica#mergeEdits},
+   * or that it may now accept edits which it has refused.
+   */
+  public void onDocumentReplaced() {
+    catchUp.merger.resume();
+    catchUp.history.onStateMerged();
+
+    if (isJoining) {
+      isJoining = false;
+      storedState.saveState();
+      requestMaintenance();
+    }
+  }
+
+  /** Sends up to 4 KB to the reachable peers, without order, storage or retry. */
+  public void broadcastEphemeral(byte[] payload) {
+    ephemeral.broadcast(payload);
+  }
+
+  /** Returns the status, in time proportional to the number of links. */
+  public ReplicationStatus getStatus() {
+    return new ReplicationStatus(
+        isOnline,
+        overlay.countResponsiveNeighbors(),
+        catchUp.isCatchingUp(),
+        catchUp.countPendingEdits(),
+        unsentEdits.getEditCount(),
+        catchUp.checkpoint.getTransfer(),
+        heartbeats.getDivergence(),
+        context.sentByteCount,
+        context.receivedByteCount);
+  }
+
+  /** Returns the other known devices, most recently seen first. */
+  public List<ReplicationStatus.Member> listMembers() {
+    return directory.listMembers();
+  }
+
+  @Override
+  public void onLinkConnected(Link link) {
+    Connection connection = overlay.findConnection(link);
+    if (connection != null && connection.getState() == State.CONNECTING) {
+      if (overlay.isRedundant(connection)) {
+        connection.close();
+      } else {
+        connection.setState(State.HANDSHAKING);
+      }
+    }
+  }
+
+  @Override
+  public void onLinkOpened(Link link) {
+    Connection attempt = overlay.findConnection(link);
+    if (attempt == null) {
+      Connection accepted = overlay.addConnection(link, null);
+      accepted.setState(State.AWAITING_HELLO);
+      if (transport == null || !isOnline) {
+        overlay.dismiss(accepted);
+      }
+    } else if (attempt.dialed != null && overlay.findNeighbor(attempt.dialed) != null) {
+      // A peer that was only paused is about to speak on the old link too.
+      context.scheduler.schedule(() -> greetAsDialer(attempt), REPLACEMENT_GRACE_MILLIS);
+    } else {
+      greetAsDialer(attempt);
+    }
+  }
+
+  private void greetAsDialer(Connection attempt) {
+    if (attempt.isClosed() || overlay.isRedundant(attempt)) {
+      attempt.close();
+    } else {
+      attempt.setState(State.AWAITING_HELLO);
+      queueHello(attempt);
+      attempt.flush();
+    }
+  }
+
+  private void queueHello(Connection connection) {
+    heartbeats.queueHeartbeat(
+        connection, hellos.startHello(Objects.requireNonNull(advertisedAddress)));
+  }
+
+  @Override
+  public void onBytesReceived(Link link) {
+    Connection connection = overlay.findConnection(link);
+    if (connection != null) {
+      connection.recordActivity();
+    }
+  }
+
+  @Override
+  public void onFrameReceived(Link link, byte[] frame) {
+    Connection connection = overlay.findConnection(link);
+    if (connection == null) {
+      return;
+    }
+    context.receivedByteCount += frame.length;
+    try {
+      byte[] message = connection.assembleMessage(frame);
+      if (message != null) {
+        handleMessage(connection, new ByteReader(message));
+        connection.flush();
+      }
+    } catch (MalformedDataException e) {
+      connection.fail(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void onLinkWritable(Link link) {
+    context.scheduler.execute(catchUp.transfers::resumeUploads);
+    catchUp.merger.scheduleRound(0);
+  }
+
+  @Override
+  public void onLinkClosed(Link link) {
+    Connection connection = overlay.findConnection(link);
+    if (connection != null) {
+      overlay.onFailure(connection);
+      requestMaintenance();
+    }
+  }
+
+  private void handleMessage(Connection connection, ByteReader message) {
+    MessageType type = MessageType.parse(message.readByte());
+    State expected = type == MessageType.HELLO ? State.AWAITING_HELLO : State.ESTABLISHED;
+    if (type != MessageType.GOODBYE && connection.getState() != expected) {
+      throw new MalformedDataException("unexpected " + type + " in state " + connection.getState());
+    }
+    switch (type) {
+      case HELLO -> onHello(connection, message);
+      case HEARTBEAT -> onHeartbeat(connection, message);
+      case GOODBYE -> overlay.onGoodbye(connection, message.readVarint());
+      case MEMBERS -> {
+        overlay.table.mergeMembers(message, context.scheduler.getWallClockMillis(), true);
+        requestMaintenance();
+      }
+      case FRAGMENT -> throw new MalformedDataException("truncated or nested fragment");
+      case QUERY, SUMMARY, EDITS, MARKER -> {
+        catchUp.streams.handleMessage(connection, type, message);
+        catchUp.merger.scheduleRound(0);
+      }
+      case REQUEST -> catchUp.transfers.onRequest(connection, message);
+      case PART, SLICE, END, CREDIT, CANCEL ->
+          catchUp.transfers.handleMessage(connection, type, message);
+      case EPHEMERAL -> ephemeral.onMessage(connection, message);
+    }
+  }
+
+  private void onHello(Connection connection, ByteReader message) {
+    if (connection.dialed == null) {
+      // It goes first, so that a peer of another release can name the cause of the close.
+      queueHello(connection);
+      connection.flush();
+    }
+    if (!hellos.readHello(connection, message)) {
+      return;
+    }
+    heartbeats.readHeartbeat(connection, message);
+    if (overlay.admit(connection)) {
+      tree.updateParent();
+      // This heartbeat gives the neighbour its first round trip, and its role in the tree.
+      heartbeats.queueHeartbeat(connection, MessageType.HEARTBEAT.startMessage());
+      catchUp.streams.openStreams(connection);
+      directory.greetNeighbor(connection);
+
+      catchUp.merger.scheduleRound(0);
+    }
+    requestMaintenance();
+  }
+
+  /**
+   * A heartbeat in the second half of the interval brings this peer's own forward. All peers then
+   * send at the same moment, so an idle one wakes for one burst and not for each link.
+   */
+  private void onHeartbeat(Connection connection, ByteReader message) {
+    NeighborState previous = connection.remote;
+    heartbeats.readHeartbeat(connection, message);
+    if (!connection.remote.equals(previous)) {
+      sendUrgentHeartbeats();
+      catchUp.streams.openStreams(connection);
+      catchUp.merger.scheduleRound(0);
+    }
+    long now = context.getMillis();
+    if (now < heartbeatMillis && heartbeatMillis - now < HEARTBEAT_MILLIS / 2) {
+      heartbeatMillis = now;
+      timer.scheduleAt(0);
+    } else if (tree.hasChangedRoute()) {
+      requestMaintenance();
+    }
+  }
+
+  private void onNeighborRemoved(Connection connection) {
+    catchUp.streams.closeStreams(connection);
+    catchUp.transfers.endFailedTransfers();
+    requestMaintenance();
+  }
+
+  private void sendUrgentHeartbeats() {
+    heartbeats.sendHeartbeats(false);
+  }
+
+  private void requestMaintenance() {
+    timer.scheduleAt(maintainedMillis + MIN_MAINTENANCE_MILLIS);
+  }
+
+  private void runMaintenance() {
+    Transport activeTransport = transport;
+    if (activeTransport == null || advertisedAddress == null) {
+      return;
+    }
+    maintainedMillis = context.getMillis();
+    boolean isHeartbeatDue = maintainedMillis >= heartbeatMillis;
+    if (isHeartbeatDue) {
+      runPeriodicTasks();
+    }
+    tree.updateParent();
+    heartbeats.sendHeartbeats(isHeartbeatDue);
+    timer.scheduleAt(heartbeatMillis);
+    if (isOnline) {
+      overlay.table.getOrAdd(advertisedAddress).instanceId = context.instanceId;
+      boolean hasUnsentEdits = unsentEdits.getEditCount() > 0;
+      timer.scheduleAt(dialer.dialMembers(activeTransport, tree.getRootId(), hasUnsentEdits));
+    }
+    for (Connection connection : context.neighbors) {
+      timer.scheduleAt(connection.isSuspect() ? Long.MAX_VALUE : connection.getSuspectMillis());
+    }
+    catchUp.merger.scheduleRound(0);
+    storedState.saveIfDue();
+  }
+
+  private void runPeriodicTasks() {
+    long lateMillis = maintainedMillis - heartbeatMillis;
+    if (lateMillis > HEARTBEAT_MILLIS / 2) {
+      overlay.discountPause(lateMillis);
+    }
+    // On some systems, the monotonic clock stands still during a suspension.
+    long wallClockMillis = context.scheduler.getWallClockMillis();
+    if (wallClockMillis - heartbeatWallClockMillis > WAKE_MILLIS) {
+      context.neighbors.forEach(Connection::markSuspect);
+      dialer.onNetworkChanged();
+    }
+    heartbeatWallClockMillis = wallClockMillis;
+    heartbeatMillis = maintainedMillis + HEARTBEAT_MILLIS;
+    overlay.retireLinks();
+    catchUp.transfers.endFailedTransfers();
+    tree.advanceSequence();
+    directory.gossipMembers();
+  }
+}

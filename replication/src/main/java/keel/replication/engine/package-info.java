@@ -1,0 +1,2 @@
+/** The state machine that joins the other packages, with its heartbeats and stored state. */
+package keel.replication.engine;

@@ -1,0 +1,258 @@
+package keel.replication.overlay;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import keel.replication.Transport;
+import keel.replication.member.Member;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Connection.State;
+import keel.replication.wire.Context;
+
+/**
+ * Opens the links that the {@link Overlay} lacks, and probes for the other side of a partition.
+ *
+ * <p>Three groups of addresses take turns to be probed, each in round-robin order from the most
+ * recently seen, so that a few likely addresses never wait for many others. A peer with too few
+ * links sweeps quickly after each change of its situation, and then backs off.
+ */
+public final class Dialer {
+  private static final int MAX_ATTEMPT_COUNT = 128;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+  /** For one attempt in eight, in case the round trip exceeds the usual timeout. */
+  private static final int SLOW_CONNECT_TIMEOUT_MILLIS = 3000;
+
+  /** An attempt that takes longer than this for a step is not expected to succeed. */
+  private static final long PROMPT_CONNECT_MILLIS = 300;
+
+  private static final long PROMPT_HANDSHAKE_MILLIS = 3000;
+  private static final long MIN_REDIAL_MILLIS = 100;
+
+  /** The probe interval is the time since the last change divided by this, within the bounds. */
+  private static final int BACKOFF_DIVISOR = 200;
+
+  private static final long MIN_PROBE_MILLIS = 10;
+  private static final long MAX_PROBE_MILLIS = 1000;
+
+  /** The upper bound for an isolated peer that holds the only copy of some edits. */
+  private static final long MAX_UNSENT_PROBE_MILLIS = 100;
+
+  private static final long SHUFFLE_MILLIS = 60_000;
+
+  /** Sightings that differ by less are equally recent, so that the choice among them is random. */
+  private static final long RECENCY_MILLIS = 300_000;
+
+  private static final long DISCOVERY_LIFETIME_MILLIS = 10_000;
+
+  private enum Group {
+    GIVEN_OR_DISCOVERED,
+    FORMER_NEIGHBOR,
+    OTHER
+  }
+
+  private final Context context;
+  private final Overlay overlay;
+  private long changeMillis;
+  private long probedMillis = Member.NEVER;
+  private long shuffleMillis;
+  private int previousResponsiveCount;
+  private long previousRootId;
+  private int probeCount;
+
+  public Dialer(Context context, Overlay overlay) {
+    this.context = context;
+    this.overlay = overlay;
+    this.shuffleMillis = context.addJitter(SHUFFLE_MILLIS);
+  }
+
+  /** Forgets which addresses have failed, and ends the backoff. */
+  public void onNetworkChanged() {
+    changeMillis = context.getMillis();
+    for (Member member : overlay.table.getMembers()) {
+      member.isUnreachable &= member.isLost;
+      member.dialedMillis = Member.NEVER;
+      member.dialAfterMillis = 0;
+    }
+  }
+
+  /**
+   * Dials what is due, and returns the time at which to call it again.
+   *
+   * @param rootId the root of this peer's tree
+   */
+  public long dialMembers(Transport transport, long rootId, boolean hasUnsentEdits) {
+    long now = context.getMillis();
+    int responsiveCount = overlay.countResponsiveNeighbors();
+    if (responsiveCount < Math.min(previousResponsiveCount, Overlay.MIN_NEIGHBOR_COUNT)) {
+      changeMillis = now;
+    }
+    if (responsiveCount == 0 && previousResponsiveCount > 0) {
+      overlay.table.getMembers().forEach(member -> member.dialAfterMillis = 0);
+    }
+    previousResponsiveCount = responsiveCount;
+
+    if (rootId != previousRootId && rootId != context.instanceId) {
+      // Some peer has found the other side of a partition, and its link should not carry the whole
+      // heal.
+      dialFirst(transport, listCandidates(this::isFormerNeighbor, false), 2);
+    }
+    previousRootId = rootId;
+
+    // These links were reset during a transfer.
+    dialFirst(
+        transport,
+        listCandidates(member -> member.isLost && !member.isUnreachable, true),
+        Overlay.MAX_NEIGHBOR_COUNT);
+
+    int lackingCount = Overlay.MIN_NEIGHBOR_COUNT - responsiveCount - countPromising(false);
+    int dialCount = lackingCount - countPromising(true);
+    if (now >= shuffleMillis) {
+      // The occasional extra link keeps the graph random, and joins a split that nobody noticed.
+      shuffleMillis = now + context.addJitter(SHUFFLE_MILLIS);
+      dialCount = Math.max(1, dialCount);
+    }
+    if (dialCount > 0) {
+      dialReachable(transport, dialCount, lackingCount > 0);
+    }
+
+    long maxMillis =
+        hasUnsentEdits && responsiveCount == 0 ? MAX_UNSENT_PROBE_MILLIS : MAX_PROBE_MILLIS;
+    long intervalMillis =
+        lackingCount > 0
+            ? Math.clamp((now - changeMillis) / BACKOFF_DIVISOR, MIN_PROBE_MILLIS, maxMillis)
+            : MAX_PROBE_MILLIS;
+    if (now >= probedMillis + intervalMillis) {
+      probedMillis = now;
+      // The first attempts get their time before the sweep includes untried addresses.
+      if (!probeMember(transport, lackingCount > 0 && now - changeMillis > PROMPT_CONNECT_MILLIS)) {
+        boolean isSettled = lackingCount <= 0 || intervalMillis == MAX_PROBE_MILLIS;
+        return isSettled ? Long.MAX_VALUE : now + Math.max(intervalMillis, MIN_REDIAL_MILLIS);
+      }
+      // Heartbeats are aligned, and probes that were too would leave gaps.
+      probedMillis -= context.random.nextLong(intervalMillis / 4);
+    }
+    return probedMillis + intervalMillis;
+  }
+
+  private void dialReachable(Transport transport, int dialCount, boolean isNeeded) {
+    List<Member> candidates = listCandidates(member -> !member.isUnreachable, true);
+    if (isNeeded) {
+      long nowMillis = context.scheduler.getWallClockMillis();
+      Map<Member, Long> ranks = new HashMap<>();
+      candidates.forEach(member -> ranks.put(member, rankMember(member, nowMillis)));
+      candidates.sort(Comparator.comparing(member -> ranks.getOrDefault(member, 0L)));
+    }
+    dialFirst(transport, candidates, dialCount);
+  }
+
+  private boolean probeMember(Transport transport, boolean includesUntried) {
+    List<Member> candidates =
+        listCandidates(
+            member -> includesUntried || member.isUnreachable || isFormerNeighbor(member), false);
+    Group turn = Group.values()[probeCount++ % Group.values().length];
+    candidates.stream()
+        .min(
+            Comparator.comparing((Member member) -> getGroup(member) != turn)
+                .thenComparingLong(member -> member.dialedMillis)
+                .thenComparingLong(member -> -member.lastSeenMillis))
+        .ifPresent(member -> dial(transport, member));
+    return !candidates.isEmpty();
+  }
+
+  private Group getGroup(Member member) {
+    if (member.isGiven || isDiscovered(member)) {
+      return Group.GIVEN_OR_DISCOVERED;
+    }
+    return isFormerNeighbor(member) ? Group.FORMER_NEIGHBOR : Group.OTHER;
+  }
+
+  /** Among candidates, a member that has a link has a silent one. */
+  private boolean isFormerNeighbor(Member member) {
+    return member.isLost || overlay.findNeighbor(member) != null;
+  }
+
+  private boolean isDiscovered(Member member) {
+    return context.getMillis() - member.discoveredMillis < DISCOVERY_LIFETIME_MILLIS;
+  }
+
+  /**
+   * For an isolated peer the given addresses come first, then the others by the age of their last
+   * sighting.
+   */
+  private long rankMember(Member member, long wallClockMillis) {
+    long ageMillis =
+        isDiscovered(member) ? 0 : Math.max(0, wallClockMillis - member.lastSeenMillis);
+    return member.isGiven && previousResponsiveCount == 0 ? -1 : ageMillis / RECENCY_MILLIS;
+  }
+
+  /** Counts the attempts before or after their TCP connect that will probably add a neighbour. */
+  private int countPromising(boolean isConnecting) {
+    int count = 0;
+    for (Connection attempt : overlay.listConnections()) {
+      Member member = attempt.dialed;
+      if (member != null
+          && isPrompt(attempt)
+          && (attempt.getState() == State.CONNECTING) == isConnecting
+          && !(isConnecting && (member.isUnreachable || overlay.findNeighbor(member) != null))) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private static boolean isPrompt(Connection attempt) {
+    return switch (attempt.getState()) {
+      case CONNECTING -> attempt.getAgeMillis() < PROMPT_CONNECT_MILLIS;
+      case HANDSHAKING, AWAITING_HELLO -> attempt.getSilenceMillis() < PROMPT_HANDSHAKE_MILLIS;
+      case ESTABLISHED, CLOSED -> false;
+    };
+  }
+
+  /**
+   * Returns, in random order, the members that pass {@code filter} and have no responsive link. One
+   * with a recent handshake is left out, so that a slow peer is not flooded with more.
+   */
+  private List<Member> listCandidates(Predicate<Member> filter, boolean excludesConnecting) {
+    long now = context.getMillis();
+    List<Member> candidates = new ArrayList<>();
+    for (Member member : overlay.table.getMembers()) {
+      if (member.instanceId != context.instanceId
+          && now >= member.dialAfterMillis
+          && filter.test(member)) {
+        Connection neighbor = overlay.findNeighbor(member);
+        if (neighbor == null || (neighbor.isSuspect() && !excludesConnecting)) {
+          candidates.add(member);
+        }
+      }
+    }
+    for (Connection attempt : overlay.listConnections()) {
+      if (attempt.getState() == State.CONNECTING ? excludesConnecting : isPrompt(attempt)) {
+        candidates.remove(attempt.dialed);
+      }
+    }
+    Collections.shuffle(candidates, context.random);
+    return candidates;
+  }
+
+  private void dialFirst(Transport transport, List<Member> members, int count) {
+    members.stream().limit(count).forEach(member -> dial(transport, member));
+  }
+
+  private void dial(Transport transport, Member member) {
+    List<Connection> attempts = new ArrayList<>(overlay.listConnections());
+    attempts.removeIf(attempt -> attempt.dialed == null || attempt.getState() == State.ESTABLISHED);
+    if (attempts.size() >= MAX_ATTEMPT_COUNT) {
+      overlay.onFailure(attempts.getFirst());
+    }
+    member.dialedMillis = context.getMillis();
+    member.dialAfterMillis = member.dialedMillis + MIN_REDIAL_MILLIS;
+    int timeoutMillis =
+        context.random.nextInt(8) == 0 ? SLOW_CONNECT_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
+    overlay.addConnection(transport.connect(member.address, timeoutMillis), member);
+  }
+}

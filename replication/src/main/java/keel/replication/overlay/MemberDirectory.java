@@ -1,0 +1,110 @@
+package keel.replication.overlay;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import keel.core.ByteWriter;
+import keel.replication.ReplicationStatus;
+import keel.replication.member.Member;
+import keel.replication.member.MemberTable;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import keel.replication.wire.MessageType;
+
+/** Gossips, lists and prunes the {@link MemberTable}. */
+public final class MemberDirectory {
+  private static final long GOSSIP_MILLIS = 4000;
+  private static final int GOSSIP_MEMBER_COUNT = 128;
+  private static final int GREETING_MEMBER_COUNT = 256;
+
+  /** A discovered address whose device has not answered is kept this long. */
+  private static final long DISCOVERY_RETENTION_MILLIS = 600_000;
+
+  private final Context context;
+  private final Overlay overlay;
+  private final MemberTable table;
+  private long gossipMillis;
+  private int gossipedMemberCount;
+
+  public MemberDirectory(Context context, Overlay overlay) {
+    this.context = context;
+    this.overlay = overlay;
+    this.table = overlay.table;
+  }
+
+  /** Describes {@code member} for a peer whose version has {@code idCount} ids. */
+  public static ReplicationStatus.Member describeMember(
+      Member member, boolean isConnected, long idCount) {
+    return new ReplicationStatus.Member(
+        member.deviceId,
+        member.address,
+        isConnected,
+        member.lastSeenMillis,
+        Math.max(0, idCount - member.idCount),
+        member.needsUpgrade);
+  }
+
+  /** Returns the other known devices, most recently seen first. */
+  public List<ReplicationStatus.Member> listMembers() {
+    List<ReplicationStatus.Member> result = new ArrayList<>();
+    Set<Integer> deviceIds = new HashSet<>();
+    Set<Connection> listedLinks = new HashSet<>();
+    if (context.replica.hasManual()) {
+      deviceIds.add(context.replica.getDeviceId());
+    }
+    for (Member member : table.listByRecency()) {
+      Connection neighbor = overlay.findNeighbor(member);
+      boolean isConnected = neighbor != null && !neighbor.isSuspect();
+      // A device is listed at its latest address, and again only for a link to a clone of it.
+      boolean isNewLink = isConnected && listedLinks.add(neighbor);
+      if (deviceIds.add(member.deviceId) || isNewLink) {
+        result.add(describeMember(member, isConnected, context.version.getIdCount()));
+      }
+    }
+    return result;
+  }
+
+  /** Queues the members for a new neighbour that has no other, and so may know no others. */
+  public void greetNeighbor(Connection connection) {
+    if (connection.remote.neighborCount() == 0) {
+      sendMembers(connection, GREETING_MEMBER_COUNT);
+    }
+  }
+
+  /** Queues member lists for some neighbours. The caller flushes the connections. */
+  public void gossipMembers() {
+    long now = context.getMillis();
+    if (now >= gossipMillis && !context.neighbors.isEmpty()) {
+      gossipMillis = now + context.addJitter(GOSSIP_MILLIS);
+      sendMembers(context.pickRandom(context.neighbors), GOSSIP_MEMBER_COUNT);
+    }
+    if (gossipedMemberCount != table.countIdentified()) {
+      gossipedMemberCount = table.countIdentified();
+      for (Connection connection : context.neighbors) {
+        // A neighbour with too few links may depend on this peer alone, as on its inviter.
+        if (connection.remote.neighborCount() < Overlay.MIN_NEIGHBOR_COUNT) {
+          sendMembers(connection, GOSSIP_MEMBER_COUNT);
+        }
+      }
+    }
+  }
+
+  private void sendMembers(Connection connection, int maxCount) {
+    if (connection.link.isWritable()) {
+      ByteWriter writer = MessageType.MEMBERS.startMessage();
+      table.writeSample(writer, maxCount, context.scheduler.getWallClockMillis(), context.random);
+      connection.send(writer.toByteArray());
+    }
+  }
+
+  public void pruneMembers() {
+    long now = context.getMillis();
+    table.pruneMembers(
+        member ->
+            member.isGiven
+                || now - member.discoveredMillis < DISCOVERY_RETENTION_MILLIS
+                || member.instanceId == context.instanceId
+                || overlay.findNeighbor(member) != null);
+  }
+}

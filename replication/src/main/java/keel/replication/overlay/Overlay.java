@@ -1,0 +1,224 @@
+package keel.replication.overlay;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import keel.replication.Link;
+import keel.replication.member.Member;
+import keel.replication.member.MemberTable;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Connection.State;
+import keel.replication.wire.Context;
+import keel.replication.wire.MessageType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The set of links. A peer admits every authenticated link, since the other end may have no other
+ * route. It closes a spare one only if the tree connects both ends without it.
+ *
+ * <p>A silent link is not closed at first, since its peer may only be slow. The {@link Dialer}
+ * probes its address instead, and a connection that completes while the link is still silent
+ * replaces it.
+ */
+public final class Overlay {
+  /** With fewer neighbours, a peer dials members at once. */
+  public static final int MIN_NEIGHBOR_COUNT = 4;
+
+  /** With more neighbours, a peer closes the links that both ends can spare. */
+  public static final int MAX_NEIGHBOR_COUNT = 6;
+
+  private static final long SILENCE_TIMEOUT_MILLIS = 15_000;
+  private static final long MIN_LINK_AGE_MILLIS = 5000;
+  private static final long GOODBYE_BACKOFF_MILLIS = 1500;
+  private static final long SPARE_BACKOFF_MILLIS = 60_000;
+
+  public final MemberTable table = new MemberTable();
+
+  private final Context context;
+  private final Consumer<Connection> onNeighborRemoved;
+  private final List<Connection> connections = new CopyOnWriteArrayList<>();
+  private final IdentityHashMap<Link, Connection> connectionsByLink = new IdentityHashMap<>();
+
+  /** {@code onNeighborRemoved} runs in a task of its own, so a close disturbs no iteration. */
+  public Overlay(Context context, Consumer<Connection> onNeighborRemoved) {
+    this.context = context;
+    this.onNeighborRemoved = onNeighborRemoved;
+  }
+
+  public @Nullable Connection findConnection(Link link) {
+    return connectionsByLink.get(link);
+  }
+
+  /** Returns the links and the attempts, oldest first. */
+  List<Connection> listConnections() {
+    return connections;
+  }
+
+  public Connection addConnection(Link link, @Nullable Member dialed) {
+    Connection connection = new Connection(context, link, dialed, this::removeConnection);
+    connections.add(connection);
+    connectionsByLink.put(link, connection);
+    return connection;
+  }
+
+  private void removeConnection(Connection connection) {
+    connections.remove(connection);
+    connectionsByLink.remove(connection.link);
+    if (context.neighbors.remove(connection)) {
+      context.scheduler.execute(() -> onNeighborRemoved.accept(connection));
+    }
+  }
+
+  /** Handles a link or an attempt that ended without a goodbye. */
+  public void onFailure(Connection connection) {
+    boolean wasEstablished = connection.getState() == State.ESTABLISHED;
+    boolean wasReset = wasEstablished && !connection.isSuspect();
+    connection.close();
+    Member member = connection.getDialableMember();
+    if (member != null && findNeighbor(member) == null) {
+      member.isUnreachable = !wasReset;
+      // A reset is no sign of a partition, but the other end may hold a part of a transfer.
+      member.isLost |= wasReset ? connection.isTransferring() : wasEstablished;
+    }
+  }
+
+  public void onGoodbye(Connection connection, long backoffMillis) {
+    Member member = connection.getDialableMember();
+    if (member != null) {
+      member.isLost = false;
+    }
+    connection.closeAndBackOff(Math.clamp(backoffMillis, 0, SPARE_BACKOFF_MILLIS));
+  }
+
+  public void dismiss(Connection connection) {
+    dismiss(connection, GOODBYE_BACKOFF_MILLIS);
+  }
+
+  private static void dismiss(Connection connection, long backoffMillis) {
+    if (connection.getState().compareTo(State.AWAITING_HELLO) >= 0) {
+      connection.sendNow(MessageType.GOODBYE.encodeMessage(backoffMillis));
+    }
+    connection.close();
+  }
+
+  /** Closes every link; with {@code isAnnounced}, the neighbours do not probe this peer. */
+  public void closeAll(boolean isAnnounced) {
+    connections.forEach(isAnnounced ? this::dismiss : Connection::close);
+  }
+
+  /** Returns whether a probe has become needless, because a link to its address works. */
+  public boolean isRedundant(Connection connection) {
+    Member member = connection.dialed;
+    if (member == null) {
+      return false;
+    }
+    for (Connection other : connections) {
+      if (other.getState() == State.AWAITING_HELLO
+          && other.dialed == member
+          && !other.isSuspect()) {
+        return true;
+      }
+    }
+    Connection neighbor = findNeighbor(member);
+    return neighbor != null && !neighbor.isSuspect();
+  }
+
+  /** Makes the sender of a hello a neighbour, or closes its link and returns false. */
+  public boolean admit(Connection connection) {
+    boolean wasUnreachable = markReachable(connection.member, connection);
+    wasUnreachable |= markReachable(connection.dialed, connection);
+    if (connection.instanceId == context.instanceId || connection.isClosed()) {
+      connection.close();
+      return false;
+    }
+    for (Connection other : context.neighbors) {
+      if (other.instanceId == connection.instanceId) {
+        dismiss(isPreferred(other, connection) ? connection : other);
+      }
+    }
+    if (!connection.remote.hasManual() && !context.replica.hasManual()) {
+      onGoodbye(connection, GOODBYE_BACKOFF_MILLIS);
+    }
+    if (connection.isClosed()) {
+      return false;
+    }
+    if (wasUnreachable) {
+      // A partition may have healed. Lost neighbours stay marked, in case it had a third side.
+      table.getMembers().forEach(known -> known.isUnreachable &= known.isLost);
+    }
+    connection.setState(State.ESTABLISHED);
+    context.neighbors.add(connection);
+    context.trace(connection.dialed == null ? "has accepted" : "has dialed", connection);
+    return true;
+  }
+
+  private static boolean markReachable(@Nullable Member member, Connection connection) {
+    if (member == null) {
+      return false;
+    }
+    boolean wasUnreachable = member.isUnreachable;
+    member.instanceId = connection.instanceId;
+    member.isUnreachable = false;
+    member.isLost = false;
+    return wasUnreachable;
+  }
+
+  /** Of two links to one peer the newer wins, unless they crossed: then the lower dialer's does. */
+  private boolean isPreferred(Connection older, Connection newer) {
+    boolean isOlderDialed = older.dialed != null;
+    return isOlderDialed != (newer.dialed != null)
+        && older.getAgeMillis() < Connection.SUSPECT_MILLIS
+        && isOlderDialed == (context.instanceId < older.instanceId);
+  }
+
+  public @Nullable Connection findNeighbor(Member member) {
+    for (Connection connection : context.neighbors) {
+      if (connection.instanceId == member.instanceId) {
+        return connection;
+      }
+    }
+    return null;
+  }
+
+  public int countResponsiveNeighbors() {
+    int count = 0;
+    for (Connection connection : context.neighbors) {
+      count += connection.isSuspect() ? 0 : 1;
+    }
+    return count;
+  }
+
+  public void discountPause(long pauseMillis) {
+    connections.forEach(connection -> connection.discountPause(pauseMillis));
+  }
+
+  /** Closes the links that have been silent for too long, and spare ones. */
+  public void retireLinks() {
+    for (Connection connection : connections) {
+      if (connection.getSilenceMillis() > SILENCE_TIMEOUT_MILLIS) {
+        onFailure(connection);
+      }
+    }
+    int excessCount = countResponsiveNeighbors() - MAX_NEIGHBOR_COUNT;
+    if (excessCount > 0 && context.replica.hasManual()) {
+      List<Connection> spare = new ArrayList<>(context.neighbors);
+      spare.removeIf(connection -> !isSpare(connection));
+      Collections.shuffle(spare, context.random);
+      spare.stream()
+          .limit(excessCount)
+          .forEach(connection -> dismiss(connection, SPARE_BACKOFF_MILLIS));
+    }
+  }
+
+  /** A link between two separate trees becomes part of one long before it is old enough. */
+  private static boolean isSpare(Connection connection) {
+    return connection.getAgeMillis() >= MIN_LINK_AGE_MILLIS
+        && !connection.isInTree()
+        && !connection.isTransferring()
+        && connection.remote.hasManual()
+        && connection.remote.neighborCount() >= MIN_NEIGHBOR_COUNT;
+  }
+}

@@ -1,0 +1,165 @@
+package keel.replication.stream;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.core.MalformedDataException;
+import keel.core.Version;
+import keel.replication.version.Counters;
+import keel.replication.version.EditRanges;
+import keel.replication.version.VersionExchange;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import keel.replication.wire.EditCodec;
+import keel.replication.wire.MessageType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items of one neighbour's stream that are not merged yet. They are consumed strictly in order,
+ * and a marker only once the version covers it. With the invariant of {@link Outbox}, that gives
+ * causal delivery however the streams interleave.
+ */
+public final class Inbox {
+  /** Above this size, the waiting edits are reduced to a marker. */
+  private static final int MAX_EDIT_BYTES = 4 << 20;
+
+  /** Beyond either limit, further edits behind a marker are cheaper as a composition. */
+  private static final long MAX_BLOCKED_MILLIS = 400;
+
+  private static final int MAX_BLOCKED_BYTES = 64 << 10;
+
+  private sealed interface Item {}
+
+  private record Edits(List<Edit> edits) implements Item {}
+
+  private record Marker(Counters counters, long arrivalMillis) implements Item {}
+
+  public final Connection connection;
+
+  /** With this peer's own version, it covers the neighbour's at the end of the received stream. */
+  final Counters remoteVersion = new Counters();
+
+  private final Context context;
+  private final StreamCompressor compressor;
+  private final EditCodec codec = new EditCodec();
+  private final VersionExchange exchange;
+  private final ArrayDeque<Item> items = new ArrayDeque<>();
+  private long editBytes;
+
+  /** Whether the version has covered what the version exchange found. */
+  private boolean hasCaughtUp;
+
+  /** The time at which the first item became the first. */
+  private long progressMillis;
+
+  Inbox(Context context, Connection connection, StreamCompressor compressor) {
+    this.context = context;
+    this.connection = connection;
+    this.compressor = compressor;
+    this.exchange = new VersionExchange(context.version);
+  }
+
+  /** Returns counters that the neighbour holds, among them all that this peer lacks. */
+  public Version getRemoteVersion() {
+    return remoteVersion;
+  }
+
+  /** Returns when the first marker came that {@code versions} do not cover, or the maximum. */
+  public long findBlockedMillis(Version... versions) {
+    if (exchange.isComplete()) {
+      for (Item item : items) {
+        if (item instanceof Marker marker && !marker.counters.isCoveredBy(versions)) {
+          return marker.arrivalMillis;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  public boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  boolean acceptsEdits() {
+    return hasCaughtUp
+        && (items.isEmpty()
+            || !connection.isInTree()
+            || (context.getMillis() - progressMillis < MAX_BLOCKED_MILLIS
+                && (editBytes < MAX_BLOCKED_BYTES || items.peek() instanceof Edits)));
+  }
+
+  void sendQuery() {
+    ByteWriter query = MessageType.QUERY.startMessage();
+    exchange.writeQuery(query);
+    connection.send(query.toByteArray());
+  }
+
+  void onSummary(ByteReader summary) {
+    if (exchange.isComplete()) {
+      throw new MalformedDataException("version summary without a query");
+    }
+    exchange.readSummary(summary, remoteVersion);
+    if (exchange.isComplete()) {
+      progressMillis = context.getMillis();
+      items.addFirst(createMarkerOfAll());
+    } else {
+      sendQuery();
+    }
+  }
+
+  void onEdits(ByteReader message) {
+    List<Edit> edits = codec.decodeEdits(compressor.decompress(message, 2 * Outbox.MAX_EDIT_BYTES));
+    edits.forEach(edit -> remoteVersion.raiseCounter(edit.site(), edit.lastCounter()));
+    addItem(new Edits(edits));
+    editBytes += EditCodec.sumBytes(edits);
+    if (editBytes > MAX_EDIT_BYTES) {
+      editBytes = 0;
+      items.clear();
+      items.add(createMarkerOfAll());
+    }
+  }
+
+  void onMarker(ByteReader message) {
+    Counters counters = codec.readMarker(message);
+    counters.forEachSite(remoteVersion::raiseCounter);
+    // The first marker stays as it is, so that a stream of markers cannot keep it uncovered.
+    if (items.size() > 1 && items.getLast() instanceof Marker previous) {
+      items.removeLast();
+      previous.counters.forEachSite(counters::raiseCounter);
+    }
+    addItem(new Marker(counters, context.getMillis()));
+  }
+
+  private Marker createMarkerOfAll() {
+    Version lacking = EditRanges.subtract(remoteVersion, context.version).to();
+    return new Marker(Counters.copyOf(lacking), context.getMillis());
+  }
+
+  private void addItem(Item item) {
+    if (items.isEmpty()) {
+      progressMillis = context.getMillis();
+    }
+    items.add(item);
+  }
+
+  /** Consumes the covered markers at the start, and returns the edits behind them, if any. */
+  @Nullable List<Edit> peekEdits() {
+    if (!exchange.isComplete()) {
+      return null;
+    }
+    while (items.peek() instanceof Marker marker && marker.counters.isCoveredBy(context.version)) {
+      consumeItem();
+    }
+    return items.peek() instanceof Edits next ? next.edits : null;
+  }
+
+  void consumeItem() {
+    hasCaughtUp = true;
+    progressMillis = context.getMillis();
+    if (items.remove() instanceof Edits consumed) {
+      editBytes -= EditCodec.sumBytes(consumed.edits);
+    }
+  }
+}

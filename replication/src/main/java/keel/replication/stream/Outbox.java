@@ -1,0 +1,168 @@
+package keel.replication.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Edit;
+import keel.core.Version;
+import keel.replication.member.Member;
+import keel.replication.version.Counters;
+import keel.replication.version.EditRanges;
+import keel.replication.version.VersionExchange;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import keel.replication.wire.EditCodec;
+import keel.replication.wire.MessageType;
+
+/**
+ * The stream to one neighbour. It reports everything that this peer publishes after the neighbour's
+ * first version query: as edits on a link of the tree, and otherwise as <i>markers</i>, which are
+ * only their counters.
+ *
+ * <p>Invariant: each causal predecessor of a streamed edit is earlier in the stream, under an
+ * earlier marker, found by the version exchange, or known to be held by the neighbour.
+ *
+ * <p>Edits that would have to queue become a marker too, so a slow neighbour costs bounded memory,
+ * and downloads them at its own rate.
+ */
+final class Outbox {
+  /** More bytes of edits at once are replaced by a marker. */
+  static final int MAX_EDIT_BYTES = 128 << 10;
+
+  /**
+   * The least time between writes towards the root. Edits wait for it at every hop, but are few.
+   */
+  private static final long UPWARD_INTERVAL_MILLIS = 10;
+
+  /** The same away from the root. Other peers forward the root's writes without a delay. */
+  private static final long DOWNWARD_INTERVAL_MILLIS = 25;
+
+  /** The same for a link that carries no edits, besides twice its round trip. */
+  private static final long MARKER_INTERVAL_MILLIS = 100;
+
+  /** With no heartbeat of this age echoed, the link's queues are too long for live edits. */
+  private static final long MAX_ECHO_AGE_MILLIS = 2000;
+
+  /**
+   * Sends live edits on every fast link, not only in the tree. A peer that fails silently then
+   * delays no edit, but the wired peers send three times the bytes, so it is off. Turn it on only
+   * with spare bandwidth and CPU time. See journal/replication-dissemination.md.
+   */
+  private static final boolean FLOODS_FAST_LINKS = Boolean.getBoolean("keel.replication.flood");
+
+  private final Context context;
+  private final Connection connection;
+  private final Version remoteVersion;
+  private final StreamCompressor compressor;
+  private final EditCodec codec = new EditCodec();
+
+  /** The unwritten end of the stream is this marker, then these edits. */
+  private Counters marker = new Counters();
+
+  private final List<Edit> edits = new ArrayList<>();
+  private long editBytes;
+  private boolean isStarted;
+  private long writtenMillis = Member.NEVER;
+
+  Outbox(
+      Context context, Connection connection, Version remoteVersion, StreamCompressor compressor) {
+    this.context = context;
+    this.connection = connection;
+    this.remoteVersion = remoteVersion;
+    this.compressor = compressor;
+  }
+
+  /** Answers a query. The stream is written first, so that the neighbour sees a closed version. */
+  void answerQuery(ByteReader query) {
+    writeItems();
+    isStarted = true;
+    ByteWriter summary = MessageType.SUMMARY.startMessage();
+    VersionExchange.writeSummary(context.version, query, summary);
+    connection.send(summary.toByteArray());
+  }
+
+  void enqueueEdits(List<Edit> published) {
+    if (!isStarted) {
+      return;
+    }
+    for (Edit edit : published) {
+      if (edit.lastCounter() > remoteVersion.getCounter(edit.site())) {
+        edits.add(edit);
+        editBytes += edit.bytes().length;
+      }
+    }
+    if (editBytes > MAX_EDIT_BYTES || !carriesEdits()) {
+      edits.forEach(edit -> marker.raiseCounter(edit.site(), edit.lastCounter()));
+      edits.clear();
+      editBytes = 0;
+    }
+  }
+
+  void enqueueMarker(Version published) {
+    if (!edits.isEmpty()) {
+      writeItems();
+    }
+    if (isStarted) {
+      EditRanges.subtract(published, remoteVersion).to().forEachSite(marker::raiseCounter);
+    }
+  }
+
+  private boolean carriesEdits() {
+    return (connection.isInTree() || (FLOODS_FAST_LINKS && !connection.roundTrip.isSlow()))
+        && connection.remote.acceptsEdits()
+        && connection.link.isWritable()
+        && context.getMillis() - connection.roundTrip.getEchoedMillis() < MAX_ECHO_AGE_MILLIS;
+  }
+
+  /**
+   * Writes the stream if that is due, and otherwise returns the time at which it will be.
+   *
+   * @param hasParent false on the root
+   * @param isForwarding whether the parent has just written
+   */
+  long writeIfDue(boolean hasParent, boolean isForwarding) {
+    if ((edits.isEmpty() && marker.size() == 0) || !connection.link.isWritable()) {
+      return Long.MAX_VALUE;
+    }
+    long intervalMillis;
+    // A write that is left to the parent's next one costs no wake-up of its own.
+    long slackMillis = hasParent && !isForwarding ? DOWNWARD_INTERVAL_MILLIS : 0;
+    if (!carriesEdits()) {
+      intervalMillis =
+          MARKER_INTERVAL_MILLIS + 2 * connection.roundTrip.getLatestMillis() + slackMillis;
+    } else if (connection.isParent) {
+      intervalMillis = UPWARD_INTERVAL_MILLIS;
+    } else if (isForwarding || marker.size() > 0) {
+      intervalMillis = 0;
+    } else {
+      intervalMillis = DOWNWARD_INTERVAL_MILLIS + slackMillis / 2;
+    }
+    if (context.getMillis() < writtenMillis + intervalMillis) {
+      return writtenMillis + intervalMillis;
+    }
+    writeItems();
+    return Long.MAX_VALUE;
+  }
+
+  private void writeItems() {
+    if (marker.size() > 0) {
+      ByteWriter writer = MessageType.MARKER.startMessage(4 * marker.size());
+      codec.writeMarker(writer, marker);
+      writeMessage(writer);
+      marker = new Counters();
+    }
+    if (!edits.isEmpty()) {
+      ByteWriter writer = MessageType.EDITS.startMessage((int) editBytes);
+      compressor.compress(codec.encodeEdits(edits), writer);
+      writeMessage(writer);
+      edits.clear();
+      editBytes = 0;
+    }
+  }
+
+  private void writeMessage(ByteWriter message) {
+    writtenMillis = context.getMillis();
+    connection.send(message.toByteArray());
+  }
+}

@@ -1,0 +1,109 @@
+package keel.replication.stream;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import keel.core.ByteReader;
+import keel.core.Edit;
+import keel.core.MalformedDataException;
+import keel.core.Version;
+import keel.replication.version.EditRanges;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import keel.replication.wire.MessageType;
+
+/** The two streams of each link between peers that hold the manual. */
+public final class Streams {
+  private record Pair(Inbox inbox, Outbox outbox, StreamCompressor compressor) {}
+
+  private final Context context;
+  private final Map<Connection, Pair> pairs = new LinkedHashMap<>();
+  private List<Inbox> inboxes = List.of();
+
+  public Streams(Context context) {
+    this.context = context;
+  }
+
+  public List<Inbox> listInboxes() {
+    return inboxes;
+  }
+
+  /**
+   * Starts the streams of a link, unless they run already or one of its ends lacks the manual. The
+   * neighbour must have been sent a heartbeat that says that this peer has it.
+   */
+  public void openStreams(Connection connection) {
+    if (context.replica.hasManual()
+        && connection.remote.hasManual()
+        && !connection.isClosed()
+        && !pairs.containsKey(connection)) {
+      StreamCompressor compressor = new StreamCompressor();
+      Inbox inbox = new Inbox(context, connection, compressor);
+      Outbox outbox = new Outbox(context, connection, inbox.remoteVersion, compressor);
+      pairs.put(connection, new Pair(inbox, outbox, compressor));
+      inboxes = pairs.values().stream().map(Pair::inbox).toList();
+      inbox.sendQuery();
+    }
+  }
+
+  public void closeStreams(Connection connection) {
+    Pair removed = pairs.remove(connection);
+    if (removed != null) {
+      removed.compressor.close();
+      inboxes = pairs.values().stream().map(Pair::inbox).toList();
+    }
+  }
+
+  /** Handles a query, a summary or a stream item. */
+  public void handleMessage(Connection connection, MessageType type, ByteReader message) {
+    Pair pair = pairs.get(connection);
+    if (pair == null) {
+      throw new MalformedDataException(type + " arrived before both peers hold the manual");
+    }
+    switch (type) {
+      case QUERY -> pair.outbox.answerQuery(message);
+      case SUMMARY -> pair.inbox.onSummary(message);
+      case EDITS -> pair.inbox.onEdits(message);
+      case MARKER -> pair.inbox.onMarker(message);
+      default -> throw new IllegalArgumentException(type + " is not a stream message");
+    }
+  }
+
+  /** Returns whether the neighbour should stream edits, if the link is in the tree. */
+  public boolean acceptsEdits(Connection connection) {
+    Pair pair = pairs.get(connection);
+    return pair != null && pair.inbox.acceptsEdits();
+  }
+
+  /** Adds edits that the replica holds to the version, and to each stream. */
+  void publishEdits(List<Edit> edits) {
+    edits.forEach(edit -> context.version.raiseCounter(edit.site(), edit.lastCounter()));
+    for (Pair pair : pairs.values()) {
+      pair.outbox.enqueueEdits(edits);
+    }
+  }
+
+  /** Publishes, as a marker, whatever else the replica has gained. */
+  void publishVersion() {
+    Version gained =
+        EditRanges.subtract(context.replica.getSendableVersion(), context.version).to();
+    context.version.raiseCounters(gained);
+    for (Pair pair : pairs.values()) {
+      pair.outbox.enqueueMarker(gained);
+    }
+  }
+
+  /** As {@link Outbox#writeIfDue}, for all links. */
+  long writeDueStreams(boolean isForwarding) {
+    boolean hasParent = false;
+    for (Connection connection : pairs.keySet()) {
+      hasParent |= connection.isParent;
+    }
+    long dueMillis = Long.MAX_VALUE;
+    for (Pair pair : pairs.values()) {
+      dueMillis = Math.min(dueMillis, pair.outbox.writeIfDue(hasParent, isForwarding));
+      pair.inbox.connection.flush();
+    }
+    return dueMillis;
+  }
+}

@@ -1,0 +1,23 @@
+package keel.replication.transfer;
+
+/** What a transfer carries. A link has at most one transfer of each kind in each direction. */
+public enum TransferKind {
+  STATE(50, 4 << 10),
+  CHECKPOINT(50, 4 << 10),
+  HISTORY(20, 2 << 10);
+
+  /**
+   * The queueing delay that the transfer aims for, which is also its priority. Where transfers
+   * share a bottleneck, also with those of other peers, one with a lower target shrinks to its
+   * least window. Control messages and live edits wait for no window, only for that queue.
+   */
+  final int targetDelayMillis;
+
+  /** Added in each round trip, which gives transfers of one kind equal shares. */
+  final int windowIncrementBytes;
+
+  TransferKind(int targetDelayMillis, int windowIncrementBytes) {
+    this.windowIncrementBytes = windowIncrementBytes;
+    this.targetDelayMillis = targetDelayMillis;
+  }
+}

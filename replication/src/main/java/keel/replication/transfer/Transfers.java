@@ -1,0 +1,159 @@
+package keel.replication.transfer;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import keel.core.ByteReader;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+import keel.replication.wire.MessageType;
+import org.jspecify.annotations.Nullable;
+
+/** The transfers in progress on all links. It passes each message to the one that it names. */
+public final class Transfers {
+  /** Decides what a request gets. */
+  public interface Server {
+    /** Returns whether to refuse a new transfer for now. */
+    boolean isBusy(Connection receiver, TransferKind kind);
+
+    /** Returns the requested parts, or null if this peer cannot supply them. */
+    @Nullable PartReader openReader(TransferKind kind, ByteReader parameters);
+
+    void onUploadStarted(Connection receiver, TransferKind kind);
+
+    void onUploadEnded(Connection receiver, TransferKind kind);
+  }
+
+  /** Interrupted parts are kept for their receivers, since reading again may give other bytes. */
+  private static final int MAX_KEPT_PART_COUNT = 4;
+
+  private static final long KEPT_PART_MILLIS = 30_000;
+
+  private record KeptPart(Part part, long expiryMillis) {}
+
+  /** Runs when a download has ended and its parts are consumed. */
+  final Runnable onIdle;
+
+  private final Context context;
+  private final Server server;
+  private final Map<Long, Download> downloads = new LinkedHashMap<>();
+  private final List<Upload> uploads = new CopyOnWriteArrayList<>();
+  private final ArrayDeque<KeptPart> keptParts = new ArrayDeque<>();
+  private long downloadCount;
+
+  public Transfers(Context context, Server server, Runnable onIdle) {
+    this.server = server;
+    this.context = context;
+    this.onIdle = onIdle;
+  }
+
+  public Download createDownload(TransferKind kind, Download.Handler handler) {
+    return new Download(context, this, kind, handler);
+  }
+
+  long addDownload(Download download) {
+    downloads.put(++downloadCount, download);
+    return downloadCount;
+  }
+
+  void removeDownload(long number) {
+    downloads.remove(number);
+    onIdle.run();
+  }
+
+  /** Ends the transfers whose links have closed or stalled, and frees expired parts. */
+  public void endFailedTransfers() {
+    List.copyOf(downloads.values()).forEach(Download::cancelIfFailed);
+    uploads.stream().filter(upload -> upload.connection.isClosed()).forEach(Upload::end);
+    keptParts.removeIf(kept -> context.getMillis() > kept.expiryMillis);
+  }
+
+  /** Continues the uploads that waited for their links to drain. */
+  public void resumeUploads() {
+    uploads.forEach(Upload::sendParts);
+  }
+
+  /** Handles a message other than a request. One of a transfer that has ended is ignored. */
+  public void handleMessage(Connection connection, MessageType type, ByteReader message) {
+    long number = message.readVarint();
+    if (type == MessageType.CREDIT || type == MessageType.CANCEL) {
+      uploads.stream()
+          .filter(upload -> upload.connection == connection && upload.number == number)
+          .findFirst()
+          .ifPresent(
+              type == MessageType.CANCEL
+                  ? Upload::end
+                  : upload -> upload.raiseCredit(message.readVarint()));
+      return;
+    }
+    Download download = downloads.get(number);
+    if (download != null && download.getSource() == connection) {
+      switch (type) {
+        case PART -> download.onPartHeader(message);
+        case SLICE -> download.onSlice(message);
+        case END -> download.end(readConstant(message, Outcome.values()));
+        default -> throw new IllegalArgumentException(type + " is not a transfer message");
+      }
+    }
+  }
+
+  public void onRequest(Connection connection, ByteReader message) {
+    Upload.Request request =
+        new Upload.Request(
+            message.readVarint(),
+            readConstant(message, TransferKind.values()),
+            message.readLong(),
+            message.readInt(Part.MAX_BYTES));
+    long creditBytes = message.readVarint();
+    uploads.stream()
+        .filter(upload -> upload.connection == connection && upload.kind == request.kind())
+        .forEach(Upload::end);
+    PartReader reader = findKeptPart(request.resumedHash());
+    boolean isBusy = reader == null && server.isBusy(connection, request.kind());
+    if (reader == null && !isBusy && context.replica.hasManual()) {
+      reader = server.openReader(request.kind(), message);
+    }
+    if (reader == null) {
+      Outcome outcome = isBusy ? Outcome.BUSY : Outcome.UNAVAILABLE;
+      connection.send(MessageType.END.encodeMessage(request.number(), outcome.ordinal()));
+      return;
+    }
+    server.onUploadStarted(connection, request.kind());
+    Upload upload = new Upload(context, connection, request, reader, this::removeUpload);
+    uploads.add(upload);
+    upload.raiseCredit(creditBytes);
+  }
+
+  private static <T> T readConstant(ByteReader message, T[] constants) {
+    return constants[message.readInt(constants.length - 1)];
+  }
+
+  private void removeUpload(Upload upload) {
+    uploads.remove(upload);
+    server.onUploadEnded(upload.connection, upload.kind);
+    Part unfinished = upload.getUnfinishedPart();
+    if (unfinished != null) {
+      keptParts.removeIf(kept -> kept.part.hash() == unfinished.hash());
+      keptParts.add(new KeptPart(unfinished, context.getMillis() + KEPT_PART_MILLIS));
+      if (keptParts.size() > MAX_KEPT_PART_COUNT) {
+        keptParts.remove();
+      }
+    }
+  }
+
+  /** Returns a reader of only the kept part with {@code hash}, or null. */
+  private @Nullable PartReader findKeptPart(long hash) {
+    for (KeptPart kept : keptParts) {
+      if (kept.part.hash() == hash) {
+
+        ArrayDeque<Part> unread = new ArrayDeque<>(List.of(kept.part));
+        return () -> CompletableFuture.completedFuture(Optional.ofNullable(unread.poll()));
+      }
+    }
+    return null;
+  }
+}

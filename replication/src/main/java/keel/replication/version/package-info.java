@@ -1,0 +1,2 @@
+/** Versions, and how two peers find the sites on which theirs differ. */
+package keel.replication.version;

@@ -1,0 +1,217 @@
+package keel.replication.wire;
+
+import java.util.function.Consumer;
+import keel.core.ByteWriter;
+import keel.core.MalformedDataException;
+import keel.replication.Link;
+import keel.replication.member.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One link or connection attempt: what is known about its other end, and the fragmentation of
+ * messages that exceed a frame.
+ */
+public final class Connection {
+  /** The states, in order. */
+  public enum State {
+    CONNECTING,
+    HANDSHAKING,
+    AWAITING_HELLO,
+    ESTABLISHED,
+    CLOSED
+  }
+
+  /** A little over two heartbeats. */
+  public static final long SUSPECT_MILLIS = 1200;
+
+  private static final long FAILURE_BACKOFF_MILLIS = 2000;
+  private static final int FRAGMENT_BYTES = 256 << 10;
+  private static final int FRAGMENT_HEADER_BYTES = 2;
+
+  /** Only lists of sites exceed a frame; this admits several million. */
+  private static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  public final Link link;
+
+  /** The member that this peer dialed; null for an accepted link. */
+  public final @Nullable Member dialed;
+
+  public final RoundTripMeter roundTrip = new RoundTripMeter();
+
+  /** The member at the advertised address; set by the hello. */
+  public @Nullable Member member;
+
+  public long instanceId;
+  public NeighborState remote = NeighborState.UNKNOWN;
+
+  /** Whether the neighbour is this peer's parent in the tree. */
+  public boolean isParent;
+
+  /** The window of the latest download, with which the next one starts. */
+  public int windowBytes = 16 << 10;
+
+  private final Context context;
+  private final Consumer<Connection> onClosed;
+  private State state = State.CONNECTING;
+  private long stateMillis;
+  private long receivedMillis;
+  private @Nullable ByteWriter fragments;
+  private long sliceMillis = Member.NEVER;
+  private boolean needsFlush;
+
+  public Connection(
+      Context context, Link link, @Nullable Member dialed, Consumer<Connection> onClosed) {
+    this.context = context;
+    this.link = link;
+    this.dialed = dialed;
+    this.onClosed = onClosed;
+    setState(State.CONNECTING);
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public void setState(State newState) {
+    state = newState;
+    stateMillis = context.getMillis();
+    receivedMillis = stateMillis;
+  }
+
+  /** Returns the time since the last change of state. */
+  public long getAgeMillis() {
+    return context.getMillis() - stateMillis;
+  }
+
+  public boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  /** Returns whether live edits travel on this link. */
+  public boolean isInTree() {
+    return isParent || remote.isChild();
+  }
+
+  /** Returns the member whose address reaches the other end, if one is known. */
+  public @Nullable Member getDialableMember() {
+    return dialed != null ? dialed : member;
+  }
+
+  /** Records that at least one byte has arrived. */
+  public void recordActivity() {
+    receivedMillis = context.getMillis();
+  }
+
+  /** Records that a slice of a transfer was sent or received. */
+  public void recordSlice() {
+    sliceMillis = context.getMillis();
+  }
+
+  public boolean isTransferring() {
+    return context.getMillis() - sliceMillis < SUSPECT_MILLIS;
+  }
+
+  public long getSilenceMillis() {
+    return context.getMillis() - receivedMillis;
+  }
+
+  /** Returns the time from which the link is suspect: it stays open, but its address is probed. */
+  public long getSuspectMillis() {
+    return receivedMillis + SUSPECT_MILLIS + roundTrip.getLatestMillis();
+  }
+
+  public boolean isSuspect() {
+    return isClosed() || context.getMillis() >= getSuspectMillis();
+  }
+
+  /** Makes the link suspect until its next byte. */
+  public void markSuspect() {
+    receivedMillis -= Math.max(0, getSuspectMillis() - context.getMillis());
+  }
+
+  /** Discounts the time for which this process, not the neighbour, was silent. */
+  public void discountPause(long pauseMillis) {
+    receivedMillis = Math.min(context.getMillis(), receivedMillis + pauseMillis);
+  }
+
+  /** Queues a message of any size; {@link #flush} writes it. */
+  public void send(byte[] message) {
+    if (message.length <= FRAGMENT_BYTES) {
+      sendFrame(message);
+      return;
+    }
+    for (int offset = 0; offset < message.length; offset += FRAGMENT_BYTES) {
+      int byteCount = Math.min(FRAGMENT_BYTES, message.length - offset);
+      ByteWriter writer = MessageType.FRAGMENT.startMessage(1 + byteCount);
+      writer.writeByte(offset + byteCount == message.length ? 1 : 0);
+      writer.writeBytes(message, offset, byteCount);
+      sendFrame(writer.toByteArray());
+    }
+  }
+
+  public void sendNow(byte[] message) {
+    send(message);
+    flush();
+  }
+
+  public void flush() {
+    if (needsFlush) {
+      needsFlush = false;
+      link.flush();
+    }
+  }
+
+  private void sendFrame(byte[] frame) {
+    if (!isClosed()) {
+      context.sentByteCount += frame.length;
+      needsFlush = true;
+      link.send(frame);
+    }
+  }
+
+  /** Returns the message that {@code frame} is or completes, or null if fragments are to follow. */
+  public byte @Nullable [] assembleMessage(byte[] frame) {
+    if (frame.length < FRAGMENT_HEADER_BYTES
+        || frame[0] != MessageType.FRAGMENT.ordinal()
+        || state != State.ESTABLISHED) {
+      return frame;
+    }
+    ByteWriter message = fragments != null ? fragments : new ByteWriter(frame.length);
+    message.writeBytes(frame, FRAGMENT_HEADER_BYTES, frame.length - FRAGMENT_HEADER_BYTES);
+    if (message.size() > MAX_MESSAGE_BYTES) {
+      throw new MalformedDataException("message exceeds " + MAX_MESSAGE_BYTES + " bytes");
+    }
+    boolean isLast = frame[1] != 0;
+    fragments = isLast ? null : message;
+    return isLast ? message.toByteArray() : null;
+  }
+
+  public void close() {
+    if (!isClosed()) {
+      state = State.CLOSED;
+      link.close();
+      onClosed.accept(this);
+    }
+  }
+
+  /** Closes the link and keeps this peer from dialing its other end for about {@code millis}. */
+  public void closeAndBackOff(long millis) {
+    for (Member known : new Member[] {dialed, member}) {
+      if (known != null) {
+        known.dialAfterMillis = context.getMillis() + context.addJitter(millis);
+      }
+    }
+    close();
+  }
+
+  /** Reports a fault of this link, and closes it. */
+  public void fail(String reason) {
+    context.reportWarning("closed the link to " + this + ": " + reason);
+    closeAndBackOff(FAILURE_BACKOFF_MILLIS);
+  }
+
+  @Override
+  public String toString() {
+    return member != null ? member.address.toString() : link.getRemoteHost();
+  }
+}

@@ -1,0 +1,81 @@
+package keel.replication.wire;
+
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.MalformedDataException;
+
+/**
+ * The wire format. A message is the ordinal of its type in one byte, then the fields listed here.
+ * Numbers are varints; sites, digests and hashes are 8 bytes. Changing the order or the fields
+ * needs a new protocol version in the hello.
+ */
+public enum MessageType {
+  /**
+   * From the dialer, then in reply: the sender's protocol version and identity, and a heartbeat.
+   */
+  HELLO,
+  /** The sender's state, its route to the root of the tree, and confirmations of edits. */
+  HEARTBEAT,
+  /** The sender closes the link on purpose, and is not to be dialed for this many milliseconds. */
+  GOODBYE,
+  /** A sample of the sender's member table. */
+  MEMBERS,
+  /** Whether this is the last fragment, then a part of a message that exceeds one frame. */
+  FRAGMENT,
+  /** A query of a version exchange. The first one starts the receiver's stream. */
+  QUERY,
+  /** The answer to a query. */
+  SUMMARY,
+  /** A stream item: the size of some encoded edits, then those through the link's compressor. */
+  EDITS,
+  /** A stream item: the counters of edits that the sender holds and does not stream. */
+  MARKER,
+  /** Transfer number, kind, hash and received size of a part to resume, credit, parameters. */
+  REQUEST,
+  /** Transfer number; hash, size and first offset of the next part, then its description. */
+  PART,
+  /** Transfer number, then the next bytes of the part. */
+  SLICE,
+  /** Transfer number, and its outcome. */
+  END,
+  /** Transfer number, and the total size of the slices that may be sent. */
+  CREDIT,
+  /** Transfer number; the sender no longer needs it. */
+  CANCEL,
+  /** A random message id, then the payload. */
+  EPHEMERAL;
+
+  private static final MessageType[] VALUES = values();
+
+  public static MessageType parse(int code) {
+    if (code >= VALUES.length) {
+      throw new MalformedDataException("unknown message type " + code);
+    }
+    return VALUES[code];
+  }
+
+  /** Returns the last field of a message, which has no length prefix. */
+  public static byte[] readRest(ByteReader reader) {
+    return reader.readBytes(reader.getEnd() - reader.getPosition());
+  }
+
+  /** Returns a writer that holds the type byte. */
+  public ByteWriter startMessage() {
+    return startMessage(128);
+  }
+
+  public ByteWriter startMessage(int capacity) {
+    ByteWriter writer = new ByteWriter(capacity + 1);
+    writer.writeByte(ordinal());
+    return writer;
+  }
+
+  /** Returns a message whose fields are {@code numbers}. */
+  public byte[] encodeMessage(long... numbers) {
+    ByteWriter writer = startMessage();
+    for (long number : numbers) {
+      writer.writeVarint(number);
+    }
+    return writer.toByteArray();
+  }
+}

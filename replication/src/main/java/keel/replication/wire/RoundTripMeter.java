@@ -1,0 +1,67 @@
+package keel.replication.wire;
+
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+
+/** Measures a link's round trip, queues included, from the timestamps that heartbeats echo. */
+public final class RoundTripMeter {
+  /** A longer sample shows a pause or a partition, not the speed of the link. */
+  private static final long MAX_SAMPLE_MILLIS = 3000;
+
+  /** A round trip above this means a radio link or a remote site. */
+  private static final long SLOW_MILLIS = 5;
+
+  private static final long INITIAL_MILLIS = 50;
+  private static final int SAMPLE_COUNT = 12;
+
+  private long remoteTimestamp;
+  private long arrivalMillis;
+  private long echoedMillis;
+  private long latestMillis = INITIAL_MILLIS;
+  private long minMillis = INITIAL_MILLIS;
+  private final long[] samples = new long[SAMPLE_COUNT];
+  private long sampleCount;
+
+  /**
+   * Writes the time plus 1, the neighbour's latest such value or 0, and the time since that came.
+   */
+  public void writeTimestamps(ByteWriter writer, long nowMillis) {
+    writer.writeVarint(nowMillis + 1);
+    writer.writeVarint(remoteTimestamp);
+    writer.writeVarint(nowMillis - arrivalMillis);
+  }
+
+  public void readTimestamps(ByteReader reader, long nowMillis) {
+    remoteTimestamp = reader.readVarint();
+    arrivalMillis = nowMillis;
+    long echo = reader.readVarint();
+    long heldMillis = reader.readVarint();
+    echoedMillis = echo == 0 ? nowMillis : echo - 1;
+    if (echo != 0) {
+      latestMillis = Math.clamp(nowMillis - echoedMillis - heldMillis, 0, MAX_SAMPLE_MILLIS);
+      samples[(int) (sampleCount++ % SAMPLE_COUNT)] = latestMillis;
+      minMillis = latestMillis;
+      for (int index = 0; index < Math.min(sampleCount, SAMPLE_COUNT); index++) {
+        minMillis = Math.min(minMillis, samples[index]);
+      }
+    }
+  }
+
+  public long getLatestMillis() {
+    return latestMillis;
+  }
+
+  /** Returns the smallest recent sample, as the round trip with empty queues. */
+  public long getMinMillis() {
+    return minMillis;
+  }
+
+  public boolean isSlow() {
+    return minMillis > SLOW_MILLIS;
+  }
+
+  /** Returns a time such that the neighbour has received all that was sent before it. */
+  public long getEchoedMillis() {
+    return echoedMillis;
+  }
+}

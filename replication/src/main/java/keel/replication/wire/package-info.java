@@ -1,0 +1,2 @@
+/** Connections, messages and their encodings. */
+package keel.replication.wire;

@@ -1,0 +1,138 @@
+package keel.testkit.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import keel.core.EditRange;
+import keel.replication.PeerAddress;
+import keel.replication.version.EditRanges;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JoinTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinContinuesFromAnotherSource(boolean isMemoryArea) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    cluster.peers.getFirst().makeEdits(100, 2000);
+    cluster.awaitConvergence();
+    SimulatedPeer joiner = cluster.joinPeer(cluster.peers.getFirst());
+    cluster.network.runUntil(
+        () -> {
+          var transfer = joiner.replicator.getStatus().transfer();
+          return transfer != null && transfer.isMemoryArea() == isMemoryArea;
+        },
+        1000);
+    assertThat(joiner.replica.hasManual).isEqualTo(isMemoryArea);
+    var source = joiner.replicator.getStatus().transfer().source();
+    cluster.killPeer((SimulatedPeer) cluster.network.findProcess(source));
+    cluster.runLoad(2000, 10);
+    cluster.network.runUntil(() -> joiner.replica.hasMemoryArea, 5000);
+    cluster.awaitConvergence();
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absentPeerCatchesUpFromRecentJoiner(boolean hasFetchedHistory) {
+    SimulatedCluster cluster = new SimulatedCluster(2, 2);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.side = 1;
+    laptop.makeEdits(200, 30);
+    founder.makeEdits(500, 30);
+    SimulatedPeer joiner = cluster.joinPeer(founder);
+    joiner.replica.isHistoryWritable = hasFetchedHistory;
+    cluster.network.runFor(20_000);
+    cluster.killPeer(founder);
+    cluster.heal();
+    assertThat(cluster.awaitConvergence()).isLessThan(3000);
+    assertThat(joiner.replica.servedStateCount).isEqualTo(hasFetchedHistory ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void wholeStateIsNotSentWhileAnotherNeighborHasTheEdits(int mergeMicrosPerEdit) {
+    SimulatedCluster cluster = new SimulatedCluster(3, 2);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    laptop.replica.mergeMicros = mergeMicrosPerEdit;
+    cluster.peers.getFirst().makeEdits(5000, 1000);
+    SimulatedPeer joiner = cluster.joinPeer(cluster.peers.getFirst());
+    joiner.replica.isHistoryWritable = false;
+    cluster.network.runFor(5000);
+    laptop.replicator.addAddress(joiner.address);
+    laptop.replicator.setOnline(true);
+    cluster.awaitConvergence();
+    cluster.network.runFor(5000);
+    assertThat(joiner.replica.servedStateCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinResumesAtNextChunkWhenSourceRestarts(boolean isMemoryArea) {
+    SimulatedCluster cluster = new SimulatedCluster(4, 1);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(100, 2000);
+    int chunkCount = founder.replica.openCheckpointSource(0).join().getChunkCount();
+    SimulatedPeer joiner = cluster.joinPeer(founder);
+    int interruptedIndex = isMemoryArea ? 105 : 30;
+    cluster.network.runUntil(() -> joiner.replica.storedChunkCount >= interruptedIndex, 1000);
+    assertThat(joiner.replica.storedChunkCount).isLessThan(chunkCount - 10);
+
+    cluster.restartPeer(founder, false);
+    cluster.network.runUntil(() -> joiner.replica.hasMemoryArea, 10_000);
+
+    assertThat(joiner.replica.storedChunkCount).isEqualTo(chunkCount);
+    cluster.awaitConvergence();
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void thirtyJoinersUseSeveralSources() {
+    SimulatedCluster cluster = new SimulatedCluster(5, 1);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(500, 2000);
+    for (int index = 0; index < 30; index++) {
+      cluster.joinPeer(founder);
+    }
+    Map<SimulatedPeer, PeerAddress> sources = new HashMap<>();
+    cluster.network.runUntil(
+        () -> {
+          for (SimulatedPeer peer : cluster.peers) {
+            var transfer = peer.replicator.getStatus().transfer();
+            if (transfer != null) {
+              sources.put(peer, transfer.source());
+            }
+          }
+          return cluster.peers.stream().allMatch(peer -> peer.replica.hasMemoryArea);
+        },
+        10_000);
+    assertThat(sources).hasSize(30);
+    assertThat(Collections.frequency(sources.values(), founder.address)).isLessThan(20);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void historyFollowsTheStateAndSurvivesARestartOfItsSource() {
+    SimulatedCluster cluster = new SimulatedCluster(6, 2);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.side = 1;
+    laptop.makeEdits(200, 30);
+    founder.makeEdits(8000, 2000);
+    cluster.network.runFor(20_000);
+    cluster.heal();
+    assertThat(cluster.awaitConvergence()).isLessThan(1000);
+    EditRange gap = laptop.replica.listHistoryGaps().getFirst();
+    cluster.network.runUntil(() -> EditRanges.countIds(gap) == 0, 10_000);
+    assertThat(laptop.replica.listHistoryGaps()).isNotEmpty();
+    cluster.restartPeer(founder, false);
+    cluster.network.runUntil(() -> laptop.replica.listHistoryGaps().isEmpty(), 10_000);
+    assertThat(laptop.replica.installedCheckpointCount).isEqualTo(1);
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+}

@@ -1,0 +1,104 @@
+package keel.testkit.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Edit;
+import keel.testkit.network.simulation.AccessLink;
+import keel.testkit.network.simulation.SimulatedLink;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each transfer must end in about the time that its bytes need, in virtual time. */
+class SlowLinkTest {
+  private static final int RESET_INTERVAL_MILLIS = 8000;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.128, 2, 4})
+  void laptopReturnsAfterALargeImport(double megabitsPerSecond) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 8);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.side = 1;
+    laptop.accessLink = new AccessLink(megabitsPerSecond, 10);
+    cluster.peers.getFirst().makeEdit(1_000_000, 1_000_000);
+    cluster.network.runFor(20_000);
+    cluster.heal();
+    cluster.network.runUntil(cluster::hasConverged, computeTimeout(1_000_000, megabitsPerSecond));
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "4, false", "1, true"})
+  void joinersShareOneMegabitEach(int joinerCount, boolean resetsLinks) {
+    SimulatedCluster cluster = new SimulatedCluster(2, 5);
+    cluster.peers.getFirst().makeEdits(50, 100_000);
+    cluster.peers.forEach(peer -> peer.replica.chunkBytes = 1_500_000);
+    cluster.awaitConvergence();
+    AccessLink link = new AccessLink(joinerCount, 10);
+    for (int index = 0; index < joinerCount; index++) {
+      cluster.joinPeer(cluster.peers.getFirst()).accessLink = link;
+    }
+    if (resetsLinks) {
+      scheduleResets(cluster.peers.getLast());
+    }
+    cluster.network.runUntil(cluster::hasConverged, computeTimeout(5_000_000, 1));
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+  void largeEditCrossesALinkThatIsResetEveryEightSeconds(long seed, boolean isUpload) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 12);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    cluster.moveBehind(new AccessLink(1, 10), List.of(laptop));
+    scheduleResets(laptop);
+    SimulatedPeer author = isUpload ? laptop : cluster.peers.getFirst();
+    author.makeEdit(5_000_000, 5_000_000);
+    author.makeEdit(30);
+    cluster.network.runUntil(cluster::hasConverged, computeTimeout(5_000_000, 1));
+    assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  /** The live edits alone would take 1.5 times the link; as compositions they take half of it. */
+  @Test
+  void healEndsOnALinkThatIsSlowerThanTheLiveEdits() {
+    SimulatedCluster cluster = new SimulatedCluster(4, 6);
+    SimulatedPeer author = cluster.peers.getFirst();
+    SimulatedPeer laptop = cluster.peers.getLast();
+    cluster.moveBehind(new AccessLink(0.256, 10), List.of(laptop));
+    List<Edit> edits = new ArrayList<>();
+    for (int millis = 0; millis < 60_000; millis += 10) {
+      edits.add(author.makeEdit(480, 120));
+      cluster.network.runFor(10);
+    }
+    assertThat(laptop.replica.version.contains(edits.get(edits.size() - 1000).getId()))
+        .as("the laptop is at most 10 s behind")
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shiftReturnsOnSharedWifi(boolean isCrew) {
+    ReturningShift.Result result =
+        ReturningShift.runHeal(new SimulatedCluster(1, 30), 9, 20_000, isCrew);
+    assertThat(result.healMillis()).isLessThan(2500);
+    assertThat(result.laptopBytes()).isLessThan(1_500_000);
+  }
+
+  /** Returns 1.5 times the time that the bytes need. */
+  private static long computeTimeout(int byteCount, double megabitsPerSecond) {
+    return (long) (1.5 * byteCount / (125 * megabitsPerSecond));
+  }
+
+  private static void scheduleResets(SimulatedPeer peer) {
+    peer.schedule(
+        () -> {
+          peer.listOpenLinks().forEach(SimulatedLink::reset);
+          scheduleResets(peer);
+        },
+        RESET_INTERVAL_MILLIS);
+  }
+}
