@@ -23,7 +23,7 @@ public interface DocumentView {
   /** Returns the visible children of a visible node, or the children of a deleted node. */
   List<Id> getChildren(Id id);
 
-  /** Returns all children in order, with the deleted and joined ones. */
+  /** Returns all children in order, with the joined ones and the deleted ones that are fetched. */
   List<Id> getAllChildren(Id id);
 
   /**

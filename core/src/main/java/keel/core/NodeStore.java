@@ -51,9 +51,8 @@ public interface NodeStore {
 
   /**
    * Reports each record that has an index flag of {@code mask} and the index value {@code value},
-   * in any order. It may also report superseded records; the caller checks the newest one.
-   *
-   * @throws ArchiveUnavailableException if the archive is not fetched
+   * in any order. It may also report superseded records; the caller checks the newest one. It omits
+   * the records that are not fetched.
    */
   void forEachIndexed(int mask, long value, IndexConsumer consumer);
 

@@ -65,6 +65,7 @@ public final class Document extends StateView {
       @Nullable Consumer<Step> observer) {
     super(header);
     localSite = new LocalSite(header, deviceId, random);
+    header.hasMemoryArea = store.hasMemoryArea();
     records = new NodeRecords(header, store);
     transaction = new Transaction(header, records, observer);
     nodes = transaction.nodes;
@@ -201,7 +202,7 @@ public final class Document extends StateView {
 
   /** Returns how much of the state at its version this document holds. */
   public Completeness getCompleteness() {
-    if (!records.hasMemoryArea()) {
+    if (!header.hasMemoryArea) {
       return Completeness.LIVE_PART;
     }
     return header.isProvisional() ? Completeness.PROVISIONAL : Completeness.COMPLETE;
@@ -264,6 +265,7 @@ public final class Document extends StateView {
     checkNoFork();
     nodes.evictAllNodes(); // What was hot before the checkpoint would otherwise stay for good.
     records.installCheckpoint(source.records, newStore);
+    header.hasMemoryArea = newStore.hasMemoryArea();
   }
 
   @Override

@@ -270,6 +270,7 @@ public final class DocumentSnapshot extends StateView {
   private final class StoreScanner implements MemoryArea.Scanner {
     @Override
     public void forEachUnlisted(MemoryArea.UnlistedConsumer consumer) {
+      requireMemoryArea();
       forEachIndexed(
           RecordIndex.UNLISTED, NodeStore.ANY_VALUE, (id, _, _, time) -> consumer.accept(id, time));
     }

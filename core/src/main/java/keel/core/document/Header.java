@@ -31,6 +31,9 @@ final class Header {
   /** The highest timestamp of an edit. */
   long clock;
 
+  /** Whether the store has the records of deleted nodes; not stored. */
+  boolean hasMemoryArea = true;
+
   /** Whether steps on nodes that are not fetched were skipped. Such a state is never stored. */
   boolean hasPendingSteps;
 
@@ -70,6 +73,7 @@ final class Header {
     version.assignFrom(source.version);
     summary.assignFrom(source.summary);
     clock = source.clock;
+    hasMemoryArea = source.hasMemoryArea;
     hasPendingSteps = source.hasPendingSteps;
     partialIds = source.partialIds;
   }

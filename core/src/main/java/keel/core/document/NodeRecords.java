@@ -137,11 +137,6 @@ final class NodeRecords implements NodeBacking {
     }
   }
 
-  /** Returns false if a read may throw {@link ArchiveUnavailableException}. */
-  boolean hasMemoryArea() {
-    return store.hasMemoryArea();
-  }
-
   @Override
   public boolean wasSavedRecently(long id) {
     return changes.containsKey(id);

@@ -26,12 +26,12 @@ final class StateComposer implements NodeStore.RecordVisitor {
     header.version.forEachSite(
         (site, counter) -> {
           ranges.add(new CounterRange(header.sites.findIndex(site), 0, counter));
-          int unfetched = records.hasMemoryArea() ? 0 : unstoredEdits.getCounter(site);
+          int unfetched = header.hasMemoryArea ? 0 : unstoredEdits.getCounter(site);
           omitted.accept(site, Math.max(unfetched, partialEdits.getCounter(site)));
         });
     StateComposer visitor = new StateComposer();
     records.forEachLiveRecord(visitor);
-    if (records.hasMemoryArea()) {
+    if (header.hasMemoryArea) {
       records.forEachArchivedRecord(visitor);
     }
     CompositionEncoder encoder = new CompositionEncoder(header.sites, ranges);

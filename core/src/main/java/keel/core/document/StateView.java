@@ -8,6 +8,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -138,6 +139,7 @@ abstract class StateView implements DocumentView {
 
   @Override
   public List<Id> listMemoryRoots() {
+    requireMemoryArea();
     NodeSource nodes = getNodes();
     LongArrayList roots = findUnlistedRoots();
     for (long id : findIndexed(RecordIndex.RETAINED)) {
@@ -168,7 +170,7 @@ abstract class StateView implements DocumentView {
 
   @Override
   public List<Conflict> getConflicts(Id id) {
-    return ConflictFinder.findOpen(getNodes(), lookUp(id));
+    return findConflicts(lookUp(id));
   }
 
   @Override
@@ -187,7 +189,8 @@ abstract class StateView implements DocumentView {
     LongArrays.quickSort(ids, header.sites::compareIds);
     List<Conflict> conflicts = new ArrayList<>();
     for (long id : ids) {
-      conflicts.addAll(ConflictFinder.findOpen(nodes, nodes.getNode(id)));
+      Node node = nodes.findFetchedNode(id);
+      conflicts.addAll(node == null ? List.of() : findConflicts(node));
     }
     return conflicts;
   }
@@ -207,6 +210,23 @@ abstract class StateView implements DocumentView {
     return header.summary.treeHash;
   }
 
+  /** A conflict that involves a node that is not fetched is listed once that arrives. */
+  private List<Conflict> findConflicts(Node node) {
+    try {
+      return ConflictFinder.findOpen(getNodes(), node);
+    } catch (ArchiveUnavailableException e) {
+      return List.of();
+    }
+  }
+
+  /** Refuses a listing of deleted nodes that would silently omit some. */
+  final void requireMemoryArea() {
+    if (!header.hasMemoryArea) {
+      throw new ArchiveUnavailableException(
+          "the memory area is still being fetched from another peer; retry shortly");
+    }
+  }
+
   final Node lookUp(Id id) {
     return NodeLookup.getNode(getNodes(), header.version, id);
   }
@@ -217,6 +237,9 @@ abstract class StateView implements DocumentView {
   }
 
   final LongArrayList listChildren(Node node) {
+    if (!node.state.isVisible()) {
+      requireMemoryArea();
+    }
     return node.state.isVisible()
         ? ChildLists.getVisibleChildren(getNodes(), node)
         : listAllChildren(node);

@@ -13,7 +13,6 @@ import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.Run;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Integrates the net steps of remote edits: of one live edit, of a backlog, or of a whole state. It
@@ -45,7 +44,7 @@ public final class CompositionIntegrator {
    */
   public void transform(NodeDelta delta, Int2ObjectMap<CounterRange> held) {
     if (!held.isEmpty()) {
-      Node current = findFetchedNode(delta.node);
+      Node current = nodes.findFetchedNode(delta.node);
       if (current != null) {
         delta.addCancelledRemovals(current, held);
       }
@@ -63,7 +62,7 @@ public final class CompositionIntegrator {
         return false;
       }
     }
-    Node node = findFetchedNode(delta.node);
+    Node node = nodes.findFetchedNode(delta.node);
     for (int index = 0; node != null && index < delta.removedEntries.size(); index++) {
       int entryIndex = node.findEntry(delta.removedEntries.getLong(index));
       if (entryIndex >= 0 && !node.getKind(entryIndex).isContent()) {
@@ -155,7 +154,7 @@ public final class CompositionIntegrator {
           creation.text());
     } catch (ArchiveUnavailableException e) {
       // Its parent is not fetched. The node then counts as not fetched either.
-      if (findFetchedNode(creation.initial().id()) != null) {
+      if (nodes.findFetchedNode(creation.initial().id()) != null) {
         throw e;
       }
     }
@@ -166,13 +165,5 @@ public final class CompositionIntegrator {
       case ATTRIBUTE, DELETE, DISMISSAL, MARK, NEXT_SIBLING -> false;
       default -> !entry.kind().isContent();
     };
-  }
-
-  private @Nullable Node findFetchedNode(long id) {
-    try {
-      return nodes.findNode(id);
-    } catch (ArchiveUnavailableException e) {
-      return null;
-    }
   }
 }

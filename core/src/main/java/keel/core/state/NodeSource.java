@@ -66,13 +66,18 @@ public abstract class NodeSource {
         : getNode(id).type;
   }
 
-  /** As {@link #findVisibleNode}, but also finds a pinned node. */
+  /** As {@link #findVisibleNode}, but also finds a pinned node, which is never archived. */
   public final @Nullable Node findVisibleOrPinnedNode(long id) {
+    Node node = findFetchedNode(id);
+    return node != null && node.isVisibleOrPinned() ? node : null;
+  }
+
+  /** As {@link #findNode}, but also returns null if the node is not fetched. */
+  public final @Nullable Node findFetchedNode(long id) {
     try {
-      Node node = findNode(id);
-      return node != null && node.isVisibleOrPinned() ? node : null;
+      return findNode(id);
     } catch (ArchiveUnavailableException e) {
-      return null; // Such a node is never archived.
+      return null;
     }
   }
 

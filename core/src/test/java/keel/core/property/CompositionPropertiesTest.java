@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.codec.Composer;
@@ -110,6 +112,39 @@ class CompositionPropertiesTest {
           edits.add(bulk.getEdit());
           assertEqualsDelivery(author.document, edits);
         });
+  }
+
+  @Test
+  void joinerReadsTheVisibleManualAndMergesWithoutTheMemoryArea() {
+    int[] pendingCount = {0};
+    RandomHistory.forEachSeed(
+        300,
+        history -> {
+          history.runSteps(80);
+          Replica source = history.replicas.get(0);
+          Document joiner =
+              Document.open(new LiveTierStore(source.finishCheckpoints()), 0, history.random);
+          for (Replica.Message message : source.listMissing(history.replicas.get(1))) {
+            try {
+              joiner.integrate(List.of(message.edit()));
+            } catch (ArchiveUnavailableException e) {
+              break; // The edit may reveal a node that is not fetched.
+            }
+            source.receiveMessages(List.of(message));
+          }
+
+          List<NodeView> visible = Dumps.exportSubtree(joiner, joiner.getRootId());
+          assertThat(visible).isEqualTo(Dumps.exportSubtree(source.document, joiner.getRootId()));
+          assertThat(joiner.listConflicts()).isSubsetOf(source.document.listConflicts());
+          for (NodeView node : visible) {
+            assertThat(joiner.getContentChildren(node.id()))
+                .isSubsetOf(source.document.getContentChildren(node.id()));
+          }
+          assertThatThrownBy(joiner::listMemoryRoots)
+              .isInstanceOf(ArchiveUnavailableException.class);
+          pendingCount[0] += joiner.hasPendingSteps() ? 1 : 0;
+        });
+    assertThat(pendingCount[0]).isGreaterThan(30);
   }
 
   @Test

@@ -29,7 +29,14 @@ record LiveTierStore(MemoryNodeStore complete) implements NodeStore {
 
   @Override
   public void forEachIndexed(int mask, long value, IndexConsumer consumer) {
-    throw new ArchiveUnavailableException("the index needs the memory area");
+    complete.forEachIndexed(
+        mask,
+        value,
+        (key, flags, indexValue, time) -> {
+          if (!complete.records().get(key).isArchivable()) {
+            consumer.accept(key, flags, indexValue, time);
+          }
+        });
   }
 
   @Override

@@ -74,7 +74,6 @@ public record TableStore(
 
   @Override
   public void forEachIndexed(int mask, long value, IndexConsumer consumer) {
-    checkMemoryArea();
     for (RecordTable table : listTables()) {
       table.forEachIndexed(mask, value, consumer);
     }

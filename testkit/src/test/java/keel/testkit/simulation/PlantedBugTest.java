@@ -64,6 +64,15 @@ public class PlantedBugTest {
   }
 
   @Test
+  void ignoredCancellationIsCaught() throws Exception {
+    assertCaught(
+        "P2",
+        "keel.core.ot.CompositionIntegrator",
+        "addCancelledRemovals",
+        (code, _) -> code.pop2().pop());
+  }
+
+  @Test
   void missingCycleCheckIsCaught() throws Exception {
     assertCaught(
         "endless loop",
