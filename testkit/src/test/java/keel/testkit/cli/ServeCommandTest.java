@@ -16,8 +16,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import keel.testkit.process.Endpoint;
+import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
+import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 
 /** Tests serve and invite. */
@@ -112,8 +114,14 @@ class ServeCommandTest extends ProcessFixture {
   }
 
   @Test
-  void directoryWithoutManualNeedsAnInvitation() throws Exception {
-    assertFailure(runServe(directory.resolve("new"), "--http", "127.0.0.1:0"), 1, "no manual");
+  void directoryWithoutManualWaitsForAnInvitation() throws Exception {
+    Path empty = directory.resolve("new");
+    try (PeerProcess peer = PeerProcess.launch(Launcher.findInCheckout(), empty)) {
+      Polling.waitUntil("the peer names its join page", () -> peer.readLog().contains("join.html"));
+
+      assertThat(peer.readLog()).contains("no manual").doesNotContain("#join=");
+      assertThat(Endpoint.readFrom(empty)).isEmpty();
+    }
   }
 
   @Test
