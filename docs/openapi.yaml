@@ -858,6 +858,66 @@ components:
         ancestors: { type: array, items: { $ref: "#/components/schemas/NodeExcerpt" } }
         nodes: { type: array, items: { $ref: "#/components/schemas/PageNode" } }
         editStart: { $ref: "#/components/schemas/EditStart" }
+        presentations: { type: array, items: { $ref: "#/components/schemas/Presentation" } }
+        isIndexing: { type: boolean }
+    GeneratedText:
+      type: object
+      properties:
+        style: { type: string }
+        before: { type: string }
+        after: { type: string }
+        link: { $ref: "#/components/schemas/Link" }
+    Link:
+      type: object
+      required: [isBroken]
+      properties:
+        node: { type: string }
+        url: { type: string }
+        isBroken: { type: boolean }
+    Presentation:
+      allOf: [{ $ref: "#/components/schemas/GeneratedText" }]
+      type: object
+      required: [node, role]
+      properties:
+        node: { type: string }
+        role: { type: string }
+        heading: { type: string }
+        number: { type: string }
+        title: { type: string }
+        labelNode: { type: string }
+        continuesParent: { type: boolean }
+        labelInsertions: { type: array, items: { $ref: "#/components/schemas/LabelInsertion" } }
+        notices: { type: array, items: { $ref: "#/components/schemas/Notice" } }
+        marks: { type: array, items: { $ref: "#/components/schemas/MarkPresentation" } }
+        titleFootnotes: { type: array, items: { $ref: "#/components/schemas/Footnote" } }
+        footnotes: { type: array, items: { $ref: "#/components/schemas/Footnote" } }
+        reusedNode: { type: string }
+        reused: { type: array }
+    MarkPresentation:
+      allOf: [{ $ref: "#/components/schemas/GeneratedText" }]
+      type: object
+      properties:
+        text: { type: string }
+        note: { type: string }
+    LabelInsertion:
+      type: object
+      required: [offset, text]
+      properties:
+        offset: { type: integer }
+        text: { type: string }
+    Notice:
+      type: object
+      required: [role, text, link]
+      properties:
+        role: { type: string }
+        text: { type: string }
+        link: { $ref: "#/components/schemas/Link" }
+    Footnote:
+      type: object
+      required: [number, text]
+      properties:
+        number: { type: string }
+        text: { type: string }
     NodeExcerpt:
       type: object
       required: [id, type, state, excerpt]
@@ -942,6 +1002,7 @@ components:
       type: object
       required: [items]
       properties:
+        isIndexing: { type: boolean }
         items: { type: array, items: { $ref: "#/components/schemas/Anchor" } }
     Anchor:
       type: object
@@ -959,16 +1020,20 @@ components:
         number: { type: string }
         state: { $ref: "#/components/schemas/NodeState" }
         isSection: { type: boolean }
+        labelNode: { type: string }
+        hasConflict: { type: boolean }
     Location:
       allOf: [{ $ref: "#/components/schemas/Summary" }]
       type: object
       required: [ancestors]
       properties:
+        hasRow: { type: boolean }
         ancestors: { type: array, items: { $ref: "#/components/schemas/Summary" } }
     Locations:
       type: object
       required: [items]
       properties:
+        isIndexing: { type: boolean }
         items: { type: array, items: { oneOf: [{ $ref: "#/components/schemas/Location" }, { type: "null" }] } }
     OutlineRequest:
       type: object
@@ -981,6 +1046,7 @@ components:
       type: object
       required: [start, totalCount, rows]
       properties:
+        isIndexing: { type: boolean }
         start: { type: integer }
         totalCount: { type: integer }
         rows: { type: array, items: { $ref: "#/components/schemas/OutlineRow" } }
@@ -998,6 +1064,7 @@ components:
       type: object
       required: [items, hasMore]
       properties:
+        isIndexing: { type: boolean }
         items: { type: array, items: { $ref: "#/components/schemas/SearchHit" } }
         hasMore: { type: boolean }
     SearchHit:
@@ -1007,6 +1074,7 @@ components:
       properties:
         excerpt: { type: string }
         highlights: { type: array, items: { type: array, items: { type: integer } } }
+        matches: { type: array, items: { type: array, items: { type: integer } } }
     Presence:
       type: object
       required: [session]

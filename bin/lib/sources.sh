@@ -20,7 +20,7 @@ print_fingerprint() {
 # As find_sources, for the browser editor.
 find_editor_sources() {
   find web/package.json web/package-lock.json web/tsconfig.json web/vite.config.ts web/index.html \
-    web/src -type f "$@"
+    web/src formats/src/main/resources/keel/formats/presentation/roles.json -type f "$@"
 }
 
 print_editor_fingerprint() {

@@ -1,7 +1,7 @@
 /** The interface between the shell (src/shell) and the section editor (src/page). */
 import type { ApiClient } from "./api/client";
 import type { EventStream } from "./api/events";
-import type { NodeId, PeerStatus } from "./api/types";
+import type { NodeId, PeerStatus, TextMatch } from "./api/types";
 
 /** The peer keeps what an undo needs for two days, in its data directory. */
 export const LOST_UNDO_MESSAGE =
@@ -79,8 +79,8 @@ export interface Page {
    * section that is already shown changes nothing.
    */
   openSection(section: NodeId): Promise<void>;
-  /** Scrolls to `node` in the open section; with `takeFocus`, puts the caret there. */
-  revealNode(node: NodeId, takeFocus: boolean): void;
+  /** Scrolls to `node`, or marks `matches` in its text; with `takeFocus`, puts the caret there. */
+  revealNode(node: NodeId, takeFocus: boolean, matches?: TextMatch[]): void;
   /**
    * Saves a title through the page's queue, which survives a reload. Resolves with the edit, or
    * with undefined if the peer refused it.

@@ -47,7 +47,7 @@ test("screenshots of every view, in test-results", async ({ startPeers, openEdit
     await expect(page.getByTestId("unsent-count")).toContainText("2 edits");
     await page.goto(`${first.endpoint.editorUrl}&guide&node=${section}`);
     await expect(page.getByRole("region", { name: "Guided tour" })).toBeVisible();
-    await expect(getRow(page, "3.1.2 Fuel injectors")).toBeVisible();
+    await expect(getRow(page, "5.2 Fuel injectors")).toBeVisible();
     await saveScreenshot("offline");
     await page.getByRole("button", { name: "End the tour" }).click();
   });
@@ -69,7 +69,7 @@ test("screenshots of every view, in test-results", async ({ startPeers, openEdit
   await page.getByRole("combobox", { name: "Search the manual" }).fill("seal");
   await expect(page.getByRole("listbox", { name: "Search results" })).toBeVisible();
   await saveScreenshot("search");
-  await getRow(page, "3.1.2 Fuel injectors").click({ button: "right" });
+  await getRow(page, "5.2 Fuel injectors").click({ button: "right" });
   await saveScreenshot("menu");
   await page.getByRole("menuitem", { name: "Move to…" }).click();
   await page.getByRole("dialog").getByRole("combobox").fill("engine");

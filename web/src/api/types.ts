@@ -160,21 +160,31 @@ export interface NodeSummary {
   type: string;
   /** The label, or else the start of the text. */
   title: string;
-  /** The automatic number of a visible section, such as "2.4.1"; otherwise empty. */
+  /** The automatic number, such as "2.4.1", "b" or "Table 2.4-1"; may be empty. */
   number: string;
   state: NodeState;
   isSection: boolean;
+  /** Present if another node holds the label, as the topic of a DITA map entry does. */
+  labelNode?: NodeId;
+  /** Present if the words of `title` come from a node with an open conflict over them. */
+  hasConflict?: true;
 }
 
 /** A node with its ancestors, the root first. */
 export interface NodeLocation extends NodeSummary {
   ancestors: NodeSummary[];
+  /** Whether the outline lists the node. */
+  hasRow?: boolean;
 }
+
+export type TextMatch = [from: number, to: number];
 
 export interface SearchHit extends NodeLocation {
   /** An excerpt, and the ranges of it that match the query. */
   excerpt: string;
-  highlights: [from: number, to: number][];
+  highlights: TextMatch[];
+  /** The ranges of the node's stored text that match. */
+  matches: TextMatch[];
 }
 
 export interface SearchReply {
@@ -194,6 +204,8 @@ export interface OutlineWindow {
   start: number;
   totalCount: number;
   rows: OutlineRow[];
+  /** A later read may resolve more references. */
+  isIndexing?: boolean;
 }
 
 export interface Presence {

@@ -1,6 +1,6 @@
 /** The page as the shell sees it: wires the session, the editor and the toolbar together. */
 import { render } from "preact";
-import type { EditEvent, EditReply, NodeId } from "../api/types";
+import type { EditEvent, EditReply, NodeId, TextMatch } from "../api/types";
 import type { Collaborator, Page, PageHost } from "../page-contract";
 import { observeTyping, waitForTypingGap } from "../typing";
 import { PageClipboard } from "./clipboard/page-clipboard";
@@ -16,7 +16,6 @@ import { PageSession } from "./sync/session";
 import { createKeyHandler, type ActionContext } from "./view/actions";
 import { Editor } from "./view/editor";
 import { enablePrinting } from "./view/printing";
-import { References } from "./view/references";
 import { describeToolbar, Toolbar, type Banner } from "./view/toolbar";
 import {
   computeWindowSize,
@@ -33,7 +32,6 @@ export class SectionPage implements Page {
   private readonly reporter: SaveReporter;
   private readonly editor: Editor;
   private readonly clipboard: PageClipboard;
-  private readonly references: References;
   /** Who deleted a node of the page, if this tab saw it happen. */
   private readonly deleters = new Map<NodeId, string>();
   /** The section that the page is opening by itself, because the caret's text went there. */
@@ -77,7 +75,6 @@ export class SectionPage implements Page {
     });
     reporter.sessions.add(this.session);
     reporter.sendAbandonedQueues();
-    this.references = new References(host.api, () => this.refreshView());
     this.editor = this.createEditor(sheet);
     this.clipboard = new PageClipboard(sheet, this.editor, `keel.${host.device.manualId}.cut`);
     this.listenToInput(sheet);
@@ -87,7 +84,6 @@ export class SectionPage implements Page {
       onEdit: (event) => this.handleEdit(event),
       onReset: () => {
         this.session.handleReset();
-        this.references.scheduleRefresh();
       },
     });
   }
@@ -99,17 +95,19 @@ export class SectionPage implements Page {
     }
     this.followedSection = null;
     this.editor.setCaret(null);
-    this.references.clear();
     this.editor.openingCount++;
     await this.session.openNode(section);
     this.editor.openingCount--;
     if (!this.editor.selection) this.scroller.scrollTop = 0;
   }
 
-  revealNode(node: NodeId, takeFocus: boolean): void {
+  revealNode(node: NodeId, takeFocus: boolean, matches: TextMatch[] = []): void {
     const { model } = this.session;
-    if (this.findField(node) || node === model.section) return this.showNode(node, takeFocus);
-    void this.session.openNode(node, model.section).then(() => this.showNode(node, takeFocus));
+    if (this.findField(node) || node === model.section)
+      return this.showNode(node, takeFocus, matches);
+    void this.session
+      .openNode(node, model.section)
+      .then(() => this.showNode(node, takeFocus, matches));
   }
 
   async renameNode(node: NodeId, label: string): Promise<string | undefined> {
@@ -135,8 +133,10 @@ export class SectionPage implements Page {
     this.editor.flushInput();
   }
 
-  setSectionNumber(): void {
-    this.references.scheduleRefresh(0); // The numbers of the subsections have changed too.
+  setSectionNumber(number: string): void {
+    const { model } = this.session;
+    const shown = model.nodes.get(model.section)?.presentation?.number ?? "";
+    if (shown !== number) void this.session.waitForRead();
   }
 
   setCollaborators(collaborators: readonly Collaborator[]): void {
@@ -158,7 +158,6 @@ export class SectionPage implements Page {
     return new Editor(
       sheet,
       session,
-      this.references,
       {
         onUpdate: () => this.showState(),
         onRefusal: (message) => host.showNotice({ message, tone: "warning", key: "page" }),
@@ -219,7 +218,6 @@ export class SectionPage implements Page {
     }
     this.session.handleEdit(event);
     this.clipboard.handleEdit(event);
-    this.references.handleEdit(event);
   }
 
   private refreshView(): void {
@@ -282,16 +280,27 @@ export class SectionPage implements Page {
     });
   }
 
-  private showNode(node: NodeId, takeFocus: boolean): void {
+  private showNode(node: NodeId, takeFocus: boolean, matches: TextMatch[]): void {
     const { editor, session } = this;
     const field = this.findField(node);
     const path = editor.caret ? listPath(session.model, editor.caret.node) : [];
     const holdsCaret = this.followedSection !== null || path.some(({ id }) => id === node);
-    if (takeFocus && field && !holdsCaret) {
-      editor.setCaret({ node: field.node, field: field.field, offset: 0 });
-      editor.render();
+    const text = session.model.nodes.get(node)?.text;
+    const [match] = text ? matches : [];
+    const hadMatches = editor.searchMatches !== null;
+    editor.searchMatches = match ? { node, text: text!, ranges: matches } : null;
+    const movesCaret = takeFocus && field && (match ?? !holdsCaret);
+    if (movesCaret) {
+      editor.setCaret(
+        match
+          ? { node, field: "text", offset: match[0] }
+          : { node: field.node, field: field.field, offset: 0 },
+      );
     }
+    if (movesCaret || match || hadMatches) editor.render();
     if (takeFocus) editor.view.focus();
+    const mark = this.scroller.querySelector("mark");
+    if (mark) return mark.scrollIntoView({ block: "center" });
     if (node === session.model.section) return;
     const element = findElement(this.scroller, "node", node);
     element?.scrollIntoView({ block: element.clientHeight > 400 ? "start" : "center" });

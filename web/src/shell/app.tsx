@@ -57,9 +57,9 @@ function TopBar({ workspace }: { workspace: Workspace }) {
         workspace={workspace}
         fieldId="search-field"
         label="Search the manual"
-        onSelect={({ id }) => {
+        onSelect={({ id, matches }) => {
           document.getElementById("search-field")!.blur();
-          navigation.navigateTo(id, true);
+          navigation.navigateTo(id, true, matches);
         }}
         onEscape={() => workspace.page?.focusEditor()}
       />

@@ -1,7 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import type { ApiClient } from "../api/client";
 import type { EventStream } from "../api/events";
-import type { NodeId, NodeLocation, TreeChange } from "../api/types";
+import type { NodeId, NodeLocation, TextMatch, TreeChange } from "../api/types";
 import type { Page } from "../page-contract";
 import type { Feedback } from "./feedback";
 import { preferences } from "./preferences";
@@ -71,14 +71,14 @@ export class Navigation {
   }
 
   /** Opens the section that holds `node`; with `takeFocus`, also puts the caret in the node. */
-  navigateTo(node: NodeId, takeFocus = false): void {
+  navigateTo(node: NodeId, takeFocus = false, matches?: TextMatch[]): void {
     if (parseLink(location.hash) !== node) history.pushState(null, "", `#node=${node}`);
-    this.openLink(node, takeFocus);
+    this.openLink(node, takeFocus, matches);
   }
 
-  private openLink(node: NodeId | null, takeFocus = false): void {
+  private openLink(node: NodeId | null, takeFocus = false, matches?: TextMatch[]): void {
     this.feedback.runAction(async () => {
-      if (!(await this.openNode(node, takeFocus))) this.reportUnknownLink();
+      if (!(await this.openNode(node, takeFocus, matches))) this.reportUnknownLink();
     });
   }
 
@@ -88,7 +88,11 @@ export class Navigation {
   }
 
   /** Opens `node`, or the root for null. Returns false if the peer does not hold it. */
-  private async openNode(node: NodeId | null, takeFocus: boolean): Promise<boolean> {
+  private async openNode(
+    node: NodeId | null,
+    takeFocus: boolean,
+    matches?: TextMatch[],
+  ): Promise<boolean> {
     const requestNumber = ++this.requestCount;
     const focused = document.activeElement;
     const [target] = await retryUntilAnswered(async () =>
@@ -106,7 +110,7 @@ export class Navigation {
       this.page!.setSectionNumber(section.number);
       // If the user has moved on meanwhile, keys meant for another field must not enter the text.
       const isFocusUnchanged = [focused, document.body].includes(document.activeElement);
-      this.page!.revealNode(target.id, takeFocus && isFocusUnchanged);
+      this.page!.revealNode(target.id, takeFocus && isFocusUnchanged, matches);
     }
     return true;
   }

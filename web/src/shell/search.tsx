@@ -30,7 +30,10 @@ async function findHits(workspace: Workspace, query: string, limit: number): Pro
   const linked = parseLink(query);
   if (linked === null) return workspace.api.searchManual(query, limit);
   const [node] = await workspace.api.getLocations([linked]);
-  return { items: node ? [{ ...node, excerpt: node.title, highlights: [] }] : [], hasMore: false };
+  return {
+    items: node ? [{ ...node, excerpt: node.title, highlights: [], matches: [] }] : [],
+    hasMore: false,
+  };
 }
 
 interface SearchProps {
@@ -40,7 +43,7 @@ interface SearchProps {
   /** The results stay open without focus, as in a dialog. */
   isInline?: boolean;
   sectionsOnly?: boolean;
-  onSelect: (node: NodeLocation) => void;
+  onSelect: (hit: SearchHit) => void;
   onEscape?: () => void;
 }
 
@@ -177,7 +180,7 @@ function Hit(props: {
   id: string;
   hit: SearchHit;
   isActive: boolean;
-  onSelect: (node: NodeLocation) => void;
+  onSelect: (hit: SearchHit) => void;
 }) {
   const { hit } = props;
   return (

@@ -95,13 +95,7 @@ export class CommandDriver implements Driver {
   }
 
   private runCommand(command: Command): Promise<void> {
-    const references = { getSummary: () => null, findAnchor: () => null };
-    const renderer = new PageRenderer(
-      this.session.model,
-      references,
-      this.range[1],
-      new RenderCache(),
-    );
+    const renderer = new PageRenderer(this.session.model, this.range[1], new RenderCache());
     const { fields } = new FieldIndex(renderer.renderDocument());
     const draft = new Draft(this.session, fields, ...this.range, () =>
       this.history.beginStep(null),

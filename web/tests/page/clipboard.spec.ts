@@ -164,7 +164,7 @@ test("struck-out text is left out, and the Symbol font is decoded", async ({ ope
   ]);
 });
 
-test.fixme("a pasted list keeps counting after a note", async ({ openSection }) => {
+test("a pasted list keeps counting after a note", async ({ openSection }) => {
   const section = await openSection(createParagraph("Intro"));
   const createItem = (level: number, marker: string) =>
     `<p style="mso-list:l0 level${level} lfo1"><span style="mso-list:Ignore">${marker}.</span>Do</p>`;

@@ -144,7 +144,7 @@ test("cut and paste keeps a cross-reference, which opens its target", async ({
   await page.keyboard.press("Control+x");
   await placeCaret(page, await first.findNodeId("Other"));
   await page.keyboard.press("Control+v");
-  await expect(page.locator("[data-text]").first()).toHaveText(/^OtherSee .*Valves\.$/);
+  await expect(page.locator("[data-text]").first()).toHaveText(/^OtherSee .*Valves”\.$/);
   await page.locator(".page-reference").click();
   await expectTexts(page, ["Close the valve."]);
 });
@@ -242,7 +242,7 @@ test("continues an imported step, and inserts a cross-reference by keyboard", as
   await page.getByRole("dialog").getByRole("combobox").fill("Valves");
   await expect(page.getByRole("option").first()).toContainText("Valves");
   await page.keyboard.press("Enter");
-  await expect(page.locator(".page-reference")).toHaveText("1.2 Valves");
+  await expect(page.locator(".page-reference")).toHaveText("Section 1.2, “Valves”");
   await page.keyboard.type(".");
   await waitUntilSaved(page);
   expect(await describeExport(first, section)).toEqual([

@@ -8,8 +8,7 @@ import { clickAction, placeCaret } from "./support";
 const getManual = (name: string) => join(import.meta.dirname, "manuals", name);
 
 async function exportXml(peer: TestPeer): Promise<string> {
-  const response = await peer.api.sendRequest("GET", "/export", { query: { format: "xml" } });
-  return (await response.text()).replace(/>\s+</g, "><");
+  return (await peer.exportText("xml")).replace(/>\s+</g, "><");
 }
 
 function readStepNumbers(page: Page): Promise<(string | undefined)[]> {
@@ -29,7 +28,7 @@ test("a DITA map shows its topics, and a step is added to a task", async ({
   await expectRows(page, ["Pump manual", "1 Maintenance", "1.1 Drain the pump"]);
   await getRow(page, "1.1 Drain the pump").click();
   await expect(page.locator(".ProseMirror h1")).toHaveText("Drain the pump");
-  await expect(page.locator(".page-object")).toHaveText("ph: pump-name");
+  await expect(page.locator(".page-reference.broken")).toHaveText("[missing: pump-name]");
   await placeCaret(page, await peer.findNodeId("Stop the motor."));
   await page.keyboard.type("\nLock it.");
   await placeCaret(page, await peer.findNodeId("Let \uFFFC cool."));
@@ -48,14 +47,14 @@ test("an S1000D procedure shows its requirements, and its steps are indented", a
 }) => {
   const [peer] = await startPeers(getManual("drain-s1000d.xml"), 1);
   const page = await openEditor(peer, "Ann");
-  await expect(page.locator(".page-element")).toHaveText(["None", "tool ref: T-17"]);
+  await expect(page.locator(".page-generated")).toHaveText(["None", "tool T-17"]);
   for (const text of ["Lock the breaker.", "Tag the breaker."]) {
     await placeCaret(page, await peer.findNodeId(text));
     await page.keyboard.press("Tab");
   }
   await page.keyboard.press("Alt+ArrowUp");
   await waitUntilSaved(page);
-  expect(await readStepNumbers(page)).toEqual(["1", "a", "b", "2"]);
+  expect(await readStepNumbers(page)).toEqual(["1", "1.1", "1.2", "2"]);
   const formatStep = (text: string, substeps = "") =>
     `<proceduralStep><para>${text}</para>${substeps}</proceduralStep>`;
   expect(await exportXml(peer)).toContain(

@@ -49,7 +49,7 @@ function readGrids(html: string | null): string[] {
   const describeCell = (cell: HTMLTableCellElement) => {
     const copy = cell.cloneNode(true) as Element;
     copy
-      .querySelectorAll(".ProseMirror-widget, .page-missing, .conflict")
+      .querySelectorAll(".ProseMirror-widget, .page-missing, .conflict, .marker, .signal")
       .forEach((part) => part.remove());
     const text = copy.textContent.replace(/\[deleted\]|\[INCOMPLETE:[^\]]*\]|\s/g, "");
     return `${text}[${cell.rowSpan}x${cell.colSpan}]`;

@@ -21,10 +21,10 @@ test("search finds titles first, highlights the words and opens the hit", async 
     .getByRole("listbox", { name: "Search results" })
     .getByRole("option")
     .first();
-  await expect(firstHit).toContainText("3.1.2 Fuel injectors");
+  await expect(firstHit).toContainText("5.2 Fuel injectors");
   await expect(firstHit.locator("mark")).toHaveText(["Fuel", "injector"]);
   await pressKeys(page, "Enter");
-  await expectOpenSection(page, "3.1.2 Fuel injectors");
+  await expectOpenSection(page, "5.2 Fuel injectors");
   await pressKeys(page, "Control+k");
   await page.keyboard.type('"injectors fuel"');
   await expect(page.getByText("Nothing in the manual matches")).toBeVisible();

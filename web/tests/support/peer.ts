@@ -88,6 +88,14 @@ export class TestPeer {
     return lines.map((line) => JSON.parse(line) as ExportedNode);
   }
 
+  async exportText(format: "xml" | "html"): Promise<string> {
+    return (await this.api.sendRequest("GET", "/export", { query: { format } })).text();
+  }
+
+  async importFiles(...files: string[]): Promise<void> {
+    await runKeel("import", "--data", this.dataDirectory, ...files);
+  }
+
   /** Returns the id of the first node whose label or text is `content`. */
   async findNodeId(content: string): Promise<NodeId> {
     const nodes = await this.exportNodes("all");

@@ -17,11 +17,15 @@ import type { Command, Draft } from "./draft";
 import { canJoin, hasNoContent, isEmpty, joinText } from "./joins";
 import { isItem } from "./list-commands";
 import { moveToCellBelow } from "./table-commands";
+import { replaceWithinValue } from "./value-marks";
 
 /** Replaces the selection. */
 export function insertText(draft: Draft, text: string, marks: readonly Mark[] = []): void {
   if (!isSameField(draft.from, draft.to) && !deleteSelection(draft, "replace")) return;
-  draft.setCaret(draft.replaceText(draft.getExtent().ranges[0]!, text, marks));
+  const range = draft.getExtent().ranges[0]!;
+  replaceWithinValue(draft, range, text, () =>
+    draft.setCaret(draft.replaceText(range, text, marks)),
+  );
 }
 
 /** Backspace. Within a field the browser deletes, because it knows the grapheme clusters. */

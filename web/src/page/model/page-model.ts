@@ -1,6 +1,7 @@
 /** The page's copy of one section, as GET /pages/{id} returns it. Nodes are immutable. */
 import type { Attributes, ConflictKind, Mark, NodeContent, NodeId } from "../../api/types";
 import type { NodeState } from "../../api/types";
+import { setMarkPresentation, type Presentation } from "./presentation";
 import type { Run } from "./runs";
 
 export const OBJECT_CHARACTER = "\uFFFC";
@@ -49,6 +50,8 @@ export interface PageNode extends NodeContent {
   cells?: Cell[];
   missing?: (Summary & { after: NodeId | null })[];
   conflicts?: PageConflict[];
+  /** Absent if the type, label and text say everything, and until the peer has saved the node. */
+  presentation?: Presentation;
   /** Present on a node that is outside the page: the section that holds it. */
   section?: NodeId;
 }
@@ -57,6 +60,9 @@ export interface PageReply {
   section: NodeId;
   ancestors: Summary[];
   nodes: (Omit<PageNode, "marks" | "children"> & Partial<PageNode>)[];
+  presentations?: Presentation[];
+  /** A later read may resolve more references. */
+  isIndexing?: boolean;
   editStart?: { source: string; start: number };
 }
 
@@ -72,6 +78,11 @@ const PLACEHOLDER_SEPARATOR = "|";
 export function createModel(reply: PageReply): PageModel {
   const nodes = new Map<NodeId, PageNode>();
   for (const node of reply.nodes) nodes.set(node.id, { marks: [], children: [], ...node });
+  for (const presentation of reply.presentations ?? []) {
+    const node = nodes.get(presentation.node)!;
+    node.presentation = presentation;
+    presentation.marks?.forEach((mark, index) => setMarkPresentation(node.marks[index]!, mark));
+  }
   const model = { section: reply.section, ancestors: reply.ancestors, nodes };
   for (const row of [...nodes.values()]) {
     for (const cell of row.cells ?? []) {

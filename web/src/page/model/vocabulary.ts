@@ -1,6 +1,8 @@
-/** What the names of nodes and marks mean to the page. Any other name is shown and kept as it is. */
+/** The roles of nodes and the formats of marks. The peer decides them; unsaved ones are predicted. */
+import TYPES_BY_ROLE from "../../../../formats/src/main/resources/keel/formats/presentation/roles.json" with { type: "json" };
 import type { Mark } from "../../api/types";
 import type { PageNode } from "./page-model";
+import { findMarkPresentation } from "./presentation";
 
 export type Role =
   | "section"
@@ -20,23 +22,6 @@ export type Role =
   | "hidden"
   | "other";
 
-const TYPES_BY_ROLE: Partial<Record<Role, string>> = {
-  paragraph: "para simpara p #text cmd shortdesc notePara warningAndCautionPara term",
-  listing: "programlisting screen literallayout synopsis pre codeblock lines msgblock verbatimText",
-  note: "note tip important",
-  caution: "caution",
-  warning: "warning danger hazardstatement",
-  steps: "procedure orderedlist substeps steps ol mainProcedure sequentialList",
-  list: "itemizedlist simplelist ul randomList choices",
-  item: "step listitem member li choice substep proceduralStep listItem",
-  table: "table informaltable simpletable tgroup",
-  rows: "thead tbody tfoot",
-  row: "row strow sthead tr",
-  entry: "entry stentry td th",
-  comment: "#comment remark draft-comment",
-  hidden: "#pi colspec spanspec reltable",
-};
-
 const ROLES = new Map(
   Object.entries(TYPES_BY_ROLE).flatMap(([role, types]) =>
     types.split(" ").map((type) => [type, role as Role] as const),
@@ -48,13 +33,9 @@ const TEXT_ROLES: ReadonlySet<Role> = new Set<Role>([
 ]);
 
 export function getRole(node: PageNode): Role {
-  if ("keel-label" in node.attributes) return "hidden";
-  if (node.isSection) return "section";
-  const role = ROLES.get(node.type) ?? "other";
-  if (role !== "note") return role;
-  // DITA states the severity in an attribute; a plain manual may state it as the title.
-  const severity = ROLES.get(node.attributes.type ?? node.label.toLowerCase());
-  return severity === "caution" || severity === "warning" ? severity : role;
+  return (
+    node.presentation?.role ?? (node.isSection ? "section" : (ROLES.get(node.type) ?? "other"))
+  );
 }
 
 /** Whether a node of this role is a place to type even while it is empty. */
@@ -79,23 +60,14 @@ export const FORMATS = {
 
 export type Format = keyof typeof FORMATS;
 
-const FORMATS_BY_TYPE = new Map<string, Format>([
-  ["b", "bold"],
-  ["i", "italic"],
-  ["literal", "code"],
-  ["codeph", "code"],
-  ["subscript", "subscript"],
-  ["subScript", "subscript"],
-  ["sub", "subscript"],
-  ["superscript", "superscript"],
-  ["superScript", "superscript"],
-  ["sup", "superscript"],
-]);
-
-export function getFormat({ type, attributes }: Markup): Format | undefined {
-  if (type !== "emphasis") return FORMATS_BY_TYPE.get(type);
-  if (attributes.emphasisType) return attributes.emphasisType === "em02" ? "italic" : "bold";
-  return attributes.role === "bold" || attributes.role === "strong" ? "bold" : "italic";
+export function getFormat(mark: Markup): Format | undefined {
+  const formats = Object.entries(FORMATS) as [Format, Markup][];
+  const presentation = findMarkPresentation(mark);
+  return formats.find(([format, { type, attributes }]) =>
+    presentation
+      ? format === presentation.style
+      : type === mark.type && attributes.role === mark.attributes.role,
+  )?.[0];
 }
 
 /** Returns the name of a node's kind in a sentence, such as "paragraph". */

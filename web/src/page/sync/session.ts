@@ -39,7 +39,7 @@ const RETRY_DELAY_MILLIS = 200;
 const MAX_BATCH_AGE_MILLIS = 23 * 60 * 60 * 1000;
 /** Others' edits cause at most one read in this interval. */
 const MIN_READ_INTERVAL_MILLIS = 80;
-/** An edit elsewhere can still change a conflict or the length of a list here. */
+/** An edit elsewhere can still change a number, a reference, a conflict or the length of a list here. */
 const BACKGROUND_READ_DELAY_MILLIS = 1000;
 /** Keeps the request line short; the queue's first intents come first. */
 const MAX_INCLUDED_COUNT = 100;
@@ -154,8 +154,12 @@ export class PageSession {
     } else if (this.affectsPage(event)) {
       this.requestRead();
     } else {
-      this.backgroundTimer ??= setTimeout(() => this.requestRead(), BACKGROUND_READ_DELAY_MILLIS);
+      this.scheduleBackgroundRead();
     }
+  }
+
+  private scheduleBackgroundRead(): void {
+    this.backgroundTimer ??= setTimeout(() => this.requestRead(), BACKGROUND_READ_DELAY_MILLIS);
   }
 
   private affectsPage({ changes }: EditEvent): boolean {
@@ -248,6 +252,7 @@ export class PageSession {
     this.listener.onRead?.(aliases, reply ? finished : [], reply);
     for (const resolve of waiters) resolve();
     for (const event of events) this.handleEdit(event);
+    if (page.isIndexing) this.scheduleBackgroundRead();
   }
 
   private isLostRace(error: ApiError, first: Intent): boolean {

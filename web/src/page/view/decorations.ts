@@ -1,12 +1,13 @@
 /** What is drawn over the text: selected cells, conflicts and other people's cursors. */
 import { Decoration, DecorationSet } from "prosemirror-view";
-import type { ConflictKind } from "../../api/types";
+import type { ConflictKind, NodeId, TextMatch } from "../../api/types";
 import type { Collaborator } from "../../page-contract";
 import { clampOffset } from "../model/anchors";
 import type { GridCell } from "../model/grid";
 import { listPath, type PageConflict, type PageModel, type PageNode } from "../model/page-model";
 import type { FieldIndex, RenderedField } from "./field-index";
 import { schema, type DomAttributes } from "./schema";
+import { decorateGeneratedText } from "./generated-text";
 
 const CONFLICT_NAMES: Record<ConflictKind, string> = {
   concurrent_text: "Changed twice",
@@ -20,18 +21,28 @@ const CONFLICT_NAMES: Record<ConflictKind, string> = {
   edited_while_deleted: "Edited while deleted",
 };
 
+/** The ranges of a search hit, which stay marked while the node has this `text`. */
+export interface SearchMatches {
+  node: NodeId;
+  text: string;
+  ranges: TextMatch[];
+}
+
 export function createDecorations(
   model: PageModel,
   index: FieldIndex,
   collaborators: readonly Collaborator[],
   selectedCells: readonly GridCell[],
+  searchMatches: SearchMatches | null,
 ): DecorationSet {
   const decorations = selectedCells.length > 0 ? decorateCells(index, selectedCells) : [];
   for (const node of model.nodes.values()) {
+    decorations.push(...decorateGeneratedText(node, index));
     for (const conflict of node.conflicts ?? []) {
       decorations.push(...decorateConflict(model, index, node, conflict));
     }
   }
+  if (searchMatches) decorations.push(...decorateMatches(model, index, searchMatches));
   for (const collaborator of collaborators) {
     decorations.push(...decorateCursor(model, index, collaborator));
   }
@@ -50,6 +61,19 @@ function decorateCells({ doc }: FieldIndex, cells: readonly GridCell[]): Decorat
     return false;
   });
   return decorations;
+}
+
+function decorateMatches(
+  model: PageModel,
+  index: FieldIndex,
+  { node, text, ranges }: SearchMatches,
+): Decoration[] {
+  const field = index.getField({ node, field: "text" });
+  if (!field || model.nodes.get(node)?.text !== text) return [];
+  const locate = (offset: number) => field.start + Math.min(offset, field.length);
+  return ranges.map(([from, to]) =>
+    Decoration.inline(locate(from), locate(to), { nodeName: "mark" }),
+  );
 }
 
 function decorateConflict(

@@ -19,10 +19,10 @@ import type { Format } from "../model/vocabulary";
 import { applyAliases, type Aliases } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
-import { createDecorations } from "./decorations";
+import { createDecorations, type SearchMatches } from "./decorations";
 import { DeferredInput } from "./deferred-input";
 import { FieldIndex } from "./field-index";
-import { PageRenderer, type ReferenceSource } from "./render";
+import { PageRenderer } from "./render";
 import { RenderCache } from "./render-cache";
 import { schema } from "./schema";
 
@@ -46,6 +46,7 @@ export class Editor {
   /** Null until the user has put the caret in the text. */
   selection: AnchoredSelection | null = null;
   collaborators: readonly Collaborator[] = [];
+  searchMatches: SearchMatches | null = null;
   /** While a section opens, the old page's selection is not adopted: the page would follow it back. */
   openingCount = 0;
   /** The formats chosen for the next text, if they differ from those at the caret. */
@@ -60,7 +61,7 @@ export class Editor {
   constructor(
     parent: HTMLElement,
     private readonly session: PageSession,
-    private readonly references: ReferenceSource,
+
     private readonly listener: EditorListener,
     props: Omit<DirectEditorProps, "state">,
   ) {
@@ -243,7 +244,13 @@ export class Editor {
   private updateDecorations(): void {
     const cells = this.getExtent()?.rectangle?.cells ?? [];
     this.view.dom.classList.toggle(CELL_SELECTION_CLASS, cells.length > 0);
-    this.decorations = createDecorations(this.session.model, this.index, this.collaborators, cells);
+    this.decorations = createDecorations(
+      this.session.model,
+      this.index,
+      this.collaborators,
+      cells,
+      this.searchMatches,
+    );
   }
 
   private renderDocument(): Node {
@@ -252,7 +259,7 @@ export class Editor {
 
   private createRenderer(): PageRenderer {
     const caret = this.caret ?? undefined;
-    return new PageRenderer(this.session.model, this.references, caret, this.cache);
+    return new PageRenderer(this.session.model, caret, this.cache);
   }
 
   /** Whether the browser's own change to the caret's text is already what the model holds. */

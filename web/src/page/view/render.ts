@@ -1,33 +1,26 @@
 /** Renders the page model as a ProseMirror document. */
 import type { Node } from "prosemirror-model";
-import type { Mark, NodeId, NodeSummary } from "../../api/types";
+import type { Mark, NodeId } from "../../api/types";
 import { isSameField, type Field } from "../model/anchors";
 import { listChildren, OBJECT_CHARACTER } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
+import { findMarkPresentation, type Footnote, type Link } from "../model/presentation";
 import { describeType, getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary";
 import type { Role } from "../model/vocabulary";
-import { describeElement, describeObject } from "./opaque-markup";
+import { getLinkAttributes } from "./generated-text";
 import type { RenderCache } from "./render-cache";
 import { schema, type DomAttributes } from "./schema";
 
 /** The height that stands for each child outside a window. */
 export const ESTIMATED_CHILD_HEIGHT = 36;
 
-/** What is known about other parts of the manual; undefined while it is being read. */
-export interface ReferenceSource {
-  getSummary(id: NodeId): NodeSummary | null | undefined;
-  findAnchor(name: string): NodeId | null | undefined;
-}
-
-const REFERENCE_TYPES = new Set(["xref", "link", "internalRef"]);
+const UNTITLED_SECTION = "Untitled section";
 
 export class PageRenderer {
-  private readonly stepNumbers = new Map<NodeId, string>();
-
   /** `caret` is the field that stays on the page even if it has become empty. */
   constructor(
     private readonly model: PageModel,
-    private readonly references: ReferenceSource,
+
     private readonly caret: Field | undefined,
     private readonly cache: RenderCache<Node[]>,
   ) {}
@@ -45,88 +38,77 @@ export class PageRenderer {
     const role = getRole(node);
     const create = () => this.createNodes(node, role, level);
     const isLeaf = holdsText(role) && node.children.length === 0 && !node.missing;
-    if (!isLeaf || text.includes(OBJECT_CHARACTER)) return create();
-    const markup = marks.length > 0 && JSON.stringify(marks);
-    const inputs: unknown[] = [
-      type,
-      role,
-      label,
-      text,
-      state,
-      markup,
-      this.hasCaret(node, "label"),
-    ];
-    inputs.push(this.stepNumbers.get(id));
+    if (!isLeaf) return create();
+    const markup =
+      (marks.length > 0 || node.presentation) && JSON.stringify([marks, node.presentation]);
+    const inputs = [type, role, label, text, state, markup, this.hasCaret(node, "label")];
     return this.cache.getValue(id, inputs, create);
   }
 
   private createNodes(node: PageNode, role: Role, level: number): Node[] {
     if (role === "hidden") return [];
+    const { presentation } = node;
     if (node.isCollapsed) {
-      const text =
-        `${this.getNumber(node)}\u2002${node.label || this.getImplicitTitle(node)}`.trim();
-      const dom = { role: "link", "data-action": "open", "data-target": node.id };
-      return [createStub("page-link", text, { ...dom, "data-state": node.state })];
+      const title = (presentation?.title ?? node.label) || UNTITLED_SECTION;
+      const dom = {
+        role: "link",
+        "data-action": "open",
+        "data-target": node.id,
+        "data-state": node.state,
+      };
+      return [createStub("page-link", `${presentation?.number ?? ""}\u2002${title}`.trim(), dom)];
     }
-    // An entry of a DITA map has no heading of its own; its topic has.
-    const isMapEntry =
-      role === "section" &&
-      !node.label &&
-      (node.attributes.href ?? node.attributes.keyref) !== undefined &&
-      listChildren(this.model, node).some((child) => child.isSection && child.label);
-    const childLevel = role === "section" && !isMapEntry ? level + 1 : level;
-    this.numberSteps(node, role);
+    const childLevel = role === "section" ? level + 1 : level;
     const children = node.columns
       ? this.renderTable(node, childLevel)
       : this.renderChildren(
           node,
-          (child) => this.renderNode(child, childLevel),
+          (child) =>
+            this.renderNode(child, child.presentation?.continuesParent ? level : childLevel),
           (stub) => stub,
         );
-    const content: Node[] = [];
-    const hasTitle =
-      (role === "section" && !isMapEntry) ||
-      node.type === "table" ||
-      (node.type === "procedure" &&
-        !listChildren(this.model, node).some(({ type }) => type === "mainProcedure"));
-    if (node.label || hasTitle || this.hasCaret(node, "label")) {
-      content.push(this.renderLabel(node, role, level));
-    }
-    const dom = { ...getNodeAttributes(node, role), "data-step": this.stepNumbers.get(node.id) };
+    children.unshift(...renderReused(node));
+    const content = this.hasLabelField(node, role) ? [this.renderLabel(node, role, level)] : [];
+    content.push(...renderFootnotes(presentation?.titleFootnotes), ...renderNotices(node));
+    const dom = getNodeAttributes(node, role);
     if (node.text || (holdsText(role) && children.length === 0) || this.hasCaret(node, "text")) {
       const tag = role === "listing" ? "pre" : "p";
       const inline = this.renderInline(node.text, node.marks);
-      const isAlone = content.length + children.length === 0 && !isAdmonition(role);
+      const isAlone =
+        content.length + children.length === 0 && !isAdmonition(role) && !presentation?.footnotes;
       const textDom = { ...(isAlone ? dom : {}), "data-text": node.id };
       const field = schema.nodes.field.create({ tag, node: node.id, dom: textDom }, inline);
       if (isAlone) return [field];
-      content.push(field);
+      content.push(field, ...renderFootnotes(presentation?.footnotes), ...children);
+    } else {
+      const { before = "", after = "", link } = presentation ?? {};
+      if (node.children.length === 0)
+        content.push(...renderWords(before + after, link), ...children);
+      else content.push(...renderWords(before, link), ...children, ...renderWords(after, link));
     }
-    content.push(...children);
-    if (content.length === 0 && node.children.length > 0) return []; // All of them are hidden.
-    if (content.length === 0) return [createStub("page-element", describeElement(node), dom)];
+    if (content.length === 0 && (node.children.length > 0 || role === "section")) return [];
+    if (content.length === 0) return [createStub("page-element", describeType(node.type), dom)];
     return [schema.nodes.container.create({ dom }, content)];
   }
 
-  /** Numbers the steps in `parent`: 1, 2, 3, and a, b, c for the substeps of a numbered step. */
-  private numberSteps(parent: PageNode, role: Role): void {
-    if (role !== "steps" && role !== "item") return;
-    const usesLetters = role === "item" && !/[a-z]/.test(this.stepNumbers.get(parent.id) ?? "");
-    let count = parent.window?.from ?? 0;
-    for (const child of listChildren(this.model, parent)) {
-      if (getRole(child) !== "item") continue;
-      const letter = usesLetters && count < 26 && String.fromCharCode(97 + count);
-      count++;
-      this.stepNumbers.set(child.id, letter || String(count));
-    }
+  private hasLabelField(node: PageNode, role: Role): boolean {
+    if (node.presentation?.labelNode) return false;
+    const offersTitle =
+      role === "section" ||
+      node.type === "table" ||
+      (node.type === "procedure" &&
+        !listChildren(this.model, node).some(({ type }) => type === "mainProcedure"));
+    return (
+      offersTitle || !!node.label || !!node.presentation?.title || this.hasCaret(node, "label")
+    );
   }
 
   private renderLabel(node: PageNode, role: Role, level: number): Node {
     const dom = {
       class: "page-label",
       "data-label": node.id,
-      "data-number": (role === "section" && this.getNumber(node)) || undefined,
-      "data-placeholder": role === "section" ? this.getImplicitTitle(node) : "Title (optional)",
+      "data-number": role === "item" ? undefined : node.presentation?.number,
+      "data-placeholder": role === "section" ? UNTITLED_SECTION : "Title (optional)",
     };
     const tag = role === "section" ? `h${Math.min(level, 6)}` : "p";
     const content = node.label ? schema.text(node.label) : null;
@@ -155,7 +137,9 @@ export class PageRenderer {
   }
 
   private renderTable(table: PageNode, level: number): Node[] {
-    const others: Node[] = [];
+    const leading: Node[] = [];
+    const trailing: Node[] = [];
+    let others = leading;
     const colspan = String(table.columns!.length);
     const wrapStub = (stub: Node) => {
       const cell = schema.nodes.cell.create({ tag: "td", dom: { colspan } }, stub);
@@ -167,6 +151,7 @@ export class PageRenderer {
         group,
         (child) => {
           if (child.cells) {
+            others = trailing;
             // A span in either direction leaves some row with fewer cells than columns.
             hasSpans ||= child.cells.length !== table.columns!.length;
             return this.renderRow(table, child, group.type === "thead", level);
@@ -179,7 +164,7 @@ export class PageRenderer {
       );
     const rows = renderRows(table);
     const dom = { class: hasSpans ? undefined : "page-independent-rows" };
-    return [schema.nodes.table.create({ dom }, rows), ...others];
+    return [...leading, schema.nodes.table.create({ dom }, rows), ...trailing];
   }
 
   private renderRow(table: PageNode, row: PageNode, isHeader: boolean, level: number): Node[] {
@@ -220,53 +205,24 @@ export class PageRenderer {
       if (to === from) continue;
       const covering = marks.filter((mark) => mark.from <= from && to <= mark.to);
       const isObject = text[from] === OBJECT_CHARACTER;
-      const object = isObject ? covering.findLast((m) => "keel-object" in m.attributes) : undefined;
+      const object = isObject ? covering.findLast(isObjectMark) : undefined;
       let styles = schema.marks.markup.removeFromSet([]);
       for (const mark of covering) {
-        if ("keel-object" in mark.attributes) continue;
-        const attrs = { type: mark.type, format: getFormat(mark) ?? null };
+        if (isObjectMark(mark)) continue;
+        const { style = null, link } = findMarkPresentation(mark) ?? {};
+        const attrs = {
+          type: mark.type,
+          format: getFormat(mark) ?? null,
+          style,
+          link: link ? (link.url ?? "") : null,
+        };
         styles = schema.marks.markup.create(attrs).addToSet(styles);
       }
-      const inline = isObject ? this.renderObject(object) : schema.text(text.slice(from, to));
+      const inline = isObject ? renderObject(object) : schema.text(text.slice(from, to));
       content.push(inline.mark(styles));
       from = to;
     }
     return content;
-  }
-
-  private renderObject(mark: Mark | undefined): Node {
-    const { type = "object", attributes = {} } = mark ?? {};
-    const name = attributes.linkend ?? attributes.internalRefId;
-    if (!REFERENCE_TYPES.has(type) || (attributes["keel-target"] ?? name) === undefined) {
-      const { text, title } = describeObject(type, attributes);
-      return schema.nodes.object.create({
-        tag: "span",
-        text,
-        dom: { class: "page-object", title },
-      });
-    }
-    const id = attributes["keel-target"] ?? this.references.findAnchor(name!);
-    const target = typeof id === "string" ? this.references.getSummary(id) : id;
-    const text = target ? `${target.number} ${target.title}`.trim() : (name ?? "reference");
-    const isBroken = target === null || (target ? target.state === "deleted" : false);
-    const dom = {
-      class: isBroken ? "page-reference broken" : "page-reference",
-      title: isBroken ? "The target is not in the manual." : undefined,
-      role: "link",
-      "data-action": id ? "open" : undefined,
-      "data-target": id ?? undefined,
-    };
-    return schema.nodes.object.create({ tag: "span", text, dom });
-  }
-
-  private getNumber(node: PageNode): string {
-    return this.references.getSummary(node.id)?.number ?? "";
-  }
-
-  /** The peer knows an entry of a DITA map by its topic or its navigation title. */
-  private getImplicitTitle(node: PageNode): string {
-    const hasSource = ["href", "keyref", "navtitle"].some((name) => name in node.attributes);
-    return (hasSource && this.references.getSummary(node.id)?.title) || "Untitled section";
   }
 
   private hasCaret(node: PageNode, field: Field["field"]): boolean {
@@ -274,13 +230,60 @@ export class PageRenderer {
   }
 }
 
+function isObjectMark(mark: Mark): boolean {
+  return "keel-object" in mark.attributes || findMarkPresentation(mark)?.text !== undefined;
+}
+
+/** An object that has no printed words is a grey tag with its name. */
+function renderObject(mark: Mark | undefined): Node {
+  const { text, style, note, link } = (mark && findMarkPresentation(mark)) ?? { text: "…" };
+  const isTag = !text?.trim() || style === "unprinted";
+  const dom = isTag
+    ? { class: "page-object", title: note }
+    : { title: note, "data-style": style, ...(link && getLinkAttributes(link)) };
+  return schema.nodes.object.create({
+    tag: "span",
+    text: isTag ? describeType(mark!.type) : text,
+    dom,
+  });
+}
+
+function renderWords(text: string, link: Link | undefined): Node[] {
+  const dom = link ? getLinkAttributes(link) : {};
+  return text ? [createStub(`page-generated ${dom.class ?? ""}`, text.trim(), dom)] : [];
+}
+
+function renderFootnotes(footnotes: Footnote[] = []): Node[] {
+  return footnotes.map(({ number, text }) => createStub("page-footnote", `${number} ${text}`));
+}
+
+function renderNotices({ presentation }: PageNode): Node[] {
+  return (presentation?.notices ?? []).map(({ role, text, link }) =>
+    createStub(`page-notice page-${role}`, text, getLinkAttributes(link)),
+  );
+}
+
+function renderReused({ presentation }: PageNode): Node[] {
+  if (!presentation?.reused) return [];
+  const dom = {
+    class: "page-reused",
+    title: "Reused content. Click to edit it where it is written.",
+    "data-action": "open",
+    "data-target": presentation.reusedNode,
+  };
+  return [schema.nodes.stub.create({ dom, elements: JSON.stringify(presentation.reused) })];
+}
+
 function getNodeAttributes(node: PageNode, role: Role): DomAttributes {
+  const { presentation } = node;
+  const heading = !presentation && isAdmonition(role) ? role : presentation?.heading;
   return {
-    // A note whose title is only its severity needs no second caption.
-    class:
-      isAdmonition(role) && node.label.toLowerCase() === role
-        ? `page-${role} page-titled`
-        : `page-${role}`,
+    // The title of a note without a heading is its severity.
+    class: isAdmonition(role) && !heading ? `page-${role} page-titled` : `page-${role}`,
+    "data-heading": heading,
+    "data-printed": presentation?.isPrinted?.toString(),
+    "data-style": presentation?.style,
+    "data-step": role === "item" ? presentation?.number : undefined,
     "data-node": node.id,
     "data-type": node.type,
     "data-state": node.state,

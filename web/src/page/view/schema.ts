@@ -26,13 +26,21 @@ const wrapContent: NodeSpec["toDOM"] = (node) => [
 ];
 
 function renderAtom(node: Node): DOMOutputSpec {
-  const { text, button } = node.attrs as { text: string; button: string };
-  const parts: DOMOutputSpec[] = [["span", text]];
+  const { text, button, elements } = node.attrs as Record<"text" | "button" | "elements", string>;
+  const parts: DOMOutputSpec[] = elements
+    ? (JSON.parse(elements) as DOMOutputSpec[])
+    : [["span", text]];
   if (button) parts.push(["span", { class: "page-stub-button", role: "button" }, button]);
   return [node.attrs.tag as string, getDomAttributes(node), ...parts];
 }
 
-const atomAttrs = { ...attrs, text: { default: "" }, button: { default: "" } };
+const atomAttrs = {
+  ...attrs,
+  text: { default: "" },
+  button: { default: "" },
+  /** Replaces `text`: the JSON of HTML elements, whose tags the peer takes from a fixed set. */
+  elements: { default: "" },
+};
 
 export const schema = new Schema({
   nodes: {
@@ -68,11 +76,25 @@ export const schema = new Schema({
   },
   marks: {
     markup: {
-      attrs: { type: {}, format: { default: null } },
+      attrs: {
+        type: {},
+        format: { default: null },
+        style: { default: null },
+        link: { default: null },
+      },
       excludes: "",
       toDOM(mark) {
-        const { type, format } = mark.attrs as { type: string; format: Format | null };
-        return format ? [FORMAT_TAGS[format]] : ["span", { "data-markup": type, title: type }];
+        const { type, format, style, link } = mark.attrs as {
+          type: string;
+          format: Format | null;
+          style: string | null;
+          link: string | null;
+        };
+        if (format) return [FORMAT_TAGS[format]];
+        return [
+          "span",
+          { "data-markup": type, "data-style": style, "data-link": link, title: link || type },
+        ];
       },
     },
   },

@@ -73,23 +73,31 @@ export class OutlineEditor {
 
   async swapWithSibling(row: OutlineRow, direction: -1 | 1): Promise<void> {
     const { id, children } = await this.readParent(row);
-    const index = children.indexOf(row.id);
-    if (children[index + direction] === undefined) return;
-    await this.moveNode(row, id, children[direction < 0 ? index - 2 : index + 1] ?? null);
+    const neighbour = await this.findNeighbour(children, row, direction);
+    if (!neighbour) return;
+    await this.moveNode(
+      row,
+      id,
+      direction > 0 ? neighbour.id : (children[children.indexOf(neighbour.id) - 1] ?? null),
+    );
   }
 
   async indentNode(row: OutlineRow): Promise<void> {
     const { children } = await this.readParent(row);
-    const previous = children[children.indexOf(row.id) - 1];
-    const [target] = await this.model.workspace.api.getLocations(previous ? [previous] : []);
+    const target = await this.findNeighbour(children, row, -1);
     if (target?.isSection) return this.moveNode(row, target.id);
     const message = "There is no section directly above this one to move it into.";
     this.model.workspace.feedback.showNotice({ message, key: "outline-indent" });
   }
 
   async outdentNode(row: OutlineRow): Promise<void> {
-    const { id, parent } = await this.readParent(row);
-    if (parent !== null) await this.moveNode(row, parent, id);
+    const [parent] = await this.readLocations([(await this.readParent(row)).id]);
+    // The row above may be that of a DITA map entry, whose topic and body have no rows.
+    const above = parent!.hasRow
+      ? parent!
+      : parent!.ancestors.findLast(({ isSection }) => isSection)!;
+    const destination = (await this.readNode(above.id)).parent;
+    if (destination !== null) await this.moveNode(row, destination, above.id);
   }
 
   async moveToPickedSection(row: OutlineRow): Promise<void> {
@@ -157,6 +165,18 @@ export class OutlineEditor {
       if (edit) this.recordEdit(edit);
       await model.reloadViewport();
     });
+  }
+
+  /** Returns the nearest of `siblings` in `direction` that has a row, which a comment has not. */
+  private async findNeighbour(siblings: NodeId[], row: OutlineRow, direction: -1 | 1) {
+    for (let index = siblings.indexOf(row.id) + direction; siblings[index]; index += direction) {
+      const [sibling] = await this.readLocations([siblings[index]!]);
+      if (sibling?.hasRow) return sibling;
+    }
+  }
+
+  private readLocations(nodes: NodeId[]) {
+    return retryUntilAnswered(() => this.model.workspace.api.getLocations(nodes));
   }
 
   private readNode(node: NodeId): Promise<ManualNode> {

@@ -46,7 +46,11 @@ export class OutlineModel {
       onReset: () => this.loop.requestRefresh(),
       onEdit: ({ changes }) => {
         for (const { node } of changes) this.changedIds?.add(node);
-        if (changes.some((change) => isStructural(change) || shownIds.value.has(change.node))) {
+        // An edit that opens or closes a conflict may change nothing else.
+        if (
+          changes.length === 0 ||
+          changes.some((change) => isStructural(change) || shownIds.value.has(change.node))
+        ) {
           this.loop.requestRefresh();
         }
       },
@@ -203,7 +207,8 @@ export class OutlineModel {
     const window = await retryUntilAnswered(() =>
       this.workspace.api.requestJson<OutlineWindow>("POST", "/outline", { body }),
     ).finally(() => (this.changedIds = null));
-    if (window.rows.some(({ id }) => changedIds.has(id))) this.loop.requestRefresh();
+    if (window.isIndexing || window.rows.some(({ id }) => changedIds.has(id)))
+      this.loop.requestRefresh();
     this.window.value = window;
     return window;
   }

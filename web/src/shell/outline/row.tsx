@@ -43,7 +43,7 @@ export function Row({ editor, row, index, names, dropPosition }: RowProps) {
       id={`outline-${row.id}`}
       role="treeitem"
       class="outline-row"
-      aria-label={`${row.number} ${title}${row.state === "retained" ? " (incomplete)" : ""}`.trim()}
+      aria-label={`${row.number} ${title}${row.state === "retained" ? " (incomplete)" : ""}${row.hasConflict ? " (conflict)" : ""}`.trim()}
       aria-level={row.depth + 1}
       aria-posinset={row.siblingIndex + 1}
       aria-setsize={row.siblingCount}
@@ -81,6 +81,11 @@ export function Row({ editor, row, index, names, dropPosition }: RowProps) {
       {row.state === "retained" && (
         <span class="badge warning" title="Deleted, but kept because something was moved into it">
           incomplete
+        </span>
+      )}
+      {row.hasConflict && (
+        <span class="badge conflicts" title="Two people wrote different words here">
+          conflict
         </span>
       )}
       <AvatarGroup names={names} limit={2} />

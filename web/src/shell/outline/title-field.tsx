@@ -10,7 +10,7 @@ import { retryUntilAnswered } from "../../scheduling";
 import { ROW_HEIGHT, type OutlineModel } from "./model";
 
 interface Naming {
-  /** Null if the command was refused. */
+  /** The node that holds the label; null if the command was refused. */
   node: Promise<NodeId | null>;
   /** The label; until it has been read, a guess. */
   original: string;
@@ -46,11 +46,12 @@ export class TitleField {
     this.input.focus({ preventScroll: true });
     this.input.select();
     const setNode = (node: NodeId | null) => {
-      resolve(node);
+      const labelNode = this.model.findRow(node)?.labelNode ?? node;
+      resolve(labelNode);
       if (naming !== this.naming) return;
       if (node === null) return this.close(false);
       this.nodeId.value = node;
-      this.model.workspace.feedback.runAction(() => this.loadLabel(naming, node));
+      this.model.workspace.feedback.runAction(() => this.loadLabel(naming, labelNode!));
     };
     return { setNode };
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import keel.formats.Formats;
+import keel.formats.ImportOptions;
 import keel.formats.ImportedManual;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,6 +21,13 @@ final class SourceOptions {
               + " it is read. Default: the directory of FILE.")
   @Nullable Path sourceRoot;
 
+  @Option(
+      names = "--allow-missing",
+      description =
+          "Imports the rest if files that FILE includes or refers to are missing. They are listed,"
+              + " and the manual marks each gap.")
+  boolean allowsMissingFiles;
+
   private long byteCount;
   private long lastReportNanos;
   private boolean hasReported;
@@ -28,7 +36,12 @@ final class SourceOptions {
     if (byteCount == 0) {
       lastReportNanos = System.nanoTime();
     }
-    return Formats.importFile(file, sourceRoot, this::countBytes);
+    return Formats.importFile(
+        file,
+        new ImportOptions(
+            sourceRoot,
+            this::countBytes,
+            allowsMissingFiles ? message -> System.err.println("warning: " + message) : null));
   }
 
   /** Announces the step after reading, unless the import is too quick to need progress. */

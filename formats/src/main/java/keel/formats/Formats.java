@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.LongConsumer;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.formats.exporter.ManualIndex;
@@ -14,7 +13,6 @@ import keel.formats.exporter.XmlExporter;
 import keel.formats.html.HtmlExporter;
 import keel.formats.importer.ProgressInput;
 import keel.formats.importer.XmlImporter;
-import org.jspecify.annotations.Nullable;
 
 /** The entry points of import and export, and the only dispatch on the format. */
 public final class Formats {
@@ -23,29 +21,24 @@ public final class Formats {
 
   private Formats() {}
 
-  /** As {@link #importFile(Path, Path, LongConsumer)}, within the directory of {@code file}. */
   public static ImportedManual importFile(Path file) throws IOException {
-    return importFile(file, null, _ -> {});
+    return importFile(file, ImportOptions.DEFAULT);
   }
 
   /**
    * Reads a manual from an XML or JSON Lines {@code file}.
    *
-   * @param sourceRoot holds every file that {@code file} may refer to; null for its own directory
-   * @param progressListener receives the number of bytes in each block that is read
    * @throws ImportException if the content is invalid
    */
-  public static ImportedManual importFile(
-      Path file, @Nullable Path sourceRoot, LongConsumer progressListener) throws IOException {
+  public static ImportedManual importFile(Path file, ImportOptions options) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a directory, expected a file");
     }
     try (InputStream input =
-        new BufferedInputStream(new ProgressInput(Files.newInputStream(file), progressListener))) {
+        new BufferedInputStream(
+            new ProgressInput(Files.newInputStream(file), options.progressListener()))) {
       return switch (peekFirstCharacter(input)) {
-        case '<' ->
-            new ImportedManual(
-                XmlImporter.importDocument(file, input, sourceRoot, progressListener));
+        case '<' -> new ImportedManual(XmlImporter.importDocument(file, input, options));
         case '{', '[', -1 -> JsonLinesImporter.readManual(file, input);
         default ->
             file.toString().endsWith(".jsonl")
@@ -75,7 +68,7 @@ public final class Formats {
       case JSONL -> JsonLinesExporter.writeSubtree(document, root, request.scope(), output);
       case XML -> new XmlExporter(new ManualIndex(document, root)).writeDocument(output);
       case ZIP -> new XmlExporter(new ManualIndex(document, root)).writeArchive(output);
-      case HTML -> HtmlExporter.writePage(new ManualIndex(document, root), output);
+      case HTML -> new HtmlExporter(new ManualIndex(document, root), output).writePage();
     }
     output.flush();
   }

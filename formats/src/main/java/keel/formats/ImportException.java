@@ -8,4 +8,9 @@ public final class ImportException extends IOException {
   public ImportException(Path file, int lineNumber, String cause) {
     super(file + ":" + lineNumber + ": " + cause);
   }
+
+  /** {@code report} has a line for each of several causes. */
+  public ImportException(String report) {
+    super(report);
+  }
 }

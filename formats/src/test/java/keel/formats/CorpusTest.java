@@ -1,5 +1,6 @@
 package keel.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -101,9 +102,9 @@ class CorpusTest {
             expanded.toString(),
             file.toString()));
     Document document = XmlFixture.importDocument(file);
-    assertSameItems(
-        listItems(XmlFixture.exportBytes(document, ExportFormat.XML)),
-        listItems(Files.readAllBytes(expanded)));
+    Map<String, String> files = XmlFixture.exportFiles(document);
+    String export = files.getOrDefault("manual.xml", files.get(file.getFileName().toString()));
+    assertSameItems(listItems(export.getBytes(UTF_8)), listItems(Files.readAllBytes(expanded)));
     assertStableExport(document);
   }
 

@@ -100,7 +100,9 @@ class TableExportTest {
 
   private static List<String> listRows(Document document) throws IOException {
     return Pattern.compile("<tr[^>]*>(.*?)</t[dh]>\\s*</tr>", Pattern.DOTALL)
-        .matcher(XmlFixture.exportText(document, ExportFormat.HTML))
+        .matcher(
+            XmlFixture.exportText(document, ExportFormat.HTML)
+                .replaceAll("<p>|</p>\n| id=\"[^\"]*\"", ""))
         .results()
         .map(
             row ->

@@ -114,7 +114,11 @@ class XmlImportTest {
         Path file = Files.writeString(tree.resolve("book.xml"), xml);
         assertThatThrownBy(() -> Formats.importFile(file))
             .hasMessageContaining("outside the source tree");
-        assertThat(Formats.importFile(file, directory, _ -> {}).root().children()).hasSize(1);
+        assertThat(
+                Formats.importFile(file, new ImportOptions(directory, _ -> {}, null))
+                    .root()
+                    .children())
+            .hasSize(1);
       }
     }
   }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.ByteReader;
 import keel.core.NodeStore;
 import keel.core.NodeView;
@@ -11,6 +12,7 @@ import keel.core.codec.NodeDecoder;
 import keel.core.search.AnchorFilter;
 import keel.core.search.SearchText;
 import keel.core.search.TermFilter;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.tree.NodeText;
@@ -48,6 +50,7 @@ public final class NodeSearch {
 
   private final NodeSource nodes;
   private final List<String> terms;
+  private final Predicate<NodeView> isHit;
   private final AnchorFilter anchorFilter;
   private final TermFilter filter;
 
@@ -56,7 +59,8 @@ public final class NodeSearch {
   /** Each id stands for the result of {@link #listTextHits}. */
   private final Hits textHits;
 
-  private NodeSearch(NodeSource nodes, List<String> terms, int limit) {
+  private NodeSearch(NodeSource nodes, List<String> terms, int limit, Predicate<NodeView> isHit) {
+    this.isHit = isHit;
     this.nodes = nodes;
     this.terms = terms;
     anchorFilter = new AnchorFilter(terms);
@@ -71,11 +75,21 @@ public final class NodeSearch {
    * which for an imported manual is document order. {@code limit} is at least 1.
    */
   public static List<NodeView> findNodes(DocumentSnapshot snapshot, List<String> terms, int limit) {
+    return findNodes(
+        snapshot, terms, limit, node -> SearchText.containsTerms(node.label(), node.text(), terms));
+  }
+
+  /**
+   * As {@link #findNodes(DocumentSnapshot, List, int)}, but {@code isHit} judges a node that has
+   * marks or attributes, and whose label lacks a term. Their values then count as well as its text.
+   */
+  public static List<NodeView> findNodes(
+      DocumentSnapshot snapshot, List<String> terms, int limit, Predicate<NodeView> isHit) {
     List<NodeView> views = new ArrayList<>();
     if (terms.isEmpty()) {
       return views;
     }
-    NodeSearch search = new NodeSearch(snapshot.getNodes(), terms, limit);
+    NodeSearch search = new NodeSearch(snapshot.getNodes(), terms, limit, isHit);
     snapshot.records.forEachLiveRecord(search.new Visitor());
     for (long id : search.labelHits.ids.toLongArray()) {
       views.add(snapshot.createView(search.nodes.getNode(id)));
@@ -156,10 +170,16 @@ public final class NodeSearch {
     for (long id : TextSlice.listMembers(source).toLongArray()) {
       Node node = id == source.id ? source : nodes.findVisibleNode(id);
       if (node != null && node.state.isVisible()) {
-        String text = NodeText.of(nodes, node, family).getCharacters();
+        NodeText shown = NodeText.of(nodes, node, family);
+        String text = shown.getCharacters();
         String label = NodeViews.getLabel(node);
-        long sourceId = containsTerms("", text) ? family.id : id;
-        if (sourceId == source.id && containsTerms(label, text) && !containsTerms(label, "")) {
+        boolean hasMarks = !shown.getMarks(nodes.sites).isEmpty();
+        long sourceId = containsTerms("", text) || (hasMarks && label.isEmpty()) ? family.id : id;
+        if (sourceId == source.id
+            && !containsTerms(label, "")
+            && ((hasMarks || node.hasKind(EntryKind.ATTRIBUTE))
+                ? isHit.test(NodeViews.createView(nodes, node))
+                : containsTerms(label, text))) {
           hits.add(node);
         }
       }

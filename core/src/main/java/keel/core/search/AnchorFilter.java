@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Skips, eight bytes at a time, UTF-8 text that lacks a term. The anchor is the rarest three
  * consecutive characters of any term. Bytes pass if they have it in ASCII, or have a multibyte
- * character that is a combining accent or folds to one of its characters. Immutable.
+ * character that is ignored or folds to one of its characters. Immutable.
  */
 public final class AnchorFilter {
   private static final VarHandle WORDS =
@@ -102,7 +102,7 @@ public final class AnchorFilter {
     if (bytes[start] < 0) {
       int codePoint = Utf8.decodeSequence(bytes, start, to);
       return codePoint >= Character.MIN_SUPPLEMENTARY_CODE_POINT
-          || SearchText.isCombiningAccent(codePoint)
+          || SearchText.isIgnored(codePoint)
           || (codePoint >= 0 && anchor.indexOf(SearchText.foldCharacter((char) codePoint)) >= 0);
     }
     for (int offset = 0; offset < anchor.length(); offset++) {

@@ -5,8 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Matching for search: a term matches anywhere in a text, ignoring case and accents. Folding maps
- * one code unit to one, and a match skips combining accents.
+ * Matching for search: a term matches anywhere in a text, ignoring case, accents and typographic
+ * variants such as × for x. Folding maps one code unit to one, and a match skips combining accents
+ * and invisible characters.
  */
 public final class SearchText {
   /** Latin, Greek and Cyrillic. */
@@ -14,8 +15,11 @@ public final class SearchText {
 
   private static final int EXTENDED_START = 0x1e00;
 
-  /** The further accented Latin and Greek letters, as in Vietnamese, and the narrow spaces. */
-  private static final char[] EXTENDED_FOLDED = createFoldingTable(EXTENDED_START, 0x2060);
+  /**
+   * The further accented Latin and Greek letters, as in Vietnamese, punctuation, superscripts and
+   * the minus sign.
+   */
+  private static final char[] EXTENDED_FOLDED = createFoldingTable(EXTENDED_START, 0x2216);
 
   private SearchText() {}
 
@@ -49,23 +53,26 @@ public final class SearchText {
       char character = text.charAt(index);
       if (length < term.length() && foldCharacter(character) == term.charAt(length)) {
         length++;
-      } else if (!isCombiningAccent(character)) {
+      } else if (!isIgnored(character)) {
         break;
       }
     }
     return length == term.length() ? index : -1;
   }
 
-  /** Returns whether {@code codePoint} is in the block Combining Diacritical Marks. */
-  static boolean isCombiningAccent(int codePoint) {
-    return codePoint >= 0x300 && codePoint <= 0x36f;
+  /** Returns whether {@code codePoint} is a combining accent, a soft hyphen or has no width. */
+  static boolean isIgnored(int codePoint) {
+    return (codePoint >= 0x300 && codePoint <= 0x36f)
+        || codePoint == 0xad
+        || codePoint == 0x200b
+        || codePoint == 0x2060;
   }
 
   /** Returns {@code text} folded and without combining accents. */
   public static String foldTerm(String text) {
     StringBuilder term = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
-      if (!isCombiningAccent(text.charAt(index))) {
+      if (!isIgnored(text.charAt(index))) {
         term.append(foldCharacter(text.charAt(index)));
       }
     }
@@ -85,7 +92,7 @@ public final class SearchText {
   /** Splits {@code query} into folded words. Text in double quotes is one term. */
   public static List<String> parseTerms(String query) {
     List<String> terms = new ArrayList<>();
-    String[] parts = foldTerm(query).split("[\"“”]", -1);
+    String[] parts = foldTerm(query).split("\"", -1);
     for (int index = 0; index < parts.length; index++) {
       boolean isQuoted = index % 2 == 1;
       terms.addAll(isQuoted ? List.of(parts[index]) : List.of(parts[index].split(" ", -1)));
@@ -98,9 +105,25 @@ public final class SearchText {
     char[] table = new char[to - from];
     for (char character = (char) from; character < to; character++) {
       char base = Normalizer.normalize(String.valueOf(character), Normalizer.Form.NFD).charAt(0);
+      base = replaceVariant(base);
       boolean isSpace = Character.isWhitespace(base) || Character.isSpaceChar(base);
       table[character - from] = isSpace ? ' ' : Character.toLowerCase(Character.toUpperCase(base));
     }
     return table;
+  }
+
+  /** Returns the character of a keyboard that people type for {@code character}. */
+  private static char replaceVariant(char character) {
+    return switch (character) {
+      case '×' -> 'x';
+      case '‐', '‑', '‒', '–', '—', '−' -> '-';
+      case '‘', '’', 'ʼ', '′' -> '\'';
+      case '“', '”', '„', '″' -> '"';
+      case '⁄', '∕' -> '/';
+      default ->
+          "⁰¹²³⁴⁵⁶⁷⁸⁹₀₁₂₃₄₅₆₇₈₉".indexOf(character) >= 0
+              ? Normalizer.normalize(String.valueOf(character), Normalizer.Form.NFKD).charAt(0)
+              : character;
+    };
   }
 }

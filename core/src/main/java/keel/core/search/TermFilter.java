@@ -57,7 +57,7 @@ public final class TermFilter {
         mask = asciiMasks[bytes[index]];
       } else {
         int codePoint = Utf8.decodeSequence(bytes, index, to);
-        if (SearchText.isCombiningAccent(codePoint)) {
+        if (SearchText.isIgnored(codePoint)) {
           index += Utf8.getSequenceLength(bytes[index]) - 1;
           continue;
         }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import keel.formats.schema.ElementType;
+import keel.formats.schema.Schema;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
@@ -93,7 +95,7 @@ final class TagRepair {
         element.setAttribute(name, isRepeatedId ? createId() : null);
         if (!name.startsWith("xmlns")) {
           XmlNode instruction =
-              XmlNode.createInstruction(Reserved.PREFIX + "attribute", name + "=" + value);
+              XmlNode.createInstruction(Reserved.ATTRIBUTE_INSTRUCTION, name + "=" + value);
           instruction.isInline = element.isInline;
           instructions.add(instruction);
         }

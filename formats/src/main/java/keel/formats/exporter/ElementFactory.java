@@ -1,16 +1,21 @@
 package keel.formats.exporter;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.presentation.Link;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Origin;
+import keel.formats.presentation.Presentation;
 import keel.formats.xml.DitaReferences;
+import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.S1000dStructure;
 import keel.formats.xml.TableStructure;
 import keel.formats.xml.Titles;
 import keel.formats.xml.Translator;
@@ -23,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * demand. Loading an element's children may also complete its attributes. Owned by one export.
  */
 @SuppressWarnings("BadInstanceof") // A type pattern binds a nullable result and tests it at once.
-public final class ElementFactory {
+final class ElementFactory {
   /** The {@code role} of the paragraph that marks what a retained node is missing. */
-  public static final String INCOMPLETE_ROLE = Reserved.PREFIX + "incomplete";
+  private static final String INCOMPLETE_ROLE = Reserved.PREFIX + "incomplete";
 
   private static final List<String> UNCHECKED_FLAGS =
       List.of(Reserved.UNCHECKED_TAG, Reserved.UNCHECKED_CONTENT);
@@ -36,64 +41,34 @@ public final class ElementFactory {
   private final ManualIndex index;
   private final DocumentView document;
 
-  /** Null for HTML, which renders the names of every vocabulary. */
-  private final @Nullable Vocabulary targetVocabulary;
+  private final ManualTree tree;
+  private final Vocabulary targetVocabulary;
 
-  public ElementFactory(ManualIndex index, @Nullable Vocabulary targetVocabulary) {
+  ElementFactory(ManualIndex index) {
     this.index = index;
-    this.document = index.document;
-    this.targetVocabulary = targetVocabulary;
+    document = index.document;
+    tree = index.presenter.tree;
+    targetVocabulary = index.vocabulary;
   }
 
   /** Returns the element of any visible node, in the scope that its ancestors give it. */
-  public XmlNode createRoot(Id id) {
-    NodeView node = document.getNode(id);
+  XmlNode createRoot(Id id) {
+    NodeView node = tree.getNode(id);
     XmlNode parent = XmlNode.createElement("section", List.of());
-    parent.scope = findScope(node);
+    parent.scope = tree.getOrigin(node).scope();
     List<XmlNode> nodes = new ArrayList<>();
     appendNode(node, parent, null, nodes);
     parent.setChildren(nodes);
     return node.type().charAt(0) == '#' ? parent : nodes.getFirst();
   }
 
-  /** Returns the DITA file or S1000D module that holds {@code node}; see {@link XmlNode#scope}. */
-  public String findScope(NodeView node) {
-    Deque<NodeView> path = new ArrayDeque<>(List.of(node));
-    for (Id id = node.parent(); id != null; id = path.getFirst().parent()) {
-      path.push(document.getNode(id));
-    }
-    String scope = "";
-    for (NodeView ancestor : path) {
-      scope = computeScope(ancestor, scope);
-    }
-    return scope;
-  }
-
-  /** Each further import has a directory of its own, as its paths may repeat the manual's. */
-  private static String computeScope(NodeView node, String parentScope) {
-    String file = node.attributes().get(Reserved.FILE);
-    if (file == null) {
-      return node.type().equals("dmodule") ? node.id().toString() : parentScope;
-    }
-    boolean isFurtherImport =
-        node.parent() != null && node.attributes().containsKey(Reserved.VOCABULARY);
-    String directory =
-        isFurtherImport ? Reserved.PREFIX + node.id() + "/" : getImportDirectory(parentScope);
-    return directory + DitaReferences.normalizePath(file);
-  }
-
-  /** Returns the prefix that the scopes of one import share. */
-  public static String getImportDirectory(String scope) {
-    return scope.startsWith(Reserved.PREFIX) ? scope.substring(0, scope.indexOf('/') + 1) : "";
-  }
-
   private void appendNode(
       NodeView node, XmlNode parent, @Nullable TitleOverride override, List<XmlNode> siblings) {
     XmlNode element = new XmlNode(node.type(), node.attributes());
-    element.scope = computeScope(node, parent.scope);
+    element.scope = Origin.computeScope(node, parent.scope);
     if (element.isElement()) {
       element.nodeId = node.id();
-      finishElement(element, parent.name);
+      finishElement(element);
       String targetId = index.targetIds.get(node.id());
       if (targetId != null) {
         element.setAttribute(index.vocabulary.getIdAttribute(), targetId);
@@ -115,7 +90,8 @@ public final class ElementFactory {
       siblings.add(createParagraph(node.label(), parent));
     }
     if (element.isText()) {
-      siblings.addAll(createInlineNodes(new InlineContent(node.text(), node.marks()), parent));
+      siblings.addAll(
+          createInlineNodes(node, new InlineContent(node.text(), node.marks()), parent));
     }
     List<NodeView> childNodes = index.readChildren(node.id());
     if (!childNodes.isEmpty()) {
@@ -136,23 +112,33 @@ public final class ElementFactory {
       content = content.applyLabel(override.label);
     }
     Id titleNode = Titles.isWrapper(node.type()) ? null : findTitleNode(childNodes, 0);
+    String label = findWrittenLabel(node);
     if (titleNode != null) {
-      override = new TitleOverride(titleNode, node.label());
-    } else if (!node.label().isEmpty()) {
-      children.add(
-          XmlNode.createElement(Titles.DEFAULT_NAME, List.of(XmlNode.createText(node.label()))));
+      override = new TitleOverride(titleNode, label);
+    } else if (!label.isEmpty()) {
+      children.add(XmlNode.createElement(Titles.DEFAULT_NAME, List.of(XmlNode.createText(label))));
     }
-    children.addAll(createInlineNodes(content, element));
+    children.addAll(createInlineNodes(node, content, element));
     appendChildren(node, childNodes, element, override, children);
     if (element.name.equals("tgroup") || element.name.endsWith("table")) {
-      children = TableGrids.layOutChildren(document, element, children, targetVocabulary == null);
+      children = TableGrids.layOutChildren(document, element, children);
       return TableStructure.normalizeChildren(element, children);
     }
-    String wrapperName =
-        targetVocabulary == null || element.attributes.containsKey(Reserved.UNCHECKED_CONTENT)
-            ? null
-            : Translator.findTextWrapper(targetVocabulary, element.name);
-    return wrapperName == null ? children : Translator.wrapInlineRuns(children, wrapperName);
+    if (targetVocabulary != Vocabulary.S1000D
+        || element.attributes.containsKey(Reserved.UNCHECKED_CONTENT)) {
+      return children;
+    }
+    String wrapperName = Translator.findTextWrapper(targetVocabulary, element.name);
+    return S1000dStructure.normalizeChildren(
+        element, wrapperName == null ? children : Translator.wrapInlineRuns(children, wrapperName));
+  }
+
+  /** The title that a DITA map entry shares with its topic is written in the topic. */
+  private String findWrittenLabel(NodeView node) {
+    if (node.attributes().isEmpty()) {
+      return node.label();
+    }
+    return tree.findTopic(node) != null ? "" : index.presenter.findLabelNode(node).label();
   }
 
   /** Appends the visible children, and a notice for each run of deleted ones in a retained node. */
@@ -162,18 +148,12 @@ public final class ElementFactory {
       XmlNode element,
       @Nullable TitleOverride override,
       List<XmlNode> children) {
-    List<Id> allChildren = index.retainedChildren.getOrDefault(node.id(), List.of());
-    int allIndex = 0;
     for (NodeView child : childNodes) {
-      if (!allChildren.isEmpty()) {
-        int deletedCount = allChildren.subList(allIndex, allChildren.size()).indexOf(child.id());
-        appendNotice(deletedCount, element, children);
-        allIndex += deletedCount + 1;
-      }
+      appendNotice(index.findGapNotice(node.id(), child.id()), element, children);
       appendNode(child, element, override, children);
     }
-    appendNotice(allChildren.size() - allIndex, element, children);
-    for (Conflict conflict : index.conflictsByNode.getOrDefault(node.id(), List.of())) {
+    appendNotice(index.findGapNotice(node.id(), null), element, children);
+    for (Conflict conflict : index.getConflicts(node.id())) {
       XmlNode marker =
           XmlNode.createInstruction(
               Reserved.CONFLICT_INSTRUCTION, conflict.kind().name().toLowerCase(Locale.ROOT));
@@ -185,11 +165,9 @@ public final class ElementFactory {
     return children;
   }
 
-  private void appendNotice(int deletedCount, XmlNode parent, List<XmlNode> children) {
-    if (deletedCount > 0) {
-      String subject =
-          deletedCount == 1 ? "1 deleted item is" : deletedCount + " deleted items are";
-      XmlNode notice = createParagraph("[INCOMPLETE: " + subject + " missing here.]", parent);
+  private void appendNotice(@Nullable String text, XmlNode parent, List<XmlNode> children) {
+    if (text != null) {
+      XmlNode notice = createParagraph(text, parent);
       notice.setAttribute(
           targetVocabulary == Vocabulary.DITA ? "outputclass" : "role",
           targetVocabulary == Vocabulary.S1000D ? null : INCOMPLETE_ROLE);
@@ -200,7 +178,7 @@ public final class ElementFactory {
   private XmlNode createParagraph(String text, XmlNode parent) {
     XmlNode paragraph = XmlNode.createElement("para", List.of(XmlNode.createText(text)));
     paragraph.scope = parent.scope;
-    finishElement(paragraph, parent.name);
+    finishElement(paragraph);
     return paragraph;
   }
 
@@ -221,30 +199,27 @@ public final class ElementFactory {
     return null;
   }
 
-  private List<XmlNode> createInlineNodes(InlineContent content, XmlNode parent) {
+  private List<XmlNode> createInlineNodes(NodeView holder, InlineContent content, XmlNode parent) {
     return content.createNodes(
         element -> {
           element.scope = parent.scope;
-          finishElement(element, parent.name);
+          replaceOuterReference(holder, element);
+          finishElement(element);
         });
   }
 
-  private void finishElement(XmlNode element, String parentName) {
+  private void finishElement(XmlNode element) {
     if (!element.attributes.isEmpty()) {
       resolveTarget(element);
       for (String flag : UNCHECKED_FLAGS) {
         String sourceVocabulary = element.attributes.get(flag);
         if (sourceVocabulary != null
-            && (targetVocabulary == null
-                ? flag.equals(Reserved.UNCHECKED_CONTENT)
-                : !sourceVocabulary.equals(targetVocabulary.getPublicName()))) {
+            && !sourceVocabulary.equals(targetVocabulary.getPublicName())) {
           element.setAttribute(flag, null);
         }
       }
     }
-    if (targetVocabulary != null) {
-      Translator.translateTag(targetVocabulary, element, parentName);
-    }
+    Translator.translateTag(targetVocabulary, element);
   }
 
   /** Replaces a node id by the attribute with which the vocabulary names a target. */
@@ -256,22 +231,64 @@ public final class ElementFactory {
     }
     if (targetVocabulary == Vocabulary.DITA) {
       reference.setAttribute("href", createDitaUri(reference.scope, target, xmlId));
-    } else if (targetVocabulary != null) {
+    } else {
       reference.setAttribute(
           targetVocabulary == Vocabulary.S1000D ? "internalRefId" : "linkend", xmlId);
     }
   }
 
-  private String createDitaUri(String basePath, Id target, String xmlId) {
-    NodeView node = document.getNode(target);
-    NodeView topic = node;
-    while (!Vocabulary.DITA.divisions.contains(topic.type())
-        && !topic.attributes().containsKey(Reserved.FILE)
-        && topic.parent() instanceof Id parent) {
-      topic = document.getNode(parent);
+  /**
+   * A cross-reference that leaves the exported subtree becomes the words that the manual shows for
+   * it.
+   */
+  private void replaceOuterReference(NodeView holder, XmlNode element) {
+    if (index.ancestors.size() == 1
+        || !element.name.equals("xref")
+        || DitaReferences.hasTarget(element.attributes)) {
+      return;
     }
+    Presentation.Generated reference = index.presenter.presentReference(holder, element.attributes);
+    Link link = reference.link();
+    if (link != null
+        && !link.isBroken()
+        && link.node() != null
+        && !index.isInSubtree(link.node())) {
+      element.name = targetVocabulary.isDocBook() ? "phrase" : "emphasis";
+      element.attributes = Map.of();
+      element.setChildren(
+          element.getChildren().isEmpty()
+              ? List.of(XmlNode.createText(reference.after()))
+              : element.getChildren());
+    }
+  }
+
+  /**
+   * A section directly in a topic is written as a nested topic, and one in a map as a topic file.
+   */
+  private String createDitaUri(String basePath, Id target, String xmlId) {
+    String path = "";
+    NodeView topic = null;
+    boolean isInMap = false;
+    for (NodeView node : tree.listPath(tree.getNode(target))) {
+      if (node.attributes().containsKey(Reserved.FILE)) {
+        path = tree.getOrigin(node).scope();
+        isInMap = node.type().endsWith("map");
+        topic = node;
+      } else if (tree.findTopic(node) instanceof NodeView referenced) {
+        path = tree.getOrigin(referenced).scope();
+        topic = referenced;
+      } else if (tree.isSection(node)
+          && (isInMap || (topic != null && topic.id().equals(node.parent())))) {
+        path =
+            isInMap
+                ? DitaReferences.createTopicPath(tree.getOrigin(node).scope(), node.id())
+                : path;
+        topic = node;
+      }
+    }
+    boolean isTopic = topic == null || topic.id().equals(target) || target.equals(topic.parent());
     String topicId =
-        topic.id().equals(target) ? "" : topic.attributes().getOrDefault("id", ".") + "/";
-    return DitaReferences.createUri(basePath, findScope(node)) + "#" + topicId + xmlId;
+        topic == null ? xmlId : DitaReferences.getTopicId(topic.attributes(), topic.id());
+    return DitaReferences.createUri(basePath, path) + "#" + topicId + (isTopic ? "" : "/" + xmlId);
   }
 }

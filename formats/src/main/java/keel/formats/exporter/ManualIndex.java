@@ -12,14 +12,16 @@ import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
-import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
-import keel.formats.xml.Fragments;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.TargetIndex;
+import keel.formats.xml.ConflictNotes;
+import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
-import keel.formats.xml.XmlNode;
 import keel.formats.xml.XmlSyntax;
 import keel.formats.xml.XmlWriter;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +51,18 @@ public final class ManualIndex {
   /** The XML id of each exported node that a cross-reference names by its node id. */
   final Map<Id, String> targetIds = new HashMap<>();
 
-  /** For each retained node, its children with the deleted ones. */
-  final Map<Id, List<Id>> retainedChildren = new HashMap<>();
+  /** Reads the manual with the notes of its conflicts. */
+  public final Presenter presenter;
 
-  final Map<Id, List<Conflict>> conflictsByNode = new HashMap<>();
+  /** The position before {@code child}, or at the end of {@code parent} if that is null. */
+  private record Gap(Id parent, @Nullable Id child) {}
+
+  /** How many deleted children of a retained node are at each position. */
+  private final Map<Gap, Integer> deletedCounts = new HashMap<>();
 
   private final Map<Id, List<Conflict>> allConflicts = new HashMap<>();
+  private @Nullable TargetIndex targetIndex;
+  private int retainedCount;
   private final Set<Id> referencedNodes = new TreeSet<>();
   private final Set<@Nullable Id> parentNodes = new HashSet<>();
   private int conflictCount;
@@ -73,9 +81,12 @@ public final class ManualIndex {
     for (Conflict conflict : conflicts) {
       allConflicts.computeIfAbsent(conflict.node(), _ -> new ArrayList<>()).add(conflict);
     }
+    presenter =
+        new Presenter(
+            new ManualTree(document, Long.MAX_VALUE, this::annotateNode), this::getTargetIndex);
     document.walkSubtree(root, (node, _) -> indexNode(node));
     for (Conflict conflict : conflicts) {
-      if (conflictsByNode.containsKey(conflict.node()) || isInSubtree(conflict.node())) {
+      if (isInSubtree(conflict.node())) {
         conflictCount++;
       }
     }
@@ -98,7 +109,31 @@ public final class ManualIndex {
   }
 
   public int getRetainedCount() {
-    return retainedChildren.size();
+    return retainedCount;
+  }
+
+  public List<Conflict> getConflicts(Id node) {
+    return allConflicts.getOrDefault(node, List.of());
+  }
+
+  /**
+   * Returns the notice for the deleted children of {@code parent} before {@code child}, or at its
+   * end.
+   */
+  public @Nullable String findGapNotice(Id parent, @Nullable Id child) {
+    Integer count = deletedCounts.isEmpty() ? null : deletedCounts.get(new Gap(parent, child));
+    return count == null
+        ? null
+        : "[INCOMPLETE: "
+            + count
+            + (count == 1 ? " deleted item is" : " deleted items are")
+            + " missing here.]";
+  }
+
+  /** Returns the XML id of {@code node}, unless an earlier node of the subtree has it too. */
+  public @Nullable String findUniqueXmlId(NodeView node) {
+    String xmlId = findXmlId(node.attributes());
+    return node.id().equals(nodesByXmlId.get(xmlId)) ? xmlId : null;
   }
 
   /** Returns the children of any visible node. A leaf of a whole manual is not read again. */
@@ -112,35 +147,59 @@ public final class ManualIndex {
         parent,
         (node, depth) -> {
           if (depth > 0) {
-            children.add(node);
+            children.add(annotateNode(node));
           }
           return depth == 0;
         });
     return children;
   }
 
+  private NodeView annotateNode(NodeView node) {
+    List<Conflict> conflicts = getConflicts(node.id());
+    if (conflicts.isEmpty()) {
+      return node;
+    }
+    List<ConflictNotes.Dispute> disputes = ConflictNotes.listDisputes(conflicts);
+    InlineContent content =
+        ConflictNotes.annotateText(new InlineContent(node.text(), node.marks()), disputes);
+    return new NodeView(
+        node.id(),
+        node.parent(),
+        node.type(),
+        ConflictNotes.annotateLabel(node.label(), disputes),
+        content.text(),
+        node.attributes(),
+        content.marks(),
+        node.state());
+  }
+
+  private TargetIndex getTargetIndex() {
+    if (targetIndex == null) {
+      targetIndex = TargetIndex.build(document, _ -> {});
+    }
+    return targetIndex;
+  }
+
   private boolean indexNode(NodeView node) {
     parentNodes.add(node.parent());
     if (node.state() == NodeState.RETAINED) {
-      retainedChildren.put(node.id(), document.getContentChildren(node.id()));
+      indexGaps(node.id());
     }
-    List<Conflict> conflicts = allConflicts.isEmpty() ? null : allConflicts.get(node.id());
-    if (conflicts != null) {
-      conflictsByNode.put(node.id(), conflicts);
-    }
-    if (node.type().charAt(0) != '#') {
-      indexAttributes(node.id(), node.attributes());
-    }
-    for (Mark mark : node.marks()) {
-      indexAttributes(node.id(), mark.attributes());
-      String content = mark.attributes().getOrDefault(Reserved.OBJECT, "");
-      if (mark.type().charAt(0) != '#' && content.contains("=")) {
-        XmlNode.createElement("object", Fragments.parseNodes(content))
-            .listSubtree()
-            .forEach(element -> indexAttributes(node.id(), element.attributes));
+    InlineContent.forEachElement(node, attributes -> indexAttributes(node.id(), attributes));
+    return true;
+  }
+
+  private void indexGaps(Id parent) {
+    retainedCount++;
+    Set<Id> visible = new HashSet<>(document.getChildren(parent));
+    Id next = null;
+    for (Id child : document.getContentChildren(parent).reversed()) {
+      if (visible.contains(child)) {
+        next = child;
+      } else {
+        deletedCounts.merge(new Gap(parent, next), 1, Integer::sum);
       }
     }
-    return true;
   }
 
   private void indexAttributes(Id node, Map<String, String> attributes) {
@@ -177,11 +236,11 @@ public final class ManualIndex {
         });
   }
 
-  private boolean isInSubtree(Id node) {
+  boolean isInSubtree(Id node) {
     Id root = ancestors.getFirst().id();
     Id id = ancestors.size() == 1 ? root : node;
     while (id != null && !id.equals(root)) {
-      id = document.getNode(id).parent();
+      id = presenter.tree.getNode(id).parent();
     }
     return id != null;
   }

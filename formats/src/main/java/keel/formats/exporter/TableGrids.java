@@ -10,14 +10,13 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.table.CalsAttributes;
 import keel.core.table.Grid;
-import keel.formats.xml.Reserved;
 import keel.formats.xml.TableStructure;
 import keel.formats.xml.XmlNode;
 
 /** Writes a table whose columns were edited as the rectangle that {@link Grid} reads from it. */
 public final class TableGrids {
-  /** On an entry of a laid-out table: the number of columns that it spans. */
-  public static final String COLUMN_SPAN = Reserved.PREFIX + "column-span";
+  /** Stands in a cell of a deleted column that is still shown for the sake of another cell. */
+  public static final String DELETED_CELL_TEXT = "[deleted]";
 
   private static final List<String> LAYOUT_ATTRIBUTES =
       List.of("colname", "namest", "nameend", "spanname", "morerows");
@@ -26,17 +25,14 @@ public final class TableGrids {
 
   private TableGrids() {}
 
-  /**
-   * Returns the children of {@code table}, laid out if it has column identities or, with {@code
-   * resolvesSpans}, any span.
-   */
+  /** Returns the children of {@code table}, laid out if it has column identities. */
   static List<XmlNode> layOutChildren(
-      DocumentView document, XmlNode table, List<XmlNode> children, boolean resolvesSpans) {
+      DocumentView document, XmlNode table, List<XmlNode> children) {
     List<XmlNode> rows = TableStructure.listRows(children);
-    boolean needsLayout = hasLayoutAttribute(table, false);
+    boolean needsLayout = hasLayoutAttribute(table);
     for (XmlNode row : rows) {
       for (XmlNode entry : row.getChildren()) {
-        needsLayout |= hasLayoutAttribute(entry, resolvesSpans);
+        needsLayout |= hasLayoutAttribute(entry);
       }
     }
     if (!needsLayout || rows.isEmpty()) {
@@ -72,10 +68,9 @@ public final class TableGrids {
     return node.name.matches("colspec|spanspec") && node.getChildren().isEmpty();
   }
 
-  private static boolean hasLayoutAttribute(XmlNode element, boolean includesSpans) {
+  private static boolean hasLayoutAttribute(XmlNode element) {
     for (String name : element.attributes.keySet()) {
-      if (IDENTITY_PREFIXES.stream().anyMatch(name::startsWith)
-          || (includesSpans && LAYOUT_ATTRIBUTES.contains(name))) {
+      if (IDENTITY_PREFIXES.stream().anyMatch(name::startsWith)) {
         return true;
       }
     }
@@ -120,13 +115,13 @@ public final class TableGrids {
       boolean isDeleted = grid.columns().get(cell.columnIndex()).isRetained();
       entry =
           XmlNode.createElement(
-              "entry", isDeleted ? List.of(XmlNode.createText("[deleted]")) : List.of());
+              "entry", isDeleted ? List.of(XmlNode.createText(DELETED_CELL_TEXT)) : List.of());
     }
     Map<String, String> attributes = CalsAttributes.getCellAttributes(cell);
     for (String name : LAYOUT_ATTRIBUTES) {
       entry.setAttribute(name, attributes.get(name));
     }
-    entry.setAttribute(COLUMN_SPAN, Integer.toString(cell.columnSpan()));
+
     return entry;
   }
 }

@@ -9,15 +9,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import keel.core.NodeView;
+import keel.formats.dita.DitaRepair;
 import keel.formats.docbook.StructureRepair;
-import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Fragments;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.TextOutput;
@@ -27,7 +26,9 @@ import keel.formats.xml.XmlNode;
 import keel.formats.xml.XmlSyntax;
 import keel.formats.xml.XmlWriter;
 
-/** Writes a subtree as one XML document in UTF-8, or as a ZIP archive of its DITA files. */
+/**
+ * Writes a subtree as one XML document in UTF-8, or as a ZIP archive of its DITA or S1000D files.
+ */
 public final class XmlExporter {
   private static final String LITERAL = " \"[^\"\\p{Cntrl}\\uFFFE\\uFFFF]*\"";
   private static final String PUBLIC_ID = "PUBLIC \"[-\\w '()+,./:=?;!*#@$%]*\"";
@@ -52,7 +53,7 @@ public final class XmlExporter {
   private final ManualIndex index;
   private final Vocabulary vocabulary;
 
-  /** The DITA files that the files written so far refer to. */
+  /** The files that the files written so far refer to. */
   private final Deque<XmlNode> pendingFiles = new ArrayDeque<>();
 
   public XmlExporter(ManualIndex index) {
@@ -65,14 +66,17 @@ public final class XmlExporter {
     writeFile(createRoot(), false, output);
   }
 
-  /** Writes each DITA file under its imported path; any other manual is the one file manual.xml. */
+  /**
+   * Writes each DITA file or S1000D module under its imported path; any other manual is the one
+   * file manual.xml.
+   */
   public void writeArchive(OutputStream output) throws IOException {
     ZipOutputStream archive = new ZipOutputStream(output);
     Set<String> paths = new HashSet<>();
     pendingFiles.add(createRoot());
     while (!pendingFiles.isEmpty()) {
       XmlNode root = pendingFiles.remove();
-      String path = isDitaFile(root) ? root.scope : "manual.xml";
+      String path = isSeparateFile(root) ? root.scope : "manual.xml";
       while (path.isEmpty() || !paths.add(path)) {
         path = path.replaceFirst("[^/]*$", "copy-$0");
       }
@@ -92,10 +96,16 @@ public final class XmlExporter {
   }
 
   private XmlNode createRoot() {
-    XmlNode root =
-        new ElementFactory(index, vocabulary).createRoot(index.ancestors.getFirst().id());
+    XmlNode root = new ElementFactory(index).createRoot(index.ancestors.getFirst().id());
     if (vocabulary.isDocBook()) {
+      NodeView node = index.ancestors.getFirst();
+      String number = index.presenter.numberNode(node).path();
+      if (node.parent() != null && vocabulary.divisions.contains(root.name) && !number.isEmpty()) {
+        root.setAttribute("label", number); // A section by itself keeps its number in the manual.
+      }
       root = StructureRepair.createDocumentRoot(vocabulary, root);
+    } else if (vocabulary == Vocabulary.DITA) {
+      DitaRepair.repairRoot(root);
     }
     if (vocabulary == Vocabulary.DOCBOOK5) {
       root.setAttribute("xmlns", Vocabulary.DOCBOOK_NAMESPACE);
@@ -113,6 +123,7 @@ public final class XmlExporter {
 
   private void writeFile(XmlNode root, boolean splitsFiles, OutputStream stream)
       throws IOException {
+    root.pinChildren(); // A repair may change the document type.
     TextOutput output = new TextOutput(stream);
     XmlWriter writer = new XmlWriter(output, vocabulary, index.namespaces);
     output.buffer.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?>");
@@ -163,8 +174,9 @@ public final class XmlExporter {
     return nodes;
   }
 
-  private boolean isDitaFile(XmlNode element) {
-    return vocabulary == Vocabulary.DITA && element.attributes.containsKey(Reserved.FILE);
+  private boolean isSeparateFile(XmlNode element) {
+    return element.attributes.containsKey(Reserved.FILE)
+        && (vocabulary == Vocabulary.DITA || vocabulary == Vocabulary.S1000D);
   }
 
   /** Either defers each nested DITA file to {@link #pendingFiles}, or records its name in line. */
@@ -179,21 +191,12 @@ public final class XmlExporter {
     }
 
     @Override
-    public boolean skipElement(XmlNode element) throws IOException {
+    public boolean skipElement(XmlNode element) {
       XmlNode parent = ancestors.peek();
-      if (!splitsFiles || parent == null || !isDitaFile(element)) {
+      if (!splitsFiles || parent == null || !isSeparateFile(element)) {
         return false;
       }
       pendingFiles.add(element);
-      String referencedPath =
-          DitaReferences.resolvePath(parent.scope, parent.attributes.getOrDefault("href", ""));
-      if (!referencedPath.equals(element.scope)
-          && !element.attributes.containsKey(Reserved.RESOURCE)) {
-        // The topic was moved away from its reference, or imported later.
-        String uri = DitaReferences.createUri(parent.scope, element.scope);
-        String name = element.name.endsWith("map") ? "mapref" : "topicref";
-        writer.addTrees(List.of(new XmlNode(name, Map.of("href", uri))));
-      }
       return true;
     }
 
@@ -204,11 +207,14 @@ public final class XmlExporter {
         writer.addTrees(readOuterNodes(element, Reserved.PROLOG));
       }
       writer.startElement(element);
-      if (!splitsFiles && isDitaFile(element)) {
+      if (!splitsFiles && isSeparateFile(element)) {
         String externalId = element.attributes.get(Reserved.DOCTYPE);
         writer.addLeaf(
             XmlNode.createInstruction(
                 Reserved.FILE, element.scope + (externalId == null ? "" : "\n" + externalId)));
+        if (element.attributes.containsKey(Reserved.RESOURCE)) {
+          writer.addLeaf(XmlNode.createInstruction(Reserved.RESOURCE, ""));
+        }
       }
       ancestors.push(element);
     }

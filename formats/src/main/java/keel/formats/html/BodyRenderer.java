@@ -4,382 +4,493 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import keel.formats.exporter.ElementFactory;
-import keel.formats.exporter.ManualIndex;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import keel.core.Id;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.core.table.Grid;
+import keel.formats.Json;
 import keel.formats.exporter.TableGrids;
-import keel.formats.xml.Reserved;
-import keel.formats.xml.TableStructure;
-import keel.formats.xml.TextOutput;
-import keel.formats.xml.Titles;
-import keel.formats.xml.Vocabulary;
-import keel.formats.xml.Whitespace;
+import keel.formats.presentation.Link;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presentation;
+import keel.formats.presentation.PresentedText;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.Role;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
-import keel.formats.xml.XmlSyntax;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renders a tree as the body of a page, without recursion, and records its {@link Outline}. Only
- * fixed strings become markup; everything from the manual is escaped. Used once.
+ * Sends the presentation of a subtree to a handler as HTML elements, without recursion. Tags and
+ * classes are fixed strings, so nothing from the manual becomes markup. A block has the class of
+ * its {@link Role} and of its style.
  */
-@SuppressWarnings("BadInstanceof") // A type pattern binds a nullable result and tests it at once.
-final class BodyRenderer {
-  private static final int MAX_EXPANSION_DEPTH = 50;
-  private static final String FOOTNOTE_TEXT = "footnote-text";
+public final class BodyRenderer {
+  private static final int MAX_REUSE_DEPTH = 50;
+  private static final Map<String, String> INLINE_TAGS =
+      Map.of(
+          "bold",
+          "b",
+          "control",
+          "b",
+          "italic",
+          "i",
+          "variable",
+          "i",
+          "code",
+          "code",
+          "computer",
+          "code",
+          "subscript",
+          "sub",
+          "superscript",
+          "sup",
+          "underline",
+          "u",
+          "deleted",
+          "s");
 
-  /** An open element, with what its descendants inherit. */
-  private static final class Frame {
-    Iterator<XmlNode> children = List.<XmlNode>of().iterator();
-    String name = "";
-    String tag = "";
-    String endMarkup = "";
-    Vocabulary vocabulary;
-    int level;
-    int expansionDepth;
-    boolean isDivision;
-    boolean hasTitle;
-    Numbering divisions;
-    Numbering steps;
+  /** What a whole page adds to the presentation of its nodes. The defaults suit an excerpt. */
+  public interface Page {
+    /** Returns the id of the element for {@code node}, or null if the page has none. */
+    default @Nullable String findAnchor(NodeView node) {
+      return null;
+    }
 
-    /** This element's, or else the nearest ancestor's. */
-    Outline.Target target;
+    /**
+     * Returns the notice for the deleted children of {@code parent} before {@code child}, or at its
+     * end.
+     */
+    default @Nullable String findGapNotice(Id parent, @Nullable Id child) {
+      return null;
+    }
 
-    /** The element whose title a child's title would be. */
-    Frame titleOwner = this;
-
-    /** The target whose title is this element's text. */
-    Outline.@Nullable Target titledTarget;
-
-    Frame(Vocabulary vocabulary, Numbering divisions, Numbering steps, Outline.Target target) {
-      this.vocabulary = vocabulary;
-      this.divisions = divisions;
-      this.steps = steps;
-      this.target = target;
+    /** Returns the notes of the conflicts that the label and text of {@code node} do not show. */
+    default List<String> listConflictNotes(NodeView node) {
+      return List.of();
     }
   }
 
-  final Outline outline = new Outline();
+  /** The layout of the enclosing table. */
+  private record Table(List<Grid.Column> columns, Map<Id, Grid.Row> rows) {
+    static final Table NONE = new Table(List.of(), Map.of());
+  }
 
-  private final ManualIndex index;
-  private final DitaResolver dita;
-  private final Expansions expansions;
-  private final Outline knownOutline;
-  private final TextOutput output;
-  private final StringBuilder buffer;
-  private final Deque<Frame> frames = new ArrayDeque<>();
-  private final Numbering items = new Numbering("");
-  private final List<XmlNode> pendingFootnotes = new ArrayList<>();
-  private final StringBuilder titleText = new StringBuilder();
-  private boolean isCapturingText;
+  private interface Task {
+    void run() throws IOException;
+  }
 
-  /** {@code knownOutline} is that of an earlier rendering of the same tree, or empty. */
-  BodyRenderer(ManualIndex index, DitaResolver dita, Outline knownOutline, TextOutput output) {
-    this.index = index;
-    this.dita = dita;
-    this.expansions = new Expansions(dita, index.document.getNodeCount());
-    this.knownOutline = knownOutline;
+  /**
+   * What a node inherits.
+   *
+   * @param level that of a section here; the root has 1
+   */
+  private record Context(String parentTag, int level, int reuseDepth, Table table) {
+    Context enterTag(String tag) {
+      return new Context(tag, level, reuseDepth, table);
+    }
+  }
+
+  private final Presenter presenter;
+  private final ManualTree tree;
+  private final Page page;
+  private final XmlHandler output;
+  private final Deque<Task> tasks = new ArrayDeque<>();
+  private long remainingReusedCount;
+
+  /** {@code maxReusedCount} bounds the nodes that nested content references can generate. */
+  public BodyRenderer(Presenter presenter, Page page, XmlHandler output, long maxReusedCount) {
+    this.presenter = presenter;
+    this.tree = presenter.tree;
+    this.page = page;
     this.output = output;
-    this.buffer = output.buffer;
+    remainingReusedCount = maxReusedCount;
   }
 
-  /** Renders {@code root} without its title, which the page shows above the contents. */
-  void renderTree(XmlNode root) throws IOException {
-    Frame page =
-        new Frame(index.vocabulary, new Numbering(""), new Numbering(""), new Outline.Target(""));
-    page.children = List.of(root).iterator();
-    page.isDivision = true;
-    page.level = -1;
-    frames.push(page);
-    while (!frames.isEmpty()) {
-      Frame frame = frames.getFirst();
-      if (frame.isDivision && !pendingFootnotes.isEmpty()) {
-        pushNodes(frame, List.copyOf(pendingFootnotes));
-        pendingFootnotes.clear();
-      } else if (frame.children.hasNext()) {
-        renderNode(frame, frame.children.next());
-      } else {
-        closeFrame();
-      }
+  void renderSubtree(Id root) throws IOException {
+    runTasks(List.of(() -> renderNode(tree.getNode(root), new Context("", 1, 0, Table.NONE))));
+  }
+
+  /** Renders the text and the children of {@code source}, as they stand where it is reused. */
+  public void renderReused(Id source) throws IOException {
+    runTasks(
+        List.of(() -> renderReused(tree.getNode(source), new Context("div", 2, 0, Table.NONE))));
+  }
+
+  private void runTasks(List<Task> first) throws IOException {
+    pushTasks(first);
+    while (!tasks.isEmpty()) {
+      tasks.pop().run();
     }
   }
 
-  private void renderNode(Frame parent, XmlNode node) {
-    if (node.isText()) {
-      appendText(node.text);
-    } else if (node.isInstruction(Reserved.CONFLICT_INSTRUCTION)) {
-      appendElement("span", "conflict", " [open conflict: " + node.text.replace('_', ' ') + "]");
-    } else if (node.isElement() && !HtmlProfile.OMITTED.contains(node.name)) {
-      Vocabulary vocabulary =
-          Objects.requireNonNullElse(Vocabulary.findDeclared(node.attributes), parent.vocabulary);
-      List<XmlNode> expansion =
-          vocabulary == Vocabulary.DITA
-              ? expansions.expandDitaElement(
-                  node, frames.size() == 1, parent.expansionDepth >= MAX_EXPANSION_DEPTH)
-              : null;
-      if (expansion == null) {
-        openElement(parent, node, vocabulary);
-      } else {
-        boolean isTopicReference = node.attributes.containsKey("href") && !node.isInline;
-        pushNodes(parent, expansion).expansionDepth += isTopicReference ? 0 : 1;
-      }
-    }
+  /** Makes {@code next} run, in order, before every task that is already waiting. */
+  private void pushTasks(List<Task> next) {
+    next.reversed().forEach(tasks::push);
   }
 
-  /** Renders {@code nodes} next, as children of {@code parent}. */
-  private Frame pushNodes(Frame parent, List<XmlNode> nodes) {
-    Frame frame = pushFrame(parent);
-    frame.children = nodes.iterator();
-    frame.tag = parent.tag;
-    frame.titleOwner = parent.titleOwner;
-    return frame;
+  /** Starts an element, which ends after the tasks that are pushed from now on. */
+  private void openElement(String tag, String... namesAndValues) throws IOException {
+    output.startElement(createElement(tag, namesAndValues));
+    tasks.push(output::endElement);
   }
 
-  private Frame pushFrame(Frame parent) {
-    Frame frame = new Frame(parent.vocabulary, parent.divisions, parent.steps, parent.target);
-    frame.level = parent.level;
-    frame.expansionDepth = parent.expansionDepth;
-    frames.push(frame);
-    return frame;
+  private void renderNode(NodeView node, Context context) throws IOException {
+    renderNode(node, context, node.attributes());
   }
 
-  private void openElement(Frame parent, XmlNode element, Vocabulary vocabulary) {
-    Frame frame = pushFrame(parent);
-    frame.name = element.name;
-    frame.vocabulary = vocabulary;
-    List<XmlNode> children =
-        vocabulary == Vocabulary.S1000D
-            ? Expansions.listS1000dChildren(element)
-            : element.getChildren();
-    frame.children = children.iterator();
-    frame.isDivision = parent.level < 0 || isDivision(element, vocabulary, children);
-    String anchor = registerTarget(frame, element);
-    String name = element.name;
-    if (frame.isDivision) {
-      openDivision(parent, frame, anchor);
-    } else if (!element.isInline
-        && (name.equals(Titles.DEFAULT_NAME) || element.attributes.containsKey(Reserved.LABEL))
-        && !parent.titleOwner.hasTitle) {
-      openTitle(parent.titleOwner, frame, anchor);
-    } else if (HtmlProfile.LINKS.contains(name)
-        || (element.isInline && element.attributes.containsKey("xlink:href"))) {
-      openLink(frame, element, anchor, children);
-    } else if (name.equals("footnote") || name.equals("fn")) {
-      deferFootnote(frame, anchor, children);
-    } else if (HtmlProfile.IMAGES.contains(name) && !element.attributes.isEmpty()) {
-      openTag(frame, "span", name, anchor, "");
-      appendImage(element);
-    } else if (HtmlProfile.ADMONITIONS.contains(name)) {
-      String kind = name.equals("note") ? element.attributes.getOrDefault("type", name) : name;
-      openTag(frame, "div", "admonition " + kind, anchor, "");
-      appendElement("div", "signal", kind.toUpperCase(Locale.ROOT));
-      frame.target.name = kind.equals(name) ? capitalizeWord(kind) : frame.target.name;
-    } else if (HtmlProfile.STEPS.contains(name)) {
-      String number = parent.steps.numberItem("step");
-      frame.steps = new Numbering(number + ".");
-      frame.target.name = "Step " + number;
-      openTag(frame, "div", "numbered-step", anchor, "");
-      appendElement("span", "step-number", number + ".");
-    } else {
-      openPlainElement(parent, frame, element, anchor, children);
+  /** {@code spans} has the {@code colspan} and {@code rowspan} of a cell. */
+  private void renderNode(NodeView node, Context context, Map<String, String> spans)
+      throws IOException {
+    if (!context.parentTag.isEmpty()
+        && (!presenter.isPrintedContent(node) || presenter.isPlaceholder(node))) {
+      return;
+    } else if (context.reuseDepth > 0 && --remainingReusedCount <= 0) {
+      renderAlert(
+          remainingReusedCount == 0 ? "[Further reused content is omitted.]" : null, context);
+      return;
     }
-  }
-
-  private static boolean isDivision(
-      XmlNode element, Vocabulary vocabulary, List<XmlNode> children) {
-    if (element.isInline) {
-      return false;
-    } else if (vocabulary.divisions.contains(element.name)) {
-      return true;
+    Presentation presentation = presenter.presentNode(node);
+    Role role = presentation.role();
+    String tag = selectTag(node, role, context.parentTag);
+    if (tag.equals("div") || tag.equals("section")) {
+      openCellIfInTable(context.parentTag);
     }
-    // DITA's sections, and those that an edit created in any vocabulary.
-    return Vocabulary.GENERIC.divisions.contains(element.name)
-        && !children.isEmpty()
-        && children.getFirst().name.equals(Titles.DEFAULT_NAME);
-  }
-
-  /** Gives {@code frame} a target of its own, and returns its anchor if a link can name it. */
-  private String registerTarget(Frame frame, XmlNode element) {
-    List<String> keys = Links.listKeys(element, index.isReferenced(element.nodeId));
-    String anchor = "";
-    if (!keys.isEmpty() || frame.isDivision) {
-      anchor = keys.isEmpty() ? "" : XmlSyntax.escapeName(keys.getFirst().replace('/', '-'));
-      while (anchor.isEmpty() || !outline.anchors.add(anchor)) {
-        anchor = Reserved.PREFIX + items.numberItem("anchor");
-      }
-    }
-    Outline.Target enclosing = frame.target;
-    frame.target = new Outline.Target(anchor);
-    frame.target.enclosing = enclosing;
-    for (String key : keys) {
-      outline.targets.putIfAbsent(key, frame.target);
-    }
-    return anchor;
-  }
-
-  private void openDivision(Frame parent, Frame frame, String anchor) {
-    frame.level = parent.level + 1;
-    frame.steps = new Numbering("");
-    frame.target.level = frame.level;
-    if (frame.level > 0) {
-      frame.divisions = parent.divisions.numberDivision(frame.name, frame.target);
-      outline.headings.add(frame.target);
-    } else {
-      outline.root = frame.target;
-    }
-    openTag(frame, "section", frame.level == 0 ? "root" : frame.name, anchor, "");
-  }
-
-  private void openTitle(Frame owner, Frame frame, String anchor) {
-    owner.hasTitle = true;
-    Outline.Target target = owner.target;
-    if (HtmlProfile.CAPTION_WORDS.get(owner.name) instanceof String word && !owner.isDivision) {
-      target.name = word + " " + items.numberItem(word);
-      target.number = target.name + ".";
-    }
-    String tag = owner.isDivision ? "h" + Math.min(6, owner.level + 1) : "div";
-    openTag(
-        frame, tag, owner.isDivision ? "" : "caption", anchor, tag.equals("h1") ? " hidden" : "");
-    if (!target.number.isEmpty()) {
-      appendElement("span", "number", target.number + " ");
-    }
-    captureText(frame, target);
-  }
-
-  /** Makes the text of the element in {@code frame} the title of {@code target}. */
-  private void captureText(Frame frame, Outline.Target target) {
-    if (!isCapturingText) {
-      isCapturingText = true;
-      frame.titledTarget = target;
-    }
-  }
-
-  private void openLink(Frame frame, XmlNode link, String anchor, List<XmlNode> children) {
-    String url = Links.findWebUrl(link, dita);
-    String key = url != null ? url : Links.findKey(link, dita);
-    Outline.Target target = url != null ? null : knownOutline.targets.get(key);
-    String text = target != null ? target.describeTarget() : url != null ? url : "[" + key + "]";
-    String href = target != null ? "#" + target.anchor : url;
-    if (href != null) {
-      openTag(frame, "a", "", anchor, formatAttribute("href", href));
-    } else {
-      openTag(frame, "span", "unresolved", anchor, "");
-    }
-    if (link.name.equals("dmRef")) {
-      frame.children = List.<XmlNode>of().iterator();
-      appendText(target != null ? text : key);
-    } else if (children.stream().allMatch(XmlNode::isIgnorable)) {
-      appendText(text);
-    }
-    frame.endMarkup += link.isInline ? "" : "<br>";
-  }
-
-  private void deferFootnote(Frame frame, String anchor, List<XmlNode> children) {
-    String number = items.numberItem("footnote");
-    String id = Reserved.PREFIX + "footnote-" + number;
-    frame.target.name = "[" + number + "]";
-    frame.children = List.<XmlNode>of().iterator();
-    openTag(frame, "sup", "", anchor, "");
-    buffer.append("<a href=\"#").append(id).append("\">").append(number).append("</a>");
-    XmlNode text = new XmlNode(FOOTNOTE_TEXT, Map.of("id", id));
-    text.setChildren(children);
-    text.insertChildren(0, List.of(XmlNode.createText("[" + number + "] ")));
-    pendingFootnotes.add(text);
-  }
-
-  private void appendImage(XmlNode image) {
-    String path = Links.findImagePath(image, dita);
-    String description = "[Image: " + image.attributes.getOrDefault("infoEntityIdent", path) + "]";
-    if (Links.isLocalPath(path)) {
-      buffer.append("<img").append(formatAttribute("src", path));
-      buffer.append(formatAttribute("alt", description)).append('>');
-    } else {
-      appendText(description);
-    }
-  }
-
-  private void openPlainElement(
-      Frame parent, Frame frame, XmlNode element, String anchor, List<XmlNode> children) {
-    String tag = HtmlProfile.selectTag(element, frame.vocabulary, parent.tag);
-    if (element.name.endsWith("table") && TableStructure.isHtmlTable(children)) {
-      tag = "table";
-    } else if (element.name.equals("caption") && parent.tag.equals("table")) {
-      tag = "caption";
-    }
-    String role = element.attributes.getOrDefault("role", "");
-    openTag(
-        frame,
+    boolean isCell = tag.equals("td") || tag.equals("th");
+    openElement(
         tag,
-        role.equals(ElementFactory.INCOMPLETE_ROLE) ? role : element.name,
-        anchor,
-        tag.equals("td") || tag.equals("th") ? formatSpans(element.attributes) : "");
-    if (Titles.isWrapper(element.name)) {
-      frame.titleOwner = parent.titleOwner;
-    } else if (HtmlProfile.PROCEDURES.contains(element.name)) {
-      frame.steps = new Numbering("");
-    } else if (!anchor.isEmpty() && element.name.matches("applic|warningSpec|cautionSpec")) {
-      captureText(frame, frame.target);
+        "class",
+        (Json.getPublicName(role)
+                + " "
+                + (role == Role.SECTION ? selectPageBreak(node) : presentation.style()))
+            .strip(),
+        "id",
+        context.reuseDepth > 0 ? "" : Objects.requireNonNullElse(page.findAnchor(node), ""),
+        "colspan",
+        isCell ? spans.getOrDefault("colspan", "") : "",
+        "rowspan",
+        isCell ? spans.getOrDefault("rowspan", "") : "");
+    int level = context.level - (context.level > 1 && tree.isReferencedTopic(node) ? 1 : 0);
+    Context inner =
+        new Context(
+            tag,
+            role == Role.SECTION ? level + 1 : Math.max(2, level),
+            context.reuseDepth,
+            context.table);
+    boolean hasTitle = presentation.labelNode().equals(node.id());
+    pushTasks(
+        List.of(
+            () -> renderOwnContent(node, presentation, hasTitle ? level : 0, inner),
+            () -> renderChildren(node, presentation, inner)));
+  }
+
+  private void renderReused(NodeView source, Context context) throws IOException {
+    if (context.reuseDepth == MAX_REUSE_DEPTH) {
+      renderAlert("[A content reference includes itself.]", context);
+      return;
+    }
+    Context inner =
+        new Context(context.parentTag, context.level, context.reuseDepth + 1, context.table);
+    Presentation presentation = presenter.presentNode(source);
+    renderLine(source, presentation);
+    renderChildren(source, presentation, inner);
+  }
+
+  /** {@code level} is 0 for a node that does not display its title. */
+  private void renderOwnContent(
+      NodeView node, Presentation presentation, int level, Context context) throws IOException {
+    if (isTableStructure(context.parentTag) && hasOwnContent(node, presentation)) {
+      if (context.parentTag.equals("tr")) {
+        return; // A cell in front would shift the others, so this follows them.
+      }
+      openCellIfInTable(context.parentTag);
+    }
+    writeElement("div", "signal", presentation.heading());
+    boolean isItem = presentation.role() == Role.ITEM;
+    if (isItem) {
+      writeElement(
+          "span", "marker", presentation.number().isEmpty() ? "•" : presentation.number() + ".");
+    }
+    String number = isItem ? "" : presentation.number();
+    if (level > 0 && !(number.isEmpty() && presentation.title().isEmpty())) {
+      String tag = presentation.role() == Role.SECTION ? "h" + Math.min(6, level) : "div";
+      // The page shows the root's title above the contents.
+      output.startElement(
+          createElement(tag, "class", "title", "hidden", tag.equals("h1") ? "hidden" : ""));
+      writeElement("span", "number", number.isEmpty() ? "" : number + " ");
+      renderText(presentation.title());
+      output.endElement();
+      renderFootnotes(presentation.title());
+    }
+    for (Presentation.Notice notice : presentation.notices()) {
+      writeElement("p", Json.getPublicName(notice.role()), notice.text());
+    }
+    renderLine(node, presentation);
+    for (String note : page.listConflictNotes(node)) {
+      writeElement("p", "conflict", note);
     }
   }
 
-  private static String formatSpans(Map<String, String> attributes) {
-    if (attributes.isEmpty()) {
-      return "";
+  /** Writes the text with the generated words, less those that follow the children. */
+  private void renderLine(NodeView node, Presentation presentation) throws IOException {
+    Presentation.Generated generated = presentation.generated();
+    String after = enclosesChildren(node) ? "" : generated.after();
+    if (presentation.text().isEmpty() && generated.before().isEmpty() && after.isEmpty()) {
+      return;
     }
-    String columnSpan =
-        attributes.getOrDefault(TableGrids.COLUMN_SPAN, attributes.getOrDefault("colspan", "1"));
-    String moreRows = attributes.getOrDefault("morerows", "");
-    String rowSpan =
-        moreRows.matches("[0-9]{1,4}")
-            ? Integer.toString(Integer.parseInt(moreRows) + 1)
-            : attributes.getOrDefault("rowspan", "1");
-    return (columnSpan.equals("1") ? "" : formatAttribute("colspan", columnSpan))
-        + (rowSpan.equals("1") ? "" : formatAttribute("rowspan", rowSpan));
-  }
-
-  private void openTag(
-      Frame frame, String tag, String className, String anchor, String attributes) {
-    frame.tag = tag;
-    frame.endMarkup = "</" + tag + (HtmlProfile.isBlockTag(tag) ? ">\n" : ">");
-    buffer.append('<').append(tag).append(attributes);
-    buffer.append(className.isEmpty() ? "" : formatAttribute("class", className));
-    buffer.append(anchor.isEmpty() ? "" : formatAttribute("id", anchor)).append('>');
-  }
-
-  private void closeFrame() throws IOException {
-    Frame frame = frames.pop();
-    buffer.append(frame.endMarkup);
-    if (frame.titledTarget != null) {
-      frame.titledTarget.title = Whitespace.normalizeText(titleText.toString());
-      titleText.setLength(0);
-      isCapturingText = false;
+    output.startElement(createElement(presentation.role() == Role.LISTING ? "pre" : "p"));
+    XmlNode link = createLink(generated.link());
+    if (link != null) {
+      output.startElement(link);
     }
-    output.writeIfFull();
+    writeText(generated.before());
+    renderText(presentation.text());
+    writeImageOrText(generated.image(), after);
+    if (link != null) {
+      output.endElement();
+    }
+    output.endElement();
+    renderFootnotes(presentation.text());
   }
 
-  private void appendElement(String tag, String className, String text) {
-    buffer.append('<').append(tag).append(" class=\"").append(className).append("\">");
-    XmlSyntax.appendEscaped(buffer, text, false);
-    buffer.append("</").append(tag).append('>');
+  private boolean enclosesChildren(NodeView node) {
+    return node.text().isEmpty() && !tree.getChildren(node).isEmpty();
   }
 
-  private void appendText(String text) {
-    XmlSyntax.appendEscaped(buffer, text, false);
-    if (isCapturingText) {
-      titleText.append(text);
+  private void renderChildren(NodeView node, Presentation presentation, Context outer)
+      throws IOException {
+    List<Id> children = tree.getChildren(node);
+    Presentation.Generated generated = presentation.generated();
+    if (!generated.after().isEmpty() && enclosesChildren(node)) {
+      tasks.push(() -> writeImageOrText(generated.image(), generated.after()));
+    }
+    Id reused = presentation.reusedNode();
+
+    tasks.push(() -> renderChildList(node, presentation, children, outer));
+    if (reused != null) {
+      tasks.push(() -> renderReused(tree.getNode(reused), outer));
     }
   }
 
-  private static String formatAttribute(String name, String value) {
-    StringBuilder attribute = new StringBuilder(" ").append(name).append("=\"");
-    XmlSyntax.appendEscaped(attribute, value, true);
-    return attribute.append('"').toString();
+  private void renderChildList(
+      NodeView node, Presentation presentation, List<Id> children, Context outer)
+      throws IOException {
+    boolean isTable =
+        presentation.role() == Role.TABLE
+            && children.stream()
+                .map(child -> Role.fromType(tree.getType(child)))
+                .anyMatch(role -> role == Role.ROW || role == Role.ROWS);
+    Context context = isTable ? openTable(node, outer) : outer;
+    Grid.Row row = context.table.rows.get(node.id());
+    List<Grid.Cell> cells = row == null ? List.of() : row.cells();
+    Set<Id> laidOut = new HashSet<>();
+    cells.forEach(cell -> cell.entries().forEach(entry -> laidOut.add(entry.id())));
+    // Whatever else a row holds ends its last cell, so that the table stays a rectangle.
+    Context restContext = cells.isEmpty() ? context : context.enterTag("td");
+    List<Task> rest = new ArrayList<>();
+    for (Id child : children) {
+      if (!laidOut.contains(child)) {
+        addAlert(rest, page.findGapNotice(node.id(), child), restContext);
+        rest.add(() -> renderNode(tree.getNode(child), restContext));
+      }
+    }
+    addAlert(rest, page.findGapNotice(node.id(), null), restContext);
+    if (context.parentTag.equals("tr") && hasOwnContent(node, presentation)) {
+      rest.add(
+          () -> {
+            openCellIfInTable(restContext.parentTag);
+            renderOwnContent(node, presentation, context.level, context.enterTag("td"));
+          });
+    }
+    pushTasks(cells.isEmpty() ? rest : List.of());
+    for (Grid.Cell cell : cells.reversed()) {
+      boolean isLast = cell.columnIndex() == cells.getLast().columnIndex();
+      tasks.push(() -> renderCell(node, cell, context, isLast ? rest : List.of()));
+    }
   }
 
-  private static String capitalizeWord(String word) {
-    return Character.toUpperCase(word.charAt(0)) + word.substring(1);
+  private void addAlert(List<Task> next, @Nullable String text, Context context) {
+    if (text != null) {
+      next.add(() -> renderAlert(text, context));
+    }
+  }
+
+  private Context openTable(NodeView table, Context outer) throws IOException {
+    openElement("table");
+    Grid grid = Grid.read(tree.getDocument(), table.id());
+    Map<Id, Grid.Row> rows = new HashMap<>();
+    grid.rows().forEach(row -> rows.put(row.node().id(), row));
+    return new Context("table", outer.level, outer.reuseDepth, new Table(grid.columns(), rows));
+  }
+
+  private void renderCell(NodeView row, Grid.Cell cell, Context context, List<Task> ending)
+      throws IOException {
+    String columnSpan = formatSpan(cell.columnSpan());
+    String rowSpan = formatSpan(cell.rowSpan());
+    if (cell.entries().size() == 1 && ending.isEmpty() && row.state() != NodeState.RETAINED) {
+      renderNode(
+          tree.getNode(cell.entries().getFirst().id()),
+          context,
+          Map.of("colspan", columnSpan, "rowspan", rowSpan));
+      return;
+    }
+    openElement("td", "colspan", columnSpan, "rowspan", rowSpan);
+    if (cell.entries().isEmpty() && context.table.columns.get(cell.columnIndex()).isRetained()) {
+      writeText(TableGrids.DELETED_CELL_TEXT);
+    }
+    pushTasks(ending);
+    Context inner = context.enterTag("td");
+    for (NodeView entry : cell.entries().reversed()) {
+      tasks.push(() -> renderNode(tree.getNode(entry.id()), inner));
+      tasks.push(() -> renderAlert(page.findGapNotice(row.id(), entry.id()), inner));
+    }
+  }
+
+  private boolean hasOwnContent(NodeView node, Presentation presentation) {
+    return !presentation.title().isEmpty()
+        || !presentation.formatAllText().isEmpty()
+        || !page.listConflictNotes(node).isEmpty();
+  }
+
+  private void renderAlert(@Nullable String text, Context context) throws IOException {
+    if (text != null) {
+      openCellIfInTable(context.parentTag);
+      writeElement("p", "alert", text);
+    }
+  }
+
+  private void renderFootnotes(PresentedText text) throws IOException {
+    for (PresentedText.Span span : text.listFootnotes()) {
+      output.startElement(createElement("p", "class", "footnote"));
+      writeText(Objects.requireNonNull(span.content()).source() + " ");
+      renderText(Objects.requireNonNull(span.note()));
+      output.endElement();
+    }
+  }
+
+  private void renderText(PresentedText text) throws IOException {
+    if (text.spans().isEmpty()) {
+      writeText(text.source());
+    } else {
+      output.addTrees(InlineBuilder.createNodes(text, this::createInlineElements));
+    }
+  }
+
+  /** Returns the elements around the content of {@code span}, the outermost first. */
+  private List<XmlNode> createInlineElements(PresentedText.Span span) {
+    String tag = INLINE_TAGS.get(span.style());
+    return Stream.of(
+            createLink(span.generated().link()),
+            span.style().equals("conflict")
+                ? createElement("b", "class", "conflict")
+                : tag == null ? null : createElement(tag),
+            span.content() == null
+                ? null
+                : createImage(span.generated().image(), span.content().formatPrinted()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** A target outside the page keeps its words, and gets no link. */
+  private @Nullable XmlNode createLink(@Nullable Link link) {
+    if (link == null || link.isBroken()) {
+      return link == null ? null : createElement("span", "class", "unresolved");
+    } else if (link.url() != null) {
+      return createElement("a", "href", link.url());
+    }
+    String anchor = page.findAnchor(tree.getNode(Objects.requireNonNull(link.node())));
+    return anchor == null ? null : createElement("a", "href", "#" + anchor);
+  }
+
+  /** Returns null unless showing the image at {@code path} needs no request to another host. */
+  private static @Nullable XmlNode createImage(String path, String description) {
+    boolean isLocal =
+        !path.isEmpty()
+            && !description.isEmpty()
+            && !DitaReferences.isAbsolute(path.strip().toLowerCase(Locale.ROOT))
+            && Character.isLetterOrDigit(path.replaceFirst("^[._]+/?", "x").charAt(0));
+    return isLocal ? createElement("img", "src", path, "alt", description.strip()) : null;
+  }
+
+  private void writeImageOrText(String path, String text) throws IOException {
+    XmlNode image = createImage(path, text);
+    if (image != null) {
+      output.addTrees(List.of(image));
+    } else {
+      writeText(text);
+    }
+  }
+
+  /** Edits can put any node into a table or row, where HTML needs a cell around it. */
+  private void openCellIfInTable(String parentTag) throws IOException {
+    if (parentTag.equals("tr")) {
+      openElement("td");
+    } else if (isTableStructure(parentTag)) {
+      openElement("tr");
+      openElement("td", "class", "aside", "colspan", "100");
+    }
+  }
+
+  private static boolean isTableStructure(String tag) {
+    return switch (tag) {
+      case "table", "thead", "tbody", "tfoot", "tr" -> true;
+      default -> false;
+    };
+  }
+
+  private static String selectTag(NodeView node, Role role, String parentTag) {
+    return switch (role) {
+      case SECTION -> "section";
+      case ROWS -> parentTag.equals("table") ? node.type() : "div";
+      case ROW -> isTableStructure(parentTag) && !parentTag.equals("tr") ? "tr" : "div";
+      case ENTRY -> !parentTag.equals("tr") ? "div" : node.type().equals("th") ? "th" : "td";
+      default -> node.type().equals("caption") && parentTag.equals("table") ? "caption" : "div";
+    };
+  }
+
+  private static String selectPageBreak(NodeView section) {
+    return switch (section.type()) {
+      case "part", "chapter", "appendix", "preface" -> section.type();
+      default -> "";
+    };
+  }
+
+  private static String formatSpan(int count) {
+    return count == 1 ? "" : Integer.toString(count);
+  }
+
+  private void writeElement(String tag, String className, String text) throws IOException {
+    if (!text.isEmpty()) {
+      output.startElement(createElement(tag, "class", className));
+      writeText(text);
+      output.endElement();
+    }
+  }
+
+  private void writeText(String text) throws IOException {
+    if (!text.isEmpty()) {
+      output.addLeaf(XmlNode.createText(text));
+    }
+  }
+
+  /** Omits the attributes whose value is empty. */
+  private static XmlNode createElement(String tag, String... namesAndValues) {
+    Map<String, String> attributes = new TreeMap<>();
+    for (int index = 0; index < namesAndValues.length; index += 2) {
+      if (!namesAndValues[index + 1].isEmpty()) {
+        attributes.put(namesAndValues[index], namesAndValues[index + 1]);
+      }
+    }
+    return new XmlNode(tag, attributes);
   }
 }

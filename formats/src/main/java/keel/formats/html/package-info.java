@@ -1,2 +1,2 @@
-/** Renders an XML tree as one printable HTML page. */
+/** Writes the presentation of a subtree as one printable HTML page. */
 package keel.formats.html;

@@ -4,8 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import keel.formats.docbook.ElementType;
-import keel.formats.docbook.Schema;
+import keel.formats.schema.ElementType;
+import keel.formats.schema.Schema;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Translator;
 import keel.formats.xml.Vocabulary;
@@ -21,9 +21,9 @@ final class Conformance {
   private final Set<String> references = new HashSet<>();
   private final Set<String> repeatedIds = new HashSet<>();
 
-  void checkElement(Vocabulary vocabulary, XmlNode element, String parentName) {
+  void checkElement(Vocabulary vocabulary, XmlNode element) {
     XmlNode translated = new XmlNode(element.name, element.attributes);
-    Translator.translateTag(vocabulary, translated, parentName);
+    Translator.translateTag(vocabulary, translated);
     boolean isTagValid =
         translated.name.equals(element.name) && translated.attributes.equals(element.attributes);
     List<XmlNode> children = element.getChildren();
@@ -35,6 +35,21 @@ final class Conformance {
       isTagValid &= type != null && type.acceptsAttributes(element);
       isContentValid = contentType != null && contentType.acceptsChildren(children);
       recordIds(element, type == null ? Set.of() : type.getReferenceAttributes());
+    } else if (vocabulary == Vocabulary.DITA) {
+      Schema schema = Schema.getSchema(vocabulary);
+      ElementType type = schema.findType(element.name);
+      isTagValid &= type != null && type.hasRequiredAttributes(element);
+      // The repair skips a specialization or a later version's element, wherever it stands.
+      isContentValid =
+          type == null
+              || type.acceptsChildren(
+                  children.stream()
+                      .filter(
+                          child ->
+                              child.isText()
+                                  || (schema.findType(child.name) != null
+                                      && !child.attributes.containsKey(Reserved.FILE)))
+                      .toList());
     } else {
       boolean holdsNoText = Translator.findTextWrapper(vocabulary, element.name) != null;
       boolean holdsNoRows = element.name.equals("table");

@@ -5,9 +5,12 @@ import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.io.UnsupportedEncodingException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,11 +19,13 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLResolver;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
+import javax.xml.transform.stream.StreamSource;
 import keel.formats.ImportException;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
+import keel.formats.xml.XmlSyntax;
 import org.codehaus.stax2.XMLInputFactory2;
 import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +74,7 @@ final class DocumentReader {
       fileSize = Files.size(file);
       XMLStreamReader2 reader =
           (XMLStreamReader2)
-              createFactory().createXMLStreamReader(file.toUri().toString(), content);
+              createFactory().createXMLStreamReader(TextFiles.createSource(file, content));
       openReader = reader;
       isUnicode = Objects.requireNonNullElse(reader.getEncoding(), "UTF-8").startsWith("UTF");
       boolean hasRoot = false;
@@ -156,10 +161,11 @@ final class DocumentReader {
   private void readInclude(XMLStreamReader2 reader, XmlNode include, XmlHandler handler)
       throws IOException, XMLStreamException {
     includes.enterElement(include);
-    ImportException failure = includes.resolveInclude(this, include, handler);
+    Includes.Failure failure = includes.resolveInclude(this, include, handler);
     while (reader.next() != XMLStreamConstants.END_ELEMENT) {
       if (reader.isStartElement()) {
         if (failure != null
+            && failure.allowsFallback()
             && XINCLUDE_NAMESPACE.equals(reader.getNamespaceURI())
             && reader.getLocalName().equals("fallback")) {
           failure = null;
@@ -169,8 +175,13 @@ final class DocumentReader {
         }
       }
     }
-    if (failure != null) {
-      throw failure;
+    if (failure != null && !failure.isMissingFile()) {
+      throw failure.error();
+    } else if (failure != null) {
+      sources.addMissingFile(failure.error());
+      XmlNode notice = XmlNode.createText(describeGap(include.attributes.getOrDefault("href", "")));
+      boolean isText = "text".equals(include.attributes.get("parse"));
+      handler.addTrees(List.of(isText ? notice : XmlNode.createElement("para", List.of(notice))));
     }
     includes.leaveElement();
   }
@@ -235,7 +246,7 @@ final class DocumentReader {
     factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, Integer.MAX_VALUE);
     XMLResolver entityResolver =
         (_, systemId, baseUri, name) -> {
-          Object source = entities.openEntity(systemId, baseUri, name);
+          Object source = openEntity(systemId, baseUri, name);
           Objects.requireNonNull(openReader)
               .setProperty(WstxInputProperties.P_MAX_ENTITY_COUNT, getMaxEntityCount());
           return source;
@@ -249,13 +260,36 @@ final class DocumentReader {
     return factory;
   }
 
+  private StreamSource openEntity(String systemId, @Nullable String baseUri, String name)
+      throws XMLStreamException {
+    try {
+      return entities.openSource(systemId, baseUri);
+    } catch (SourceTree.UnavailableException e) {
+      Location location = Objects.requireNonNull(openReader).getLocationInfo().getCurrentLocation();
+      sources.addMissingFile(
+          new ImportException(
+              entities.getFile(location.getSystemId()),
+              location.getLineNumber(),
+              Entities.describeUnavailable("&" + name, systemId, e)));
+      StringBuilder notice = new StringBuilder();
+      XmlSyntax.appendEscaped(notice, describeGap(systemId), false);
+      return new StreamSource(new StringReader(notice.toString()), file.toUri().toString());
+    } catch (IOException e) {
+      throw new XMLStreamException(e);
+    }
+  }
+
+  private static String describeGap(String path) {
+    return "[missing: " + path + "]";
+  }
+
   private long getMaxEntityCount() {
     return BASE_ENTITY_COUNT + fileSize + entities.getByteCount();
   }
 
   private ImportException describeFailure(XMLStreamException error) throws IOException {
     Throwable cause = Objects.requireNonNullElse(error.getNestedException(), error);
-    if (cause instanceof CharConversionException) {
+    if (cause instanceof CharConversionException || cause instanceof CharacterCodingException) {
       // The parser decodes ahead, so its location is not that of the byte.
       for (Path candidate : entities.getFiles().reversed()) {
         if (Files.isRegularFile(candidate)) {

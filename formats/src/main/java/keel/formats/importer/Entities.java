@@ -72,23 +72,12 @@ final class Entities implements AutoCloseable {
     } catch (SourceTree.UnavailableException e) {
       boolean isStandard = publicId != null || systemId.endsWith(".dtd") || systemId.contains("//");
       if (name != null && !isStandard) {
-        throw createError("%" + name, systemId, e);
+        throw new XMLStreamException(describeUnavailable("%" + name, systemId, e));
       }
       if (skippedDtdNote == null) {
         skippedDtdNote = "the DTD \"" + systemId + "\" " + e.getMessage();
       }
       return new StreamSource(new StringReader(""), documentFile.toUri().toString());
-    } catch (IOException e) {
-      throw new XMLStreamException(e);
-    }
-  }
-
-  StreamSource openEntity(String systemId, @Nullable String baseUri, String name)
-      throws XMLStreamException {
-    try {
-      return openSource(systemId, baseUri);
-    } catch (SourceTree.UnavailableException e) {
-      throw createError("&" + name, systemId, e);
     } catch (IOException e) {
       throw new XMLStreamException(e);
     }
@@ -115,7 +104,7 @@ final class Entities implements AutoCloseable {
     }
   }
 
-  private StreamSource openSource(String systemId, @Nullable String baseUri) throws IOException {
+  StreamSource openSource(String systemId, @Nullable String baseUri) throws IOException {
     Path file = sources.resolveFile(getFile(baseUri), systemId);
     if (!files.remove(file)) {
       byteCount += Files.size(file);
@@ -123,11 +112,10 @@ final class Entities implements AutoCloseable {
     files.add(file);
     InputStream input = sources.openFile(file);
     openedInputs.add(input);
-    return new StreamSource(input, file.toUri().toString());
+    return TextFiles.createSource(file, input);
   }
 
-  private static XMLStreamException createError(String reference, String systemId, IOException e) {
-    return new XMLStreamException(
-        "the file \"%s\" of the entity %s; %s".formatted(systemId, reference, e.getMessage()));
+  static String describeUnavailable(String reference, String systemId, IOException e) {
+    return "the file \"%s\" of the entity %s; %s".formatted(systemId, reference, e.getMessage());
   }
 }

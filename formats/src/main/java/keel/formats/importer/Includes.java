@@ -21,6 +21,9 @@ final class Includes {
   /** Bounds the recursion of the parser and of the mapping. */
   static final int MAX_DEPTH = 500;
 
+  /** Why an include yields nothing. */
+  record Failure(ImportException error, boolean isMissingFile, boolean allowsFallback) {}
+
   /** For each open element, the default namespace within it. */
   private final Deque<String> defaultNamespaces = new ArrayDeque<>();
 
@@ -46,12 +49,9 @@ final class Includes {
     defaultNamespaces.pop();
   }
 
-  /**
-   * Sends what {@code include} names to {@code handler}. Returns null, or the error to report
-   * unless the element has a fallback.
-   */
-  @Nullable ImportException resolveInclude(
-      DocumentReader parent, XmlNode include, XmlHandler handler) throws IOException {
+  /** Sends what {@code include} names to {@code handler}. Returns null if it succeeds. */
+  @Nullable Failure resolveInclude(DocumentReader parent, XmlNode include, XmlHandler handler)
+      throws IOException {
     String href = include.attributes.getOrDefault("href", "");
     String pointer = include.attributes.getOrDefault("xpointer", "");
     String parse = include.attributes.getOrDefault("parse", "xml");
@@ -68,9 +68,10 @@ final class Includes {
       ImportException error =
           parent.createError("the included file \"" + href + "\" " + e.getMessage());
       if (e.isOutside) {
-        throw error; // The fallback would silently replace content that may exist.
+        return new Failure(
+            error, true, false); // A fallback would silently replace content that may exist.
       }
-      return error;
+      return new Failure(error, true, true);
     }
     if (parse.equals("text")) {
       handler.addLeaf(XmlNode.createText(readText(parent, include, file)));
@@ -110,7 +111,7 @@ final class Includes {
     if (isSameFile) {
       rereadFiles.remove(file);
     }
-    return error;
+    return error == null ? null : new Failure(error, false, true);
   }
 
   private static String readText(DocumentReader parent, XmlNode include, Path file)

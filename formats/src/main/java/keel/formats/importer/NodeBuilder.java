@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * memory is only the open elements and their children.
  */
 final class NodeBuilder implements XmlHandler {
-  /** Sees each element at its start tag, while the reader is at that location. */
+  /** Sees each element while the reader is at its tags. */
   interface ElementListener {
-    void onElement(Vocabulary vocabulary, XmlNode element, List<XmlNode> ancestors)
-        throws IOException;
+    void onStartTag(Vocabulary vocabulary, XmlNode element, List<XmlNode> ancestors);
+
+    /** An element that holds no block still has its descendants. */
+    void onEndTag(XmlNode element, List<XmlNode> ancestors);
   }
 
   private static final class Frame {
@@ -91,7 +93,7 @@ final class NodeBuilder implements XmlHandler {
             || vocabulary.isVerbatim(element)
             || vocabulary.objects.contains(element.name)
             || vocabulary.inlines.contains(element.name);
-    listener.onElement(vocabulary, element, ancestors);
+    listener.onStartTag(vocabulary, element, ancestors);
     parent.children.add(element);
     ancestors.add(element);
     frames.push(frame);
@@ -102,8 +104,8 @@ final class NodeBuilder implements XmlHandler {
     Frame frame = frames.pop();
     XmlNode element = ancestors.removeLast();
     element.setChildren(frame.children);
-    conformance.checkElement(
-        vocabulary, element, ancestors.isEmpty() ? "" : ancestors.getLast().name);
+    listener.onEndTag(element, ancestors);
+    conformance.checkElement(vocabulary, element);
     Frame parent = frames.getFirst();
     if (!ancestors.isEmpty()
         && !parent.isOpaque
@@ -122,6 +124,8 @@ final class NodeBuilder implements XmlHandler {
       }
     } else if (leaf.isText() && !siblings.isEmpty() && siblings.getLast().isText()) {
       siblings.getLast().text += leaf.text;
+    } else if (leaf.isInstruction(Reserved.RESOURCE)) {
+      ancestors.getLast().setAttribute(Reserved.RESOURCE, "");
     } else if (leaf.isInstruction(Reserved.FILE)) {
       restoreFile(ancestors.getLast(), leaf.text);
     } else if (!leaf.isInstruction(Reserved.CONFLICT_INSTRUCTION)

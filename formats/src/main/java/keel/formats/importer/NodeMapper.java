@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keel.core.NodeContent;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.TextRun;
 import keel.formats.xml.Titles;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;

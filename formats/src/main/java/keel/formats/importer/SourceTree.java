@@ -5,11 +5,19 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import keel.formats.ImportException;
 import keel.formats.xml.DitaReferences;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only access of one import to files. It confines them to one directory, symbolic links
@@ -44,6 +52,7 @@ final class SourceTree {
   private final Path rootDirectory;
   private final LongConsumer progressListener;
   private final Set<Path> openedFiles = new HashSet<>();
+  private final Set<String> missingFileMessages = new LinkedHashSet<>();
   private long sourceByteCount;
   private long contentSize;
 
@@ -77,6 +86,48 @@ final class SourceTree {
     file = file.toRealPath();
     checkInside(file);
     return file;
+  }
+
+  /** Returns a tree for reading files that may not become part of the import. */
+  SourceTree createProbe() throws IOException {
+    return new SourceTree(rootDirectory, _ -> {});
+  }
+
+  /**
+   * Returns the regular files of the tree down to {@code depth} levels below {@code directory},
+   * sorted.
+   */
+  List<Path> listFiles(Path directory, int depth) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path entry : entries.sorted().filter(Files::isReadable).toList()) {
+        if (depth > 1 && Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+          files.addAll(listFiles(entry, depth - 1));
+        } else if (Files.isRegularFile(entry) && entry.toRealPath().startsWith(rootDirectory)) {
+          files.add(entry);
+        }
+      }
+    }
+    return files;
+  }
+
+  /** Records that a file is missing, so that the import can go on and find the others. */
+  void addMissingFile(ImportException error) {
+    missingFileMessages.add(String.valueOf(error.getMessage()));
+  }
+
+  /**
+   * Passes the missing files to {@code listener} or, if that is null, throws one error with all.
+   */
+  void reportMissingFiles(@Nullable Consumer<String> listener) throws ImportException {
+    if (listener != null) {
+      missingFileMessages.forEach(listener);
+    } else if (!missingFileMessages.isEmpty()) {
+      throw new ImportException(
+          String.join("\n", missingFileMessages)
+              + "\nNothing was imported. Supply what is listed, or add --allow-missing to import the rest;"
+              + " the manual then marks each gap.");
+    }
   }
 
   /** Returns the path of {@code file} within the tree, with forward slashes. */

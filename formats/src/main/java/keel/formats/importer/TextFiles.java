@@ -1,21 +1,33 @@
 package keel.formats.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Objects;
+import javax.xml.transform.stream.StreamSource;
 import keel.formats.ImportException;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes whole files, and reports the line of an invalid byte. */
 final class TextFiles {
+  private static final int UTF_8_MARK_LENGTH = 3;
+
   private TextFiles() {}
 
   /** Returns the text without a byte order mark, and with line feeds as in parsed XML. */
-  static String decodeText(Path file, byte[] bytes, Charset charset) throws ImportException {
+  static String decodeText(Path file, byte[] bytes, Charset declaredCharset)
+      throws ImportException {
+    Charset charset = Objects.requireNonNullElse(findMarkedCharset(bytes), declaredCharset);
     ByteBuffer input = ByteBuffer.wrap(bytes);
     try {
       String text = charset.newDecoder().decode(input).toString();
@@ -32,5 +44,27 @@ final class TextFiles {
 
   static void checkUtf8(Path file) throws IOException {
     decodeText(file, Files.readAllBytes(file), UTF_8);
+  }
+
+  /**
+   * Returns {@code content} for the XML parser. An editor that saves a file with a byte order mark
+   * leaves its encoding declaration as it was, so the mark decides.
+   */
+  static StreamSource createSource(Path file, InputStream content) throws IOException {
+    PushbackInputStream input = new PushbackInputStream(content, UTF_8_MARK_LENGTH);
+    byte[] start = input.readNBytes(UTF_8_MARK_LENGTH);
+    Charset charset = findMarkedCharset(start);
+    if (!UTF_8.equals(charset)) {
+      input.unread(start);
+    }
+    String uri = file.toUri().toString();
+    return charset == null
+        ? new StreamSource(input, uri)
+        : new StreamSource(new InputStreamReader(input, charset.newDecoder()), uri);
+  }
+
+  private static @Nullable Charset findMarkedCharset(byte[] bytes) {
+    String start = HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, UTF_8_MARK_LENGTH));
+    return start.equals("efbbbf") ? UTF_8 : start.matches("feff.*|fffe(?!00).*") ? UTF_16 : null;
   }
 }

@@ -1,5 +1,7 @@
 package keel.formats.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -12,23 +14,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import keel.core.NodeContent;
 import keel.formats.ImportException;
+import keel.formats.ImportOptions;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
+import keel.formats.xml.Whitespace;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports one XML document. For DITA it then reads each file that the document reaches, once: a
- * topic or map becomes a child of its first printed reference, and a file that only content
- * references reach becomes a last child of the root.
+ * Imports one XML document, and then each file that it reaches, once. A DITA topic or map becomes a
+ * child of its first printed reference, and a file that only content references reach becomes a
+ * last child of the root. An S1000D module follows its first reference in a publication.
  */
 public final class XmlImporter {
-  /** Marks a topic reference while the import runs, with its index in {@link #references}. */
+  /** Marks a reference while the import runs, with its index in {@link #references}. */
   private static final String REFERENCE_INDEX = Reserved.PREFIX + "reference-index";
+
+  private static final Pattern MARKDOWN_PATH = Pattern.compile("(?i)^[^#]*\\.(md|markdown)(?=#|$)");
 
   private enum Use {
     PRINTED,
@@ -36,91 +43,85 @@ public final class XmlImporter {
     CONTENT
   }
 
-  private record Reference(int index, Use use, String uri, Path sourceFile, int lineNumber) {}
-
-  private final SourceTree sources;
-  private final List<Reference> references = new ArrayList<>();
-  private final Set<String> loadedPaths = new HashSet<>();
-  private final Map<String, NodeContent> topicsByReference = new HashMap<>();
-
-  private XmlImporter(SourceTree sources) {
-    this.sources = sources;
+  private interface FileLocator {
+    /** Returns null if the reference names no file. */
+    @Nullable Path findFile() throws IOException;
   }
 
-  /**
-   * Reads {@code file}, whose content is {@code input}, and no file outside {@code sourceRoot}.
-   * {@code progressListener} receives the size of each block that is read from another file.
-   */
-  public static NodeContent importDocument(
-      Path file, InputStream input, @Nullable Path sourceRoot, LongConsumer progressListener)
+  /** {@code subject} names the file in an error message. */
+  private record Reference(
+      int index, Use use, String subject, FileLocator locator, Path sourceFile, int lineNumber) {}
+
+  private final SourceTree sources;
+  private final Path entryFile;
+  private final List<Reference> references = new ArrayList<>();
+  private final Set<Path> loadedFiles = new HashSet<>();
+  private final Map<String, NodeContent> filesByReference = new HashMap<>();
+
+  private final Map<String, FileLocator> keyDefinitions = new HashMap<>();
+  private Vocabulary vocabulary = Vocabulary.GENERIC;
+  private @Nullable ModuleCatalog modules;
+
+  private XmlImporter(SourceTree sources, Path entryFile) {
+    this.sources = sources;
+    this.entryFile = entryFile;
+  }
+
+  /** Reads {@code file}, whose content is {@code input}. */
+  public static NodeContent importDocument(Path file, InputStream input, ImportOptions options)
       throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
     Path entryFile = directory.resolve(file.getFileName());
     SourceTree sources =
-        new SourceTree(sourceRoot == null ? directory : sourceRoot, progressListener);
-    XmlImporter importer = new XmlImporter(sources);
+        new SourceTree(
+            Objects.requireNonNullElse(options.sourceRoot(), directory),
+            options.progressListener());
+    XmlImporter importer = new XmlImporter(sources, entryFile);
+    importer.loadedFiles.add(entryFile);
     NodeContent root = importer.readFile(entryFile, sources.countBytes(entryFile, input), null);
-    return importer.references.isEmpty() ? root : importer.addReferencedFiles(root);
+    root = importer.references.isEmpty() ? root : importer.addReferencedFiles(root);
+    sources.reportMissingFiles(options.missingFileListener());
+    return root;
   }
 
   /** Reads the entry file if {@code reference} is null. */
   private NodeContent readFile(Path file, InputStream input, @Nullable Reference reference)
       throws IOException {
     DocumentReader reader = new DocumentReader(sources, new Includes(), file);
-    boolean isPrinted = reference == null || reference.use == Use.PRINTED;
     NodeBuilder builder =
         new NodeBuilder(
             reader,
-            reference == null ? null : Vocabulary.DITA,
-            (vocabulary, element, ancestors) -> {
-              if (vocabulary == Vocabulary.DITA) {
-                recordReferences(reader, element, ancestors, isPrinted);
-              }
-            });
-    reader.readDocument(input, builder);
+            reference == null ? null : vocabulary,
+            new ReferenceFinder(reader, reference == null || reference.use == Use.PRINTED));
+    String path = sources.getRelativePath(file);
+    if (reference != null && MARKDOWN_PATH.matcher(path).find()) {
+      try (input) {
+        reader.prolog.externalId = DitaReferences.TOPIC_DOCTYPE;
+        builder.addTrees(
+            List.of(
+                MarkdownTopic.convertText(
+                    file, TextFiles.decodeText(file, input.readAllBytes(), UTF_8))));
+      }
+    } else {
+      reader.readDocument(input, builder);
+    }
     XmlNode root = builder.getRoot();
     if (reference == null) {
-      root.setAttribute(Reserved.VOCABULARY, builder.getVocabulary().getPublicName());
+      vocabulary = builder.getVocabulary();
+      root.setAttribute(Reserved.VOCABULARY, vocabulary.getPublicName());
     } else if (reference.use == Use.CONTENT) {
       root.setAttribute(Reserved.RESOURCE, "");
     }
-    if (builder.getVocabulary() == Vocabulary.DITA && !root.attributes.containsKey(Reserved.FILE)) {
-      root.setAttribute(Reserved.FILE, sources.getRelativePath(file));
-      loadedPaths.add(sources.getRelativePath(file));
+    if ((vocabulary == Vocabulary.DITA || !references.isEmpty())
+        && !root.attributes.containsKey(Reserved.FILE)) {
+      root.setAttribute(Reserved.FILE, renameMarkdown(path));
     }
     return builder.buildRoot();
   }
 
-  private void recordReferences(
-      DocumentReader reader, XmlNode element, List<XmlNode> ancestors, boolean isFilePrinted) {
-    if (!ancestors.isEmpty() && ancestors.getFirst().attributes.containsKey(Reserved.FILE)) {
-      return; // An export that already holds the topics.
-    }
-    Map<String, String> attributes = element.attributes;
-    boolean isTopicReference =
-        DitaReferences.TOPIC_REFERENCES.contains(element.name)
-            || attributes.getOrDefault("class", "").contains(" map/topicref ");
-    if (isTopicReference && DitaReferences.isLocalTopic(attributes)) {
-      boolean isPrinted = isFilePrinted && !DitaReferences.isResourceOnly(element.name, attributes);
-      boolean isLocal = true;
-      for (XmlNode ancestor : ancestors) {
-        isPrinted &= !DitaReferences.isResourceOnly(ancestor.name, ancestor.attributes);
-        isLocal = ancestor.attributes.getOrDefault("scope", isLocal ? "local" : "").equals("local");
-      }
-      if (isLocal || attributes.containsKey("scope")) {
-        element.setAttribute(REFERENCE_INDEX, Integer.toString(references.size()));
-        addReference(reader, isPrinted ? Use.PRINTED : Use.RESOURCE, attributes.get("href"));
-      }
-    }
-    addReference(reader, Use.CONTENT, attributes.get("conref"));
-  }
-
-  private void addReference(DocumentReader reader, Use use, @Nullable String uri) {
-    if (uri != null && !DitaReferences.getPath(uri).isEmpty() && !uri.startsWith("-dita-use")) {
-      references.add(
-          new Reference(
-              references.size(), use, uri, reader.getCurrentFile(), reader.getLineNumber()));
-    }
+  /** A Markdown topic is exported as DITA, in a file whose name gets a second extension. */
+  private static String renameMarkdown(String uri) {
+    return MARKDOWN_PATH.matcher(uri).replaceFirst("$0.dita");
   }
 
   private NodeContent addReferencedFiles(NodeContent root) throws IOException {
@@ -134,7 +135,7 @@ public final class XmlImporter {
         if (content != null && reference.use == Use.CONTENT) {
           resources.add(content);
         } else if (content != null) {
-          topicsByReference.put(Integer.toString(reference.index), content);
+          filesByReference.put(Integer.toString(reference.index), content);
         }
       }
     }
@@ -145,7 +146,7 @@ public final class XmlImporter {
       List<NodeContent> siblings = pending.pop();
       for (int index = 0; index < siblings.size(); index++) {
         if (siblings.get(index).attributes().containsKey(REFERENCE_INDEX)) {
-          siblings.set(index, attachTopic(siblings.get(index)));
+          attachFile(siblings, index);
         }
         pending.push(siblings.get(index).children());
       }
@@ -153,30 +154,36 @@ public final class XmlImporter {
     return roots.getFirst();
   }
 
-  /** Returns null if the file has been read. */
+  /** Returns null if the file has been read, or is missing. */
   private @Nullable NodeContent readReferencedFile(Reference reference) throws IOException {
     try {
-      Path file = sources.resolveFile(reference.sourceFile, reference.uri);
-      return loadedPaths.add(sources.getRelativePath(file))
+      Path file = reference.locator.findFile();
+      return file != null && loadedFiles.add(file)
           ? readFile(file, sources.openFile(file), reference)
           : null;
     } catch (SourceTree.UnavailableException | SourceTree.LimitException e) {
-      throw new ImportException(
-          reference.sourceFile,
-          reference.lineNumber,
-          "the referenced file \"" + reference.uri + "\" " + e.getMessage());
+      ImportException error =
+          new ImportException(
+              reference.sourceFile, reference.lineNumber, reference.subject + " " + e.getMessage());
+      if (e instanceof SourceTree.LimitException) {
+        throw error;
+      }
+      sources.addMissingFile(error);
+      return null;
     }
   }
 
-  private NodeContent attachTopic(NodeContent reference) {
-    NodeContent result = copyNode(reference);
-    NodeContent topic = topicsByReference.get(result.attributes().remove(REFERENCE_INDEX));
-    if (topic != null) {
-      List<NodeContent> children = result.children();
-      boolean hasMetadata = !children.isEmpty() && children.getFirst().type().equals("topicmeta");
-      children.add(hasMetadata ? 1 : 0, topic);
+  private void attachFile(List<NodeContent> siblings, int referenceIndex) {
+    NodeContent reference = copyNode(siblings.get(referenceIndex));
+    siblings.set(referenceIndex, reference);
+    NodeContent file = filesByReference.get(reference.attributes().remove(REFERENCE_INDEX));
+    List<NodeContent> children = reference.children();
+    if (file != null && vocabulary == Vocabulary.S1000D) {
+      siblings.add(referenceIndex + 1, file);
+    } else if (file != null) {
+      children.add(
+          !children.isEmpty() && children.getFirst().type().equals("topicmeta") ? 1 : 0, file);
     }
-    return result;
   }
 
   /** Returns a copy of {@code node} whose attributes and children are mutable. */
@@ -188,5 +195,134 @@ public final class XmlImporter {
         new HashMap<>(node.attributes()),
         node.marks(),
         new ArrayList<>(node.children()));
+  }
+
+  private Path findModule(ModuleCatalog.Identity identity) throws IOException {
+    if (modules == null) {
+      modules = new ModuleCatalog(sources, entryFile);
+    }
+    Path file = modules.findFile(identity);
+    if (file == null) {
+      throw new SourceTree.UnavailableException("is in no file beside the publication", false);
+    }
+    return file;
+  }
+
+  /** A missing file is reported at the definition of {@code key}. */
+  private @Nullable Path findKeyedFile(String key) throws IOException {
+    FileLocator definition = keyDefinitions.get(key);
+    try {
+      return definition == null ? null : definition.findFile();
+    } catch (SourceTree.UnavailableException e) {
+      return null;
+    }
+  }
+
+  /** Records the references of one file to others. */
+  private final class ReferenceFinder implements NodeBuilder.ElementListener {
+    private final DocumentReader reader;
+    private final boolean isFilePrinted;
+
+    ReferenceFinder(DocumentReader reader, boolean isFilePrinted) {
+      this.reader = reader;
+      this.isFilePrinted = isFilePrinted;
+    }
+
+    @Override
+    public void onStartTag(Vocabulary fileVocabulary, XmlNode element, List<XmlNode> ancestors) {
+      if (fileVocabulary != Vocabulary.DITA || isExport(ancestors)) {
+        return;
+      }
+      Map<String, String> attributes = element.attributes;
+      boolean isLocal =
+          DitaReferences.isLocalTopic(attributes)
+              && (attributes.containsKey("scope") || inheritsLocalScope(ancestors));
+      String uri = attributes.getOrDefault("href", "");
+      if (DitaReferences.TOPIC_REFERENCES.contains(element.name)
+          || attributes.getOrDefault("class", "").contains(" map/topicref ")) {
+        boolean isPrinted =
+            isFilePrinted
+                && Stream.concat(ancestors.stream(), Stream.of(element))
+                    .noneMatch(node -> DitaReferences.isResourceOnly(node.name, node.attributes));
+        String key = attributes.get("keyref");
+        if (isLocal) {
+          markReference(element);
+          FileLocator locator = addFileReference(isPrinted ? Use.PRINTED : Use.RESOURCE, uri);
+          Whitespace.splitWords(attributes.getOrDefault("keys", ""))
+              .forEach(name -> keyDefinitions.putIfAbsent(name, locator));
+        } else if (isPrinted && key != null && uri.isEmpty()) {
+          markReference(element);
+          addReference(
+              Use.PRINTED, "the topic of the key \"" + key + "\"", () -> findKeyedFile(key));
+        }
+      }
+      if (isLocal && !renameMarkdown(uri).equals(uri)) {
+        element.setAttribute("href", renameMarkdown(uri));
+        element.setAttribute("format", "dita");
+      }
+      String reused = attributes.getOrDefault("conref", "");
+      if (!DitaReferences.getPath(reused).isEmpty() && !reused.startsWith("-dita-use")) {
+        addFileReference(Use.CONTENT, reused);
+      }
+    }
+
+    /** A wrapper around a publication already holds its modules, so only a root counts. */
+    @Override
+    public void onEndTag(XmlNode element, List<XmlNode> ancestors) {
+      if (ancestors.isEmpty()
+          || !ancestors.getLast().name.equals("pmEntry")
+          || !ancestors.getFirst().name.equals("pm")
+          || !element.name.matches("[dp]mRef")
+          || isExport(ancestors)) {
+        return;
+      }
+      ModuleCatalog.Identity identity = ModuleCatalog.Identity.readElement(element);
+      if (identity != null) {
+        markReference(element);
+        addReference(
+            Use.PRINTED,
+            Whitespace.normalizeText(
+                "the module %s %s %s"
+                    .formatted(identity.code(), identity.issue(), identity.language())),
+            () -> findModule(identity));
+      }
+    }
+
+    /** An export already holds the files that it refers to. */
+    private static boolean isExport(List<XmlNode> ancestors) {
+      return !ancestors.isEmpty() && ancestors.getFirst().attributes.containsKey(Reserved.FILE);
+    }
+
+    private static boolean inheritsLocalScope(List<XmlNode> ancestors) {
+      return ancestors.reversed().stream()
+          .map(ancestor -> ancestor.attributes.get("scope"))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse("local")
+          .equals("local");
+    }
+
+    /** Makes {@code element} the position of the file of the next reference. */
+    private void markReference(XmlNode element) {
+      element.setAttribute(REFERENCE_INDEX, Integer.toString(references.size()));
+    }
+
+    private FileLocator addFileReference(Use use, String uri) {
+      Path baseFile = reader.getCurrentFile();
+      FileLocator locator = () -> sources.resolveFile(baseFile, uri);
+      addReference(use, "the referenced file \"" + uri + "\"", locator);
+      return locator;
+    }
+
+    private void addReference(Use use, String subject, FileLocator locator) {
+      references.add(
+          new Reference(
+              references.size(),
+              use,
+              subject,
+              locator,
+              reader.getCurrentFile(),
+              reader.getLineNumber()));
+    }
   }
 }

@@ -9,6 +9,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import keel.core.Id;
+import org.jspecify.annotations.Nullable;
 
 /** Interprets the relative URIs by which XML files, and DITA's above all, name each other. */
 public final class DitaReferences {
@@ -22,10 +24,48 @@ public final class DitaReferences {
           trademarklist
           """);
 
+  /** The elements of a map that only group entries. */
+  public static final Set<String> MAP_GROUPS =
+      Set.of("backmatter", "booklists", "frontmatter", "reltable", "topicgroup");
+
+  public static final String TOPIC_DOCTYPE =
+      "PUBLIC \"-//OASIS//DTD DITA Topic//EN\" \"topic.dtd\"";
+
   private static final Pattern SCHEME =
       Pattern.compile("[A-Za-z][A-Za-z0-9+.-]+:.*|//.*|\\\\\\\\.*");
 
   private DitaReferences() {}
+
+  public static boolean hasTarget(Map<String, String> attributes) {
+    return attributes.containsKey("href") || attributes.containsKey("keyref");
+  }
+
+  /** Returns whether an entry in the map {@code mapPath} may stand for the file {@code path}. */
+  public static boolean namesFile(
+      Map<String, String> entryAttributes, String mapPath, String path) {
+    String uri = entryAttributes.get("href");
+    return uri == null
+        ? entryAttributes.containsKey("keyref")
+        : resolvePath(mapPath, uri).equals(path);
+  }
+
+  public static boolean isTopicOrMap(String name, Map<String, String> attributes) {
+    return Vocabulary.DITA.divisions.contains(name) || attributes.containsKey(Reserved.FILE);
+  }
+
+  /** Returns the id under which the section {@code node} is exported as a topic. */
+  public static String getTopicId(Map<String, String> attributes, @Nullable Id node) {
+    String id = attributes.getOrDefault("id", "");
+    return XmlSyntax.isLocalName(id) ? id : Reserved.PREFIX + node;
+  }
+
+  /**
+   * Returns the path of the file for {@code node}, a section that was written in the map {@code
+   * mapPath}.
+   */
+  public static String createTopicPath(String mapPath, @Nullable Id node) {
+    return resolvePath(mapPath, "topic-" + node + ".dita");
+  }
 
   /** Returns whether {@code uri} has a scheme or names a host. */
   public static boolean isAbsolute(String uri) {
@@ -41,7 +81,7 @@ public final class DitaReferences {
     return !path.isEmpty()
         && !isAbsolute(path)
         && attributes.getOrDefault("scope", "local").equals("local")
-        && Set.of("dita", "ditamap", "xml").contains(format);
+        && Set.of("dita", "ditamap", "xml", "markdown", "mdita", "md").contains(format);
   }
 
   /** Returns whether a map element and its descendants only supply content to other topics. */

@@ -31,7 +31,10 @@ public final class Reserved {
   /** On an import's root: the lower-case name of its {@link Vocabulary}. */
   public static final String VOCABULARY = PREFIX + "vocabulary";
 
-  /** On the root of a DITA file: its path within the source tree. */
+  /**
+   * On the root of a DITA file, or a module of an S1000D publication: its path within the source
+   * tree.
+   */
   public static final String FILE = PREFIX + "file";
 
   /** On the root of a DITA file that only content references reach. */
@@ -54,6 +57,12 @@ public final class Reserved {
 
   /** The target of the processing instruction that marks a node with an open conflict. */
   public static final String CONFLICT_INSTRUCTION = PREFIX + "conflict";
+
+  /** On a mark: its text lists the hidden sides of a conflict. */
+  public static final String CONFLICT = PREFIX + "conflict";
+
+  /** The target of the processing instruction that holds an attribute which a schema lacks. */
+  public static final String ATTRIBUTE_INSTRUCTION = PREFIX + "attribute";
 
   private Reserved() {}
 }

@@ -18,7 +18,16 @@ public final class Titles {
           .flatMap(vocabulary -> vocabulary.titleWrappers.stream())
           .collect(Collectors.toUnmodifiableSet());
 
+  private static final Set<String> TITLE_NAMES =
+      Stream.of(Vocabulary.values())
+          .flatMap(vocabulary -> vocabulary.titles.stream())
+          .collect(Collectors.toUnmodifiableSet());
+
   private Titles() {}
+
+  public static boolean isTitle(String name) {
+    return TITLE_NAMES.contains(name);
+  }
 
   /** Returns whether a title within an element {@code name} is that of the element's parent. */
   public static boolean isWrapper(String name) {

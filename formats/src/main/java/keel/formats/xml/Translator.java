@@ -46,14 +46,14 @@ public final class Translator {
 
   private Translator() {}
 
-  /** Renames {@code element} and its attributes; {@code parentName} is already translated. */
-  public static void translateTag(Vocabulary vocabulary, XmlNode element, String parentName) {
+  /** Renames {@code element} and its attributes. */
+  public static void translateTag(Vocabulary vocabulary, XmlNode element) {
     if (element.attributes.containsKey(Reserved.UNCHECKED_TAG)) {
       return;
     }
     switch (vocabulary) {
       case DOCBOOK4, DOCBOOK5 -> translateToDocBook(vocabulary, element);
-      case DITA -> translateToDita(element, parentName);
+      case DITA -> translateToDita(element);
       case S1000D -> translateToS1000d(element);
       case GENERIC -> {}
     }
@@ -61,11 +61,7 @@ public final class Translator {
 
   /** Returns the element that must hold the text of {@code elementName}, or null. */
   public static @Nullable String findTextWrapper(Vocabulary vocabulary, String elementName) {
-    return switch (vocabulary) {
-      case DITA -> elementName.equals("step") || elementName.equals("substep") ? "cmd" : null;
-      case S1000D -> S1000D_TEXT_WRAPPERS.get(elementName);
-      default -> null;
-    };
+    return vocabulary == Vocabulary.S1000D ? S1000D_TEXT_WRAPPERS.get(elementName) : null;
   }
 
   /** Puts each run of inline nodes that is not ignorable into an element {@code wrapperName}. */
@@ -109,7 +105,7 @@ public final class Translator {
     }
   }
 
-  private static void translateToDita(XmlNode element, String parentName) {
+  private static void translateToDita(XmlNode element) {
     String name = element.name;
     element.name = DITA_NAMES.getOrDefault(name, name);
     if (name.equals("warning") || name.equals("caution")) {
@@ -117,8 +113,6 @@ public final class Translator {
     } else if (name.equals("emphasis") && "bold".equals(element.attributes.get("role"))) {
       element.name = "b";
       element.setAttribute("role", null);
-    } else if (name.equals("step") && (parentName.equals("ol") || parentName.equals("li"))) {
-      element.name = "li";
     } else if (name.equals("link") && element.attributes.containsKey(XLINK_HREF)) {
       element.name = "xref";
       renameAttribute(element, XLINK_HREF, "href");

@@ -75,6 +75,17 @@ public final class XmlNode {
     return node;
   }
 
+  /** Returns an element with the same tag and the same source of children. */
+  public XmlNode copyElement() {
+    XmlNode copy = new XmlNode(name, attributes);
+    copy.isInline = isInline;
+    copy.nodeId = nodeId;
+    copy.scope = scope;
+    copy.children = children;
+    copy.childLoader = childLoader;
+    return copy;
+  }
+
   public boolean isText() {
     return name.equals(TEXT);
   }
@@ -130,6 +141,10 @@ public final class XmlNode {
 
   /** Returns {@code xml:id}, else {@code id}, else null. */
   public @Nullable String getXmlId() {
+    return findXmlId(attributes);
+  }
+
+  public static @Nullable String findXmlId(Map<String, String> attributes) {
     String id = attributes.get("xml:id");
     return id != null ? id : attributes.get("id");
   }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,10 @@ public final class XmlWriter implements XmlHandler {
   private final Map<String, String> knownNamespaces;
   private final Map<String, String> escapedNames = new HashMap<>();
   private final Deque<OpenElement> openElements = new ArrayDeque<>();
+
+  /** The namespaces and local names of the attributes in the current start tag. */
+  private final Set<String> attributeNames = new HashSet<>();
+
   private OpenElement current = new OpenElement();
   private boolean isStartTagOpen;
 
@@ -75,7 +81,8 @@ public final class XmlWriter implements XmlHandler {
         });
     current.name = resolveName(element.name);
     buffer.append('<').append(current.name);
-    element.attributes.forEach(this::writeAttribute);
+    attributeNames.clear();
+    element.attributes.forEach((name, value) -> writeAttribute(element, name, value));
     if (!current.namespaces.equals(parent.namespaces)) {
       current.namespaces.forEach(
           (prefix, uri) -> {
@@ -123,7 +130,7 @@ public final class XmlWriter implements XmlHandler {
     }
   }
 
-  static void appendAttribute(StringBuilder buffer, String name, String value) {
+  public static void appendAttribute(StringBuilder buffer, String name, String value) {
     XmlSyntax.appendEscaped(buffer.append(' ').append(name).append("=\""), value, true);
     buffer.append('"');
   }
@@ -144,12 +151,30 @@ public final class XmlWriter implements XmlHandler {
     buffer.append(INDENTATION, 0, Math.min(1 + openElements.size(), INDENTATION.length()));
   }
 
-  private void writeAttribute(String name, String value) {
+  private void writeAttribute(XmlNode element, String name, String value) {
     if (name.startsWith(Reserved.ESCAPE_PREFIX + Reserved.PREFIX)) {
-      appendAttribute(buffer, resolveName(name.substring(Reserved.ESCAPE_PREFIX.length())), value);
+      appendAttribute(
+          buffer,
+          resolveAttributeName(name.substring(Reserved.ESCAPE_PREFIX.length()), element),
+          value);
     } else if (!name.startsWith(Reserved.PREFIX) && !name.startsWith(DECLARATION_PREFIX)) {
-      appendAttribute(buffer, resolveName(name), value);
+      appendAttribute(buffer, resolveAttributeName(name, element), value);
     }
+  }
+
+  /**
+   * Escaping, or two prefixes for one namespace, can make names equal. A legal name keeps its form.
+   */
+  private String resolveAttributeName(String name, XmlNode element) {
+    String resolved = resolveName(name);
+    int colonIndex = resolved.indexOf(':');
+    String prefix = resolved.substring(0, Math.max(0, colonIndex));
+    String namespace = current.namespaces.getOrDefault(prefix, prefix);
+    while ((!resolved.equals(name) && element.attributes.containsKey(resolved))
+        || !attributeNames.add(namespace + " " + resolved.substring(colonIndex + 1))) {
+      resolved += "_";
+    }
+    return resolved;
   }
 
   /** Returns the name to write, and binds its prefix on the current element if necessary. */

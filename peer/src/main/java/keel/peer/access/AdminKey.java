@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Ed25519 key that signs a manual's revocations. Immutable; never stored in a data directory.
@@ -45,7 +46,7 @@ public final class AdminKey {
 
   /** Decodes the first result of {@link #encode} in {@code text}, ignoring the text around it. */
   public static AdminKey parse(String text) throws AccessException {
-    Matcher matcher = Pattern.compile(MAGIC + "(\\d{1,4})\\.([\\w-]*)").matcher(text);
+    Matcher matcher = Pattern.compile(MAGIC + "(\\d{1,4})\\.([\\w\\s-]{0,1000})").matcher(text);
     if (!matcher.find()) {
       throw new AccessException(
           "not an administrator key: expected the line from `keel init` that starts with \"%s%d.\""
@@ -56,13 +57,25 @@ public final class AdminKey {
           "the administrator key has format version %s, expected %d; upgrade Keel"
               .formatted(matcher.group(1), FORMAT_VERSION));
     }
+    // Mail and terminals wrap the line, so pieces are added until the checksum matches.
+    StringBuilder body = new StringBuilder();
+    for (String piece : matcher.group(2).split("\\s+", -1)) {
+      AdminKey key = decodeBody(body.append(piece).toString());
+      if (key != null) {
+        return key;
+      }
+    }
+    throw new AccessException(
+        "the administrator key is mistyped or incomplete (its checksum does not match)");
+  }
+
+  private static @Nullable AdminKey decodeBody(String body) {
     try {
       ByteReader reader =
-          new ByteReader(Encodings.removeChecksum(Base64.getUrlDecoder().decode(matcher.group(2))));
+          new ByteReader(Encodings.removeChecksum(Base64.getUrlDecoder().decode(body)));
       return new AdminKey(Encodings.readField(reader), Encodings.readField(reader));
     } catch (IllegalArgumentException | MalformedDataException e) {
-      throw new AccessException(
-          "the administrator key is mistyped or incomplete (its checksum does not match)");
+      return null;
     }
   }
 

@@ -26,6 +26,7 @@ import keel.peer.api.recovery.RecoveryResource;
 import keel.peer.editor.EditorApi;
 import keel.peer.http.Handler;
 import keel.peer.http.Router;
+import keel.peer.presentation.PresentationQueries;
 
 /** The table of routes. */
 public final class Api {
@@ -51,16 +52,17 @@ public final class Api {
     router.addRoute(GET, "/nodes/{id}/history", withRetry.apply(recovery::listVersions));
     router.addRoute(POST, "/nodes/{id}/revert", withRetry.apply(recovery::revertNode));
     router.addRoute(GET, "/conflicts", withRetry.apply(new ConflictsResource(context)));
-    router.addRoute(GET, "/pages/{id}", withRetry.apply(new PageResource(context)));
+    PresentationQueries queries = new PresentationQueries(context);
+    router.addRoute(GET, "/pages/{id}", withRetry.apply(new PageResource(context, queries)));
     router.addRoute(POST, "/tables/{id}/edits", new TableEditResource(context));
-    router.addRoute(GET, "/anchors", new AnchorResource(context));
+    router.addRoute(GET, "/anchors", new AnchorResource(queries));
     router.addRoute(PUT, "/network", new NetworkResource(context.network()));
     router.addRoute(GET, "/invitation", new InvitationResource(context));
     router.addPublicRoute(GET, Router.METRICS_PATH, new MetricsResource(context));
     DeviceResource devices = new DeviceResource(context.network().getAccessControl());
     router.addRoute(GET, "/devices", devices::listDevices);
     router.addRoute(POST, "/revocations", devices::revokeDevices);
-    EditorApi.addRoutes(router, context);
+    EditorApi.addRoutes(router, context, queries);
     return router;
   }
 }

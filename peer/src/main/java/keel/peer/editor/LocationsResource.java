@@ -5,31 +5,31 @@ import java.util.List;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.JsonReader;
-import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.presentation.PresentationQueries;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /locations}: the title, number and ancestors of each given node. */
 final class LocationsResource implements Handler {
   private static final int MAX_NODE_COUNT = 2000;
 
-  private final ApiContext context;
+  private final PresentationQueries queries;
 
-  LocationsResource(ApiContext context) {
-    this.context = context;
+  LocationsResource(PresentationQueries queries) {
+    this.queries = queries;
   }
 
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     List<@Nullable Id> ids = parseBody(exchange);
-    Locator.answerQuery(
-        context,
+    queries.answerQuery(
         exchange,
-        (json, locator) -> {
+        (json, presenter) -> {
+          Locator locator = new Locator(presenter);
           json.writeArrayFieldStart("items");
           for (Id id : ids) {
-            NodeView node = locator.findNode(id);
+            NodeView node = locator.tree.findNode(id);
             if (node == null) {
               json.writeNull();
             } else {

@@ -19,6 +19,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.editor.OfflinePeriods.Period;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.presentation.PresentationQueries;
 import keel.storage.EditCursor;
 
 /**
@@ -30,10 +31,12 @@ final class OfflineChangesResource implements Handler {
   private static final int MAX_SECTION_COUNT = 1000;
 
   private final ApiContext context;
+  private final PresentationQueries queries;
   private final OfflinePeriods periods;
 
-  OfflineChangesResource(ApiContext context) {
+  OfflineChangesResource(ApiContext context, PresentationQueries queries) {
     this.context = context;
+    this.queries = queries;
     periods = new OfflinePeriods(context);
   }
 
@@ -98,7 +101,7 @@ final class OfflineChangesResource implements Handler {
     }
   }
 
-  private static final class Summary {
+  private final class Summary {
     private final DocumentView snapshot;
     private final Period period;
     private final Set<Long> ownSites;
@@ -118,15 +121,15 @@ final class OfflineChangesResource implements Handler {
       }
       editCount++;
       String author = authors.computeIfAbsent(edit.getAuthor(), name -> name);
-      Locator locator = new Locator(snapshot);
+      Locator locator = new Locator(queries.createPresenter(snapshot));
       Set<Id> countedSections = new HashSet<>();
       for (Id id : Document.listEditedNodes(edit)) {
-        NodeView node = locator.findNode(id);
+        NodeView node = locator.tree.findNode(id);
         if (node == null) {
           continue;
         }
         SectionChanges changes =
-            sections.computeIfAbsent(locator.findSection(node).id(), SectionChanges::new);
+            sections.computeIfAbsent(locator.tree.findSection(node).id(), SectionChanges::new);
         changes.isSectionEdited |= id.equals(changes.section);
         if (countedSections.add(changes.section)) {
           changes.editCount++;
@@ -148,10 +151,10 @@ final class OfflineChangesResource implements Handler {
                       .thenComparing(changes -> changes.section))
               .limit(limit)
               .toList();
-      Locator locator = new Locator(snapshot);
+      Locator locator = new Locator(queries.createPresenter(snapshot));
       json.writeArrayFieldStart("items");
       for (SectionChanges changes : busiest) {
-        NodeView section = locator.getNode(changes.section);
+        NodeView section = locator.tree.getNode(changes.section);
         json.writeStartObject();
         locator.writeLocation(json, section);
         json.writeStringField("change", classifyChange(section, changes));

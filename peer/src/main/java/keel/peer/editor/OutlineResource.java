@@ -12,9 +12,9 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.Json;
 import keel.formats.JsonReader;
-import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.presentation.PresentationQueries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,26 +35,32 @@ final class OutlineResource implements Handler {
     }
   }
 
-  private final ApiContext context;
+  private final PresentationQueries queries;
 
-  OutlineResource(ApiContext context) {
-    this.context = context;
+  OutlineResource(PresentationQueries queries) {
+    this.queries = queries;
   }
 
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     Request request = parseBody(exchange);
-    Locator.answerQuery(context, exchange, (json, locator) -> writeWindow(json, locator, request));
+    queries.answerQuery(
+        exchange, (json, presenter) -> writeWindow(json, new Locator(presenter), request));
   }
 
   private static void writeWindow(JsonGenerator json, Locator locator, Request request)
       throws IOException {
     List<RowRange> ranges = listRanges(locator, request.expanded);
-    NodeView anchor = locator.findNode(request.anchor);
+    NodeView anchor = locator.tree.findNode(request.anchor);
+    NodeView anchorParent = anchor == null ? null : locator.tree.findNode(anchor.parent());
+    while (anchorParent != null && locator.tree.isTransparent(anchorParent)) {
+      anchorParent = locator.tree.findNode(anchorParent.parent());
+    }
     int start = request.start;
     int totalCount = 0;
     for (RowRange range : ranges) {
-      if (anchor != null && Objects.equals(anchor.parent(), range.parent)) {
+      if (anchor != null
+          && Objects.equals(anchorParent == null ? null : anchorParent.id(), range.parent)) {
         int index = range.siblings.subList(range.from, range.to).indexOf(anchor.id());
         start = index < 0 ? start : totalCount + index - request.count / 2;
       }
@@ -78,14 +84,15 @@ final class OutlineResource implements Handler {
 
   private static void writeRow(JsonGenerator json, Locator locator, RowRange range, int index)
       throws IOException {
-    NodeView node = locator.getNode(range.siblings.get(index));
+    NodeView node = locator.tree.getNode(range.siblings.get(index));
     json.writeStartObject();
     locator.writeSummary(json, node);
     Json.writeNullableField(json, "parent", node.parent());
     json.writeNumberField("depth", range.depth);
     json.writeNumberField("siblingIndex", index);
     json.writeNumberField("siblingCount", range.siblings.size());
-    json.writeNumberField("childCount", locator.getChildren(node.id()).size());
+    boolean hasChildRow = !locator.rows.listChildRows(node, 1).isEmpty();
+    json.writeNumberField("childCount", hasChildRow ? locator.tree.getChildren(node).size() : 0);
     json.writeEndObject();
   }
 
@@ -93,7 +100,7 @@ final class OutlineResource implements Handler {
   private static List<RowRange> listRanges(Locator locator, Set<@Nullable Id> expanded) {
     List<RowRange> ranges = new ArrayList<>();
     ArrayDeque<RowRange> pending = new ArrayDeque<>();
-    pending.push(new RowRange(null, List.of(locator.getRootId()), 0, 0, 1));
+    pending.push(new RowRange(null, List.of(locator.tree.getDocument().getRootId()), 0, 0, 1));
     while (!pending.isEmpty()) {
       RowRange range = pending.pop();
       int index = range.from;
@@ -103,7 +110,8 @@ final class OutlineResource implements Handler {
       ranges.add(range.slice(range.from, Math.min(range.to, index + 1)));
       if (index < range.to) {
         Id parent = range.siblings.get(index);
-        List<Id> children = locator.getChildren(parent);
+        List<Id> children =
+            locator.rows.listChildRows(locator.tree.getNode(parent), Integer.MAX_VALUE);
         pending.push(range.slice(index + 1, range.to));
         pending.push(new RowRange(parent, children, range.depth + 1, 0, children.size()));
       }

@@ -11,15 +11,18 @@ import keel.peer.api.context.RequestIds;
 import keel.peer.api.read.ConflictJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.peer.presentation.PresentationQueries;
 
 /** What the review of conflicts needs beyond {@code GET /conflicts}. */
 final class ReviewResource {
   private static final int MAX_CONFLICT_COUNT = 1000;
 
   private final ApiContext context;
+  private final PresentationQueries queries;
 
-  ReviewResource(ApiContext context) {
+  ReviewResource(ApiContext context, PresentationQueries queries) {
     this.context = context;
+    this.queries = queries;
   }
 
   /** {@code GET /nodes/{id}/conflicts}: those in a subtree, and the count for the whole manual. */
@@ -29,14 +32,17 @@ final class ReviewResource {
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
-          Locator locator = new Locator(snapshot);
-          NodeView subtreeRoot = locator.getNode(id);
+          Locator locator = new Locator(queries.createPresenter(snapshot));
+          NodeView subtreeRoot = locator.tree.getNode(id);
           List<Conflict> all = snapshot.listConflicts();
           List<Conflict> inSubtree =
               all.stream()
                   .filter(
                       conflict ->
-                          locator.listPath(locator.getNode(conflict.node())).contains(subtreeRoot))
+                          locator
+                              .tree
+                              .listPath(locator.tree.getNode(conflict.node()))
+                              .contains(subtreeRoot))
                   .limit(MAX_CONFLICT_COUNT)
                   .toList();
           exchange.sendJson(

@@ -5,18 +5,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import keel.core.DocumentView;
-import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
-import keel.core.document.NodeSearch;
 import keel.core.search.SearchText;
+import keel.formats.xml.Whitespace;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
-import keel.peer.http.JsonFields;
+import keel.peer.presentation.BackgroundIndex;
+import keel.peer.presentation.PresentationQueries;
 
-/** {@code GET /search}. A worker scans a snapshot, so nothing is kept between requests. */
+/** {@code GET /search}. A worker searches a snapshot. */
 final class SearchResource implements Handler {
   private static final int MAX_QUERY_LENGTH = 500;
   private static final int MAX_HIT_COUNT = 1000;
@@ -24,9 +23,14 @@ final class SearchResource implements Handler {
   private static final int EXCERPT_LEAD_LENGTH = 40;
 
   private final ApiContext context;
+  private final PresentationQueries queries;
+  private final BackgroundIndex<List<ManualSearch.GeneratedText>> generatedTexts;
 
-  SearchResource(ApiContext context) {
+  SearchResource(ApiContext context, PresentationQueries queries) {
     this.context = context;
+    this.queries = queries;
+    generatedTexts =
+        new BackgroundIndex<>(ManualSearch::indexGeneratedTexts, context.streamWorker());
   }
 
   @Override
@@ -37,50 +41,67 @@ final class SearchResource implements Handler {
           "expected the parameter q, with at most " + MAX_QUERY_LENGTH + " characters");
     }
     int limit = exchange.getIntParameter("limit", 50, 1, MAX_HIT_COUNT);
+    List<String> terms = SearchText.parseTerms(Whitespace.collapseRuns(query));
     DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
-    exchange.runStepOn(
-        context.requestWorker(),
-        _ -> {
-          List<String> terms = SearchText.parseTerms(query);
-          List<NodeView> hits = NodeSearch.findNodes(snapshot, terms, limit + 1);
-          exchange.sendJson(encodeHits(snapshot, terms, hits, limit));
+    queries.answerOnWorker(
+        exchange,
+        snapshot,
+        (json, presenter) -> {
+          if (generatedTexts.isAwaited(snapshot)) {
+            generatedTexts.buildValue(snapshot);
+          }
+          List<ManualSearch.Hit> hits =
+              new ManualSearch(presenter, terms)
+                  .findHits(snapshot, generatedTexts.getValueOrDefault(List.of()), limit + 1);
+          writeHits(
+              json, new Locator(presenter), terms, hits.subList(0, Math.min(limit, hits.size())));
+          json.writeBooleanField("hasMore", hits.size() > limit);
+          if (generatedTexts.isOutdated(
+              snapshot)) { // After the scan, so that the two do not compete.
+            exchange
+                .getEventLoop()
+                .execute(
+                    () ->
+                        generatedTexts.scheduleBuild(
+                            context.replica().getDocument()::createSnapshot));
+          }
         });
   }
 
-  private static JsonFields encodeHits(
-      DocumentView snapshot, List<String> terms, List<NodeView> hits, int limit) {
-    Locator locator = new Locator(snapshot);
-    return json -> {
-      json.writeArrayFieldStart("items");
-      for (NodeView node : hits.subList(0, Math.min(limit, hits.size()))) {
-        json.writeStartObject();
-        locator.writeLocation(json, node);
-        writeExcerpt(json, node, terms);
-        json.writeEndObject();
-      }
-      json.writeEndArray();
-      json.writeBooleanField("hasMore", hits.size() > limit);
-    };
+  private static void writeHits(
+      JsonGenerator json, Locator locator, List<String> terms, List<ManualSearch.Hit> hits)
+      throws IOException {
+    json.writeArrayFieldStart("items");
+    for (ManualSearch.Hit hit : hits) {
+      json.writeStartObject();
+      locator.writeLocation(json, hit.node());
+      writeExcerpt(json, findRanges(hit.text(), terms).isEmpty() ? hit.title() : hit.text(), terms);
+      writeRanges(json, "matches", findRanges(hit.node().text(), terms));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
-  private static void writeExcerpt(JsonGenerator json, NodeView node, List<String> terms)
+  private static void writeExcerpt(JsonGenerator json, String text, List<String> terms)
       throws IOException {
-    String text = findRanges(node.text(), terms).isEmpty() ? node.label() : node.text();
-    int matchStart = findRanges(text, terms).getFirst()[0];
+    int matchStart =
+        findRanges(text, terms).stream().mapToInt(range -> range[0]).findFirst().orElse(0);
     int start = 0;
     if (matchStart > EXCERPT_LEAD_LENGTH) {
       int spaceIndex = text.indexOf(' ', matchStart - EXCERPT_LEAD_LENGTH, matchStart);
-      start =
-          spaceIndex < 0
-              ? Locator.alignIndex(text, matchStart - EXCERPT_LEAD_LENGTH)
-              : spaceIndex + 1;
+      start = spaceIndex < 0 ? alignIndex(text, matchStart - EXCERPT_LEAD_LENGTH) : spaceIndex + 1;
     }
-    int end = Locator.alignIndex(text, Math.min(text.length(), start + EXCERPT_LENGTH));
+    int end = alignIndex(text, Math.min(text.length(), start + EXCERPT_LENGTH));
     String excerpt =
         (start > 0 ? "…" : "") + text.substring(start, end) + (end < text.length() ? "…" : "");
     json.writeStringField("excerpt", excerpt);
-    json.writeArrayFieldStart("highlights");
-    for (int[] range : findRanges(excerpt, terms)) {
+    writeRanges(json, "highlights", findRanges(excerpt, terms));
+  }
+
+  private static void writeRanges(JsonGenerator json, String name, List<int[]> ranges)
+      throws IOException {
+    json.writeArrayFieldStart(name);
+    for (int[] range : ranges) {
       json.writeArray(range, 0, 2);
     }
     json.writeEndArray();
@@ -99,5 +120,12 @@ final class SearchResource implements Handler {
     }
     ranges.sort(Comparator.comparingInt(range -> range[0]));
     return ranges;
+  }
+
+  /** Returns {@code index}, or the index before it if it is inside a surrogate pair. */
+  private static int alignIndex(String text, int index) {
+    return index > 0 && index < text.length() && Character.isLowSurrogate(text.charAt(index))
+        ? index - 1
+        : index;
   }
 }

@@ -34,7 +34,7 @@ public final class StaticFiles implements Handler {
 
   private final Executor worker;
 
-  StaticFiles(Executor worker) {
+  private StaticFiles(Executor worker) {
     this.worker = worker;
   }
 

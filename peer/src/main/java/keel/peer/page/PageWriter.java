@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import keel.core.Conflict;
+import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
@@ -21,7 +23,10 @@ import keel.core.table.Grid;
 import keel.core.table.TablePlanner;
 import keel.formats.Json;
 import keel.formats.NodeJson;
-import keel.peer.editor.Sections;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.Role;
+import keel.formats.presentation.TargetIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +38,18 @@ public final class PageWriter {
   /** Subsections are shown as links if the section has more nodes than this in all. */
   private static final int MAX_EXPANDED_NODE_COUNT = 400;
 
-  private static final int MAX_EXCERPT_LENGTH = 120;
   private static final Set<String> TABLE_TYPES = Set.of("table", "informaltable", "tgroup");
   private static final Set<String> ROW_TYPES = Set.of("row", "thead", "tbody", "tfoot");
 
   private final Document document;
   private final PageView view;
-  private final Set<Id> writtenNodes = new HashSet<>();
+
+  /** Decides what is a section, and words excerpts. It resolves no imported reference. */
+  private final Presenter structure;
+
+  private final Map<Id, NodeView> writtenNodes = new LinkedHashMap<>();
+  private final Set<Id> parentNodes = new HashSet<>();
+  private final Set<Id> collapsedNodes = new HashSet<>();
   private final Map<Id, Grid.Row> gridRows = new HashMap<>();
 
   /**
@@ -53,6 +63,25 @@ public final class PageWriter {
     view =
         new PageView(
             document, focus != null && isKnown(focus) ? focus : null, windowStarts, windowSize);
+    structure = new Presenter(new ManualTree(view), () -> TargetIndex.EMPTY);
+  }
+
+  /** Returns the document, with the nodes of this page already decoded. */
+  public DocumentView getView() {
+    return view;
+  }
+
+  /**
+   * Writes the presentations of the nodes that {@link #writePage} wrote. Any thread may call it.
+   */
+  public void writePresentations(JsonGenerator json, Presenter presenter) throws IOException {
+    writtenNodes.values().forEach(presenter.tree::cacheNode);
+    PresentationWriter writer = new PresentationWriter(json, presenter);
+    json.writeArrayFieldStart("presentations");
+    for (NodeView node : writtenNodes.values()) {
+      writer.writeNode(node, parentNodes.contains(node.id()), collapsedNodes.contains(node.id()));
+    }
+    json.writeEndArray();
   }
 
   /** Writes the section that holds {@code id}, and the nodes with text of {@code extraNodes}. */
@@ -74,7 +103,8 @@ public final class PageWriter {
     while (!pending.isEmpty()) {
       NodeView node = view.getNode(pending.removeFirst());
       beginNode(json, node);
-      if (!expandsSections && Sections.isSection(node) && !node.equals(section)) {
+      if (!expandsSections && structure.tree.isSection(node) && !node.equals(section)) {
+        collapsedNodes.add(node.id());
         json.writeBooleanField("isCollapsed", true);
       } else {
         pending.addAll(writeStructure(json, node));
@@ -89,7 +119,7 @@ public final class PageWriter {
 
   private void writeRelatedNodes(JsonGenerator json, Id id) throws IOException {
     for (Id member : isKnown(id) ? view.composition.listRelatedTextNodes(id) : List.<Id>of()) {
-      if (!writtenNodes.contains(member)) {
+      if (!writtenNodes.containsKey(member)) {
         beginNode(json, view.getNode(member));
         json.writeStringField("section", findSection(member).id().toString());
         json.writeEndObject();
@@ -108,11 +138,7 @@ public final class PageWriter {
   }
 
   private NodeView findSection(Id id) {
-    NodeView node = view.getNode(id);
-    while (node.parent() != null && !Sections.isSection(node)) {
-      node = view.getNode(node.parent());
-    }
-    return node;
+    return structure.tree.findSection(view.getNode(id));
   }
 
   private boolean fitsOnPage(Id section) {
@@ -124,10 +150,11 @@ public final class PageWriter {
   }
 
   private void beginNode(JsonGenerator json, NodeView node) throws IOException {
-    writtenNodes.add(node.id());
+    writtenNodes.put(node.id(), node);
+    structure.tree.cacheNode(node);
     json.writeStartObject();
     NodeJson.writeFields(json, node);
-    if (Sections.isSection(node)) {
+    if (structure.findRole(node) == Role.SECTION) {
       json.writeBooleanField("isSection", true);
     }
     json.writeStringField("revision", document.getRevision(node.id()));
@@ -156,6 +183,9 @@ public final class PageWriter {
   private List<Id> writeStructure(JsonGenerator json, NodeView node) throws IOException {
     PageView.Window window = view.getWindow(node.id());
     NodeJson.writeIds(json, "children", window.children());
+    if (!window.children().isEmpty()) {
+      parentNodes.add(node.id());
+    }
     if (window.children().size() < window.totalCount()) {
       json.writeObjectFieldStart("window");
       json.writeNumberField("from", window.from());
@@ -242,12 +272,9 @@ public final class PageWriter {
       }
       first = view.getNode(children.getFirst());
     }
-    String text = (first.label() + " " + first.text()).strip();
+    String text = first.text().isEmpty() ? "" : structure.presentNode(first, false).formatText();
     json.writeStringField(
-        "excerpt",
-        text.codePointCount(0, text.length()) <= MAX_EXCERPT_LENGTH
-            ? text
-            : text.substring(0, text.offsetByCodePoints(0, MAX_EXCERPT_LENGTH)) + "…");
+        "excerpt", Presenter.shortenText((structure.formatTitle(first) + " " + text).strip()));
   }
 
   private static void writeConflicts(JsonGenerator json, List<Conflict> conflicts)

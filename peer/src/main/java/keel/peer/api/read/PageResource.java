@@ -15,6 +15,7 @@ import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
 import keel.peer.page.PageWriter;
+import keel.peer.presentation.PresentationQueries;
 import keel.storage.ReplicaListener;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,14 @@ public final class PageResource implements Handler, ReplicaListener {
   private static final int MAX_WINDOW_SIZE = 500;
 
   private final ApiContext context;
+  private final PresentationQueries queries;
 
   /** The first id of each recent local edit; it spares a page's request a read of the log. */
   private final LinkedHashMap<Id, Id> firstIds = new LinkedHashMap<>();
 
-  public PageResource(ApiContext context) {
+  public PageResource(ApiContext context, PresentationQueries queries) {
     this.context = context;
+    this.queries = queries;
     context.replica().addListener(this);
   }
 
@@ -82,7 +85,9 @@ public final class PageResource implements Handler, ReplicaListener {
             parseWindows(exchange, rootId),
             exchange.getIntParameter("windowSize", DEFAULT_WINDOW_SIZE, 1, MAX_WINDOW_SIZE));
     context.events().addSequenceHeader(exchange);
-    exchange.sendJson(
+    queries.answerQuery(
+        exchange,
+        writer.getView(),
         json -> {
           writer.writePage(json, id, extraNodes);
           if (firstId != null) {
@@ -91,7 +96,8 @@ public final class PageResource implements Handler, ReplicaListener {
             json.writeNumberField("start", firstId.counter());
             json.writeEndObject();
           }
-        });
+        },
+        writer::writePresentations);
   }
 
   private static Map<Id, Integer> parseWindows(Exchange exchange, Id rootId) {

@@ -1,0 +1,172 @@
+package keel.formats.presentation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.formats.xml.Vocabulary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers steps and list items: 1, a and i by depth, or 1.1 for the steps of S1000D. DocBook's
+ * attributes change the start and the numeration.
+ */
+final class ItemNumbers {
+  private static final List<String> NUMERATIONS = List.of("arabic", "loweralpha", "lowerroman");
+
+  /** Items further out are left out of a number, which bounds its length. */
+  private static final int MAX_DEPTH = 18;
+
+  private record Ordinals(Map<Id, Integer> byItem, int next) {}
+
+  private final ManualTree tree;
+  private final Map<Id, Ordinals> ordinalsByList = ManualTree.createCache();
+  private final Map<Id, List<Id>> listsByAncestor = ManualTree.createCache();
+
+  ItemNumbers(ManualTree tree) {
+    this.tree = tree;
+  }
+
+  Numeral numberItem(NodeView item) {
+    if (findList(item) == null) {
+      return Numeral.NONE;
+    }
+    Deque<NodeView> items = new ArrayDeque<>();
+    for (NodeView step = item;
+        step != null && !tree.isSection(step) && items.size() < MAX_DEPTH;
+        step = tree.findNode(step.parent())) {
+      if (findList(step) != null) {
+        items.push(step);
+      }
+    }
+    String shown = "";
+    String path = "";
+    int depth = 0;
+    for (NodeView step : items) {
+      NodeView list = Objects.requireNonNull(findList(step));
+      boolean isS1000dStep = isStep(step) && tree.getOrigin(step).vocabulary() == Vocabulary.S1000D;
+      depth = isS1000dStep ? 0 : depth;
+      String numeration =
+          list.attributes()
+              .getOrDefault("numeration", NUMERATIONS.get(depth++ % NUMERATIONS.size()));
+      String own =
+          Numeral.formatOrdinal(getOrdinals(list).byItem.getOrDefault(step.id(), 1), numeration);
+      path = path.isEmpty() ? own : path + "." + own;
+      shown = isS1000dStep || "inherit".equals(list.attributes().get("inheritnum")) ? path : own;
+    }
+    return new Numeral(shown, isStep(item) ? "Step " + path : path, path);
+  }
+
+  private static boolean isStep(NodeView item) {
+    String type = item.type();
+    return type.endsWith("step") || type.endsWith("Step") || type.equals("isolationProcedureEnd");
+  }
+
+  /** Returns the list or step within which {@code node} counts, or null if it has no number. */
+  private @Nullable NodeView findList(NodeView node) {
+    NodeView parent = Role.fromType(node.type()) == Role.ITEM ? tree.findNode(node.parent()) : null;
+    if (parent == null) {
+      return null;
+    }
+    Role role = Role.fromType(parent.type());
+    return holdsSubsteps(parent)
+        ? tree.findNode(parent.parent())
+        : role == Role.STEPS || role == Role.ITEM ? parent : null;
+  }
+
+  /** Returns whether the steps in {@code node} count with those directly in its parent. */
+  private boolean holdsSubsteps(NodeView node) {
+    boolean isGroup =
+        node.type().equals("substeps")
+            || (node.type().equals("procedure")
+                && tree.getOrigin(node).vocabulary() == Vocabulary.S1000D);
+    return isGroup && node.parent() != null && isStep(tree.getNode(node.parent()));
+  }
+
+  private Ordinals getOrdinals(NodeView list) {
+    Deque<NodeView> lists = new ArrayDeque<>();
+    Ordinals ordinals = new Ordinals(Map.of(), 1);
+    for (NodeView step = list; step != null; step = findContinuedList(step)) {
+      Ordinals known = ordinalsByList.get(step.id());
+      if (known != null) {
+        ordinals = known;
+        break;
+      }
+      lists.push(step);
+    }
+    for (NodeView step : lists) {
+      ordinals = countItems(step, parseNumber(step, "startingnumber", ordinals.next));
+      ordinalsByList.put(step.id(), ordinals);
+    }
+    return ordinals;
+  }
+
+  private Ordinals countItems(NodeView list, int start) {
+    List<Id> items = new ArrayList<>();
+    tree.walkTypes(
+        list.id(),
+        (id, type, _) -> {
+          Role role = Role.fromType(type);
+          if (role == Role.ITEM) {
+            items.add(id);
+          }
+          return role == Role.STEPS && holdsSubsteps(tree.getNode(id));
+        });
+    Map<Id, Integer> ordinals = new HashMap<>();
+    int next = start;
+    for (Id item : items) {
+      next =
+          list.type().equals("orderedlist")
+              ? parseNumber(tree.getNode(item), "override", next)
+              : next;
+      ordinals.put(item, next++);
+    }
+    return new Ordinals(ordinals, next);
+  }
+
+  /**
+   * Returns the nearest earlier list of its type, within its chapter, that {@code list} continues.
+   */
+  private @Nullable NodeView findContinuedList(NodeView list) {
+    if (!"continues".equals(list.attributes().get("continuation"))) {
+      return null;
+    }
+    List<Id> path = tree.listPath(list).reversed().stream().map(NodeView::id).toList();
+    for (Id ancestor : path.subList(1, path.size())) {
+      Id previous = null;
+      for (Id other : listOutermostLists(ancestor)) {
+        if (path.contains(other)) {
+          break;
+        }
+        previous = tree.getNode(other).type().equals(list.type()) ? other : previous;
+      }
+      if (previous != null || tree.getType(ancestor).equals("chapter")) {
+        return tree.findNode(previous);
+      }
+    }
+    return null;
+  }
+
+  private List<Id> listOutermostLists(Id ancestor) {
+    return listsByAncestor.computeIfAbsent(
+        ancestor,
+        _ -> {
+          List<Id> lists = new ArrayList<>();
+          tree.walkTypes(
+              ancestor, (id, type, _) -> Role.fromType(type) != Role.STEPS || !lists.add(id));
+          return lists;
+        });
+  }
+
+  private static int parseNumber(NodeView node, String attribute, int defaultValue) {
+    String value = node.attributes().get(attribute);
+    return value != null && value.strip().matches("-?[0-9]{1,8}")
+        ? Integer.parseInt(value.strip())
+        : defaultValue;
+  }
+}

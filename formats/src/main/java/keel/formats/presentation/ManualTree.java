@@ -1,0 +1,246 @@
+package keel.formats.presentation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import keel.core.ArchiveUnavailableException;
+import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.core.document.CachingView;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.Vocabulary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manual as its readers divide it: sections, DITA map entries, and the imported file around
+ * each node. It caches what it reads, so it serves one state on one thread.
+ */
+public final class ManualTree {
+  private static final int CHILD_IDS_PER_READ = 16;
+  private static final int MAX_CACHE_SIZE = 30_000;
+
+  /** Reading a node reads its parent, which is slow if that has a long child list. */
+  private static final int MIN_CACHED_CHILD_COUNT = 64;
+
+  /** More nodes were read than the limit allows. */
+  public static final class ReadLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public ReadLimitException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final CachingView document;
+  private final UnaryOperator<NodeView> annotator;
+  private final Map<Id, NodeView> nodes = createCache();
+  private final Map<Id, List<Id>> children = createCache();
+  private final Map<Id, Origin> origins = createCache();
+  private long remainingReadCount;
+
+  /** {@code annotator} may change each node as it is read. */
+  public ManualTree(DocumentView document, long readLimit, UnaryOperator<NodeView> annotator) {
+    this.document = new CachingView(document, MIN_CACHED_CHILD_COUNT);
+    this.annotator = annotator;
+    remainingReadCount = readLimit;
+  }
+
+  public ManualTree(DocumentView document) {
+    this(document, Long.MAX_VALUE, UnaryOperator.identity());
+  }
+
+  /** Returns a map that forgets its least recently used entries, so that an export stays small. */
+  static <K, V> Map<K, V> createCache() {
+    return new LinkedHashMap<>(16, 0.75f, true) {
+      @Override
+      protected boolean removeEldestEntry(Map.Entry<K, V> eldest) {
+        return size() > MAX_CACHE_SIZE;
+      }
+    };
+  }
+
+  public DocumentView getDocument() {
+    return document;
+  }
+
+  public NodeView getNode(Id id) {
+    NodeView node = nodes.get(id);
+    if (node == null) {
+      countReads(1);
+      node = annotator.apply(document.getNode(id));
+      nodes.put(id, node);
+    }
+    return node;
+  }
+
+  /** Spares a later read of {@code node}. */
+  public void cacheNode(NodeView node) {
+    nodes.put(node.id(), node);
+  }
+
+  /** Returns null if this peer does not hold the node, or not yet. */
+  public @Nullable NodeView findNode(@Nullable Id id) {
+    try {
+      return id == null ? null : getNode(id);
+    } catch (InvalidOperationException | ArchiveUnavailableException e) {
+      return null;
+    }
+  }
+
+  /** Returns the visible children. Those of a deleted node may need the archive, so it has none. */
+  public List<Id> getChildren(NodeView node) {
+    List<Id> ids = node.state() == NodeState.DELETED ? List.of() : children.get(node.id());
+    if (ids == null) {
+      ids = document.getChildren(node.id());
+      countReads(1 + ids.size() / CHILD_IDS_PER_READ);
+      children.put(node.id(), ids);
+    }
+    return ids;
+  }
+
+  public String getType(Id id) {
+    countReads(1);
+    return document.getType(id);
+  }
+
+  /** Returns the nodes from the root to {@code node}, both included. */
+  public List<NodeView> listPath(NodeView node) {
+    List<NodeView> path = new ArrayList<>();
+    for (NodeView step = node; step != null; step = findNode(step.parent())) {
+      path.add(step);
+    }
+    return path.reversed();
+  }
+
+  public Origin getOrigin(NodeView node) {
+    Origin cached = origins.get(node.id());
+    if (cached != null) {
+      return cached;
+    }
+    Deque<NodeView> path = new ArrayDeque<>(4);
+    Origin origin = Origin.NONE;
+    for (NodeView step = node; step != null; step = findNode(step.parent())) {
+      Origin known = origins.get(step.id());
+      if (known != null) {
+        origin = known;
+        break;
+      }
+      path.push(step);
+    }
+    for (NodeView step : path) {
+      origin = origin.enterNode(step);
+      origins.put(step.id(), origin);
+    }
+    return origin;
+  }
+
+  /** Returns whether {@code node} has a heading and a page of its own. */
+  public boolean isSection(NodeView node) {
+    String type = node.type();
+    if (node.parent() == null) {
+      return true;
+    } else if (!isDita(node)) {
+      return Profile.SECTIONS.contains(type);
+    } else if (isMapEntry(node)) {
+      NodeView topic = findTopic(node);
+      return topic != null
+          ? !topic.type().endsWith("map")
+          : Profile.SECTIONS.contains(type) || node.attributes().containsKey("navtitle");
+    }
+    return (Profile.SECTIONS.contains(type) || DitaReferences.isTopicOrMap(type, node.attributes()))
+        && !isReferencedTopic(node);
+  }
+
+  /** Returns the nearest section that is or contains {@code node}. */
+  public NodeView findSection(NodeView node) {
+    NodeView step = node;
+    while (!isSection(step)) {
+      NodeView parent = findNode(step.parent());
+      if (parent == null) {
+        break;
+      }
+      step = parent;
+    }
+    return step;
+  }
+
+  /** Returns whether {@code node} is the DITA topic or map that its parent, a map entry, names. */
+  public boolean isReferencedTopic(NodeView node) {
+    NodeView parent = node.attributes().containsKey(Reserved.FILE) ? findNode(node.parent()) : null;
+    NodeView topic = parent == null ? null : findTopic(parent);
+    return topic != null && topic.id().equals(node.id());
+  }
+
+  /** Returns whether the children of {@code node} read as those of its parent. */
+  public boolean isTransparent(NodeView node) {
+    return (Profile.BODIES.contains(node.type()) && node.text().isEmpty() && node.parent() != null)
+        || isReferencedTopic(node);
+  }
+
+  /** Returns the topic or map that stands in {@code node}, if that is an entry of a DITA map. */
+  public @Nullable NodeView findTopic(NodeView node) {
+    if (DitaReferences.hasTarget(node.attributes()) && isMapEntry(node)) {
+      for (Id child : getChildren(node)) {
+        if (getNode(child).attributes().containsKey(Reserved.FILE)
+            && DitaReferences.namesFile(
+                node.attributes(), getOrigin(node).scope(), getOrigin(getNode(child)).scope())) {
+          return getNode(child);
+        }
+      }
+    }
+    return null;
+  }
+
+  boolean isMapEntry(NodeView node) {
+    return DitaReferences.TOPIC_REFERENCES.contains(node.type()) && isDita(node);
+  }
+
+  boolean isDita(NodeView node) {
+    return getOrigin(node).vocabulary() == Vocabulary.DITA;
+  }
+
+  @Nullable NodeView findChild(NodeView node, Predicate<String> acceptsType) {
+    for (Id child : getChildren(node)) {
+      if (acceptsType.test(getType(child))) {
+        return getNode(child);
+      }
+    }
+    return null;
+  }
+
+  /** Visits the descendants of {@code root}, and reads only the type of most. */
+  void walkTypes(Id root, CachingView.TypeVisitor visitor) {
+    document.walkTypes(
+        root,
+        (id, type, parent) -> {
+          countReads(1);
+          return visitor.enterNode(id, type, parent);
+        });
+  }
+
+  /** Visits {@code root} and the children of each node for which {@code visitor} returns true. */
+  void walkNodes(NodeView root, Predicate<NodeView> visitor) {
+    document.walkSubtree(
+        root.id(),
+        (node, _) -> {
+          countReads(1);
+          return visitor.test(annotator.apply(node)) && node.state() != NodeState.DELETED;
+        });
+  }
+
+  private void countReads(int readCount) {
+    remainingReadCount -= readCount;
+    if (remainingReadCount < 0) {
+      throw new ReadLimitException();
+    }
+  }
+}

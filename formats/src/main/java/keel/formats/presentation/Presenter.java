@@ -1,0 +1,444 @@
+package keel.formats.presentation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.InlineContent;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.Titles;
+import keel.formats.xml.Whitespace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one reading of the manual's markup. A node's presentation depends only on the manual, never
+ * on what else is displayed with it. An instance serves one state on one thread.
+ */
+public final class Presenter {
+  private static final int MAX_SUMMARY_LENGTH = 120;
+
+  /** How many nodes are tried for the summary of a node without text. */
+  private static final int MAX_SUMMARY_NODE_COUNT = 32;
+
+  /**
+   * The start of the title or text of a node or, if it has none, of its descendant {@code source}.
+   */
+  public record Summary(String text, NodeView source) {}
+
+  public final ManualTree tree;
+  private final TitleFinder titles;
+  private final SectionNumbers sections;
+  private final ItemNumbers items;
+  private final Targets targets;
+  private final ReferencePresenter references;
+  private final TextPresenter texts;
+
+  /** {@code index} is called only for an imported reference, and for each. */
+  public Presenter(ManualTree tree, Supplier<TargetIndex> index) {
+    this.tree = tree;
+    titles = new TitleFinder(tree);
+    sections = new SectionNumbers(tree, titles);
+    items = new ItemNumbers(tree);
+    targets = new Targets(tree, index);
+    references = new ReferencePresenter(this, tree, targets, sections);
+    texts = new TextPresenter(tree, references);
+  }
+
+  /**
+   * Returns false if {@code node} certainly shows only its number and its stored label and text.
+   */
+  public static boolean mayGenerateText(NodeView node) {
+    return !node.marks().isEmpty()
+        || !node.attributes().isEmpty()
+        || Profile.TEMPLATES.containsKey(node.type())
+        || Profile.HEADINGS.containsKey(node.type())
+        || (node.label().isEmpty()
+            && node.text().isEmpty()
+            && Role.fromType(node.type()) == Role.OTHER);
+  }
+
+  /** Returns whether a reference named something that the index lacks, so a newer one may help. */
+  public boolean hasMissedTarget() {
+    return targets.hasMissedKey();
+  }
+
+  /** {@code hasChildren} spares a read, and counts the children that a deleted node displays. */
+  public Presentation presentNode(NodeView node, boolean hasChildren) {
+    Role role = findRole(node);
+    Markup element =
+        new Markup(
+            node.type(),
+            node.attributes(),
+            node,
+            !hasChildren && node.text().isEmpty() && node.label().isEmpty());
+    List<Presentation.Notice> notices =
+        node.attributes().isEmpty() ? List.of() : references.listNotices(element);
+    NodeView reused = findReusedNode(node);
+    boolean isPlain =
+        role == Role.HIDDEN
+            || role == Role.COMMENT
+            || reused != null
+            || (element.isEmpty() && !notices.isEmpty() && node.type().equals("safetyRqmts"));
+    return new Presentation(
+        role,
+        selectStyle(node),
+        selectHeading(reused != null && role.isAdmonition() ? reused : node, role),
+        numberNode(node).shown(),
+        titles.findLabelNode(node).id(),
+        hasChildren || role == Role.SECTION || reused != null
+            ? presentTitle(node)
+            : PresentedText.fromString(node.label()),
+        notices,
+        texts.presentText(element, new InlineContent(node.text(), node.marks())),
+        isPlain
+            ? Presentation.Generated.NONE
+            : generateWords(element, hasChildren && node.text().isEmpty()),
+        reused == null ? null : reused.id());
+  }
+
+  public Presentation presentNode(NodeView node) {
+    return presentNode(node, !tree.getChildren(node).isEmpty());
+  }
+
+  public Role findRole(NodeView node) {
+    if (node.attributes().containsKey(Reserved.LABEL) || isPlaceholder(node)) {
+      return Role.HIDDEN;
+    }
+    Role role = Role.fromType(node.type());
+    if (role == Role.NOTE) {
+      // DITA states the severity in an attribute; a plain manual may state it as the title.
+      NodeView source = Objects.requireNonNullElse(findReusedNode(node), node);
+      Role severity =
+          Role.fromType(
+              source.attributes().getOrDefault("type", node.label().toLowerCase(Locale.ROOT)));
+      role = severity.isAdmonition() ? severity : role;
+    }
+    return (role == Role.OTHER || node.parent() == null)
+            && (tree.isSection(node) || tree.isReferencedTopic(node))
+        ? Role.SECTION
+        : role;
+  }
+
+  /** Returns whether {@code node} is printed if its parent is. */
+  public boolean isPrintedContent(NodeView node) {
+    return !Origin.isOmitted(node, tree.getOrigin(node).vocabulary())
+        && !node.attributes().containsKey(Reserved.LABEL)
+        && Role.fromType(node.type()) != Role.HIDDEN;
+  }
+
+  /** Returns whether {@code node} is an empty child that a DTD requires in a content reference. */
+  public boolean isPlaceholder(NodeView node) {
+    NodeView parent = tree.isDita(node) ? tree.findNode(node.parent()) : null;
+    return parent != null
+        && !tree.isMapEntry(parent)
+        && findReusedNode(parent) != null
+        && isBlank(node);
+  }
+
+  private boolean isBlank(NodeView root) {
+    List<NodeView> contentNodes = new ArrayList<>();
+    tree.walkNodes(
+        root,
+        node -> {
+          if (!node.label().isEmpty()
+              || !node.text().isEmpty()
+              || ReferencePresenter.isReuse(
+                  new Markup(node.type(), node.attributes(), node, true))) {
+            contentNodes.add(node);
+          }
+          return contentNodes.isEmpty();
+        });
+    return contentNodes.isEmpty();
+  }
+
+  /** Numbers are derived, never stored. A deleted node has none. */
+  public Numeral numberNode(NodeView node) {
+    String captionWord = Profile.CAPTION_WORDS.get(node.type());
+    if (node.state() == NodeState.DELETED) {
+      return Numeral.NONE;
+    } else if (captionWord != null && node.parent() != null) {
+      return sections.numberCaption(node, captionWord);
+    } else if (Role.fromType(node.type()) == Role.ITEM) {
+      String anchors = references.numberCallout(node);
+      return anchors.isEmpty() ? items.numberItem(node) : new Numeral(anchors, anchors, anchors);
+    }
+    NodeView section =
+        tree.isReferencedTopic(node) ? tree.getNode(Objects.requireNonNull(node.parent())) : node;
+    return tree.isSection(section) ? sections.numberSection(section) : Numeral.NONE;
+  }
+
+  /** Returns the sections, tables and figures with {@code number}, such as "2.4" or "2.4-1". */
+  public List<NodeView> findNumbered(String number) {
+    return sections.findNumbered(number);
+  }
+
+  /** Returns the node that a rename of {@code node} must relabel. */
+  public NodeView findLabelNode(NodeView node) {
+    return titles.findLabelNode(node);
+  }
+
+  /** Returns the node that displays the title which {@code node} holds, or else {@code node}. */
+  public NodeView findTitleOwner(NodeView node) {
+    NodeView owner = node;
+    if (node.attributes().containsKey(Reserved.LABEL)) {
+      do {
+        owner = Objects.requireNonNullElse(tree.findNode(owner.parent()), owner);
+      } while (Titles.isWrapper(owner.type()) && owner.parent() != null);
+    }
+    return tree.isReferencedTopic(owner) && owner.text().isEmpty()
+        ? tree.findSection(owner)
+        : owner;
+  }
+
+  /** Returns the first visible node that has {@code xmlId}, itself or in its text, in any file. */
+  public @Nullable NodeView findAnchor(String xmlId) {
+    return targets.findIndexed(TargetIndex.createAnchorKey(xmlId));
+  }
+
+  /** Returns the title as it is printed, or "". */
+  public String formatTitle(NodeView node) {
+    NodeView caption = node.label().isEmpty() ? titles.findCaption(node) : null;
+    return caption != null
+        ? formatSubtree(caption)
+        : Whitespace.normalizeText(presentTitle(node).formatPrinted());
+  }
+
+  /** Returns the words by which lists name {@code node}. */
+  public Summary summarizeNode(NodeView node) {
+    Deque<Iterator<Id>> pending = new ArrayDeque<>();
+    NodeView source = node;
+    for (int count = 0; count < MAX_SUMMARY_NODE_COUNT; count++) {
+      if (count == 0 || isPrintedContent(source)) {
+        String text = formatTitle(source);
+        if (text.isEmpty() && source.text().isEmpty()) {
+          text = Profile.HEADINGS.getOrDefault(source.type(), "");
+        }
+        boolean isSection = findRole(source) == Role.SECTION;
+        List<Id> children =
+            text.isEmpty() && source.text().isEmpty() ? tree.getChildren(source) : List.of();
+        if (text.isEmpty() && !isSection && children.isEmpty()) {
+          text =
+              source.text().isEmpty()
+                  ? formatSubtree(source)
+                  : presentNode(source, false).formatText();
+        }
+        if (!text.isEmpty() || isSection) {
+          return new Summary(shortenText(text), source);
+        }
+        pending.push(children.iterator());
+      }
+      while (!pending.isEmpty() && !pending.getFirst().hasNext()) {
+        pending.pop();
+      }
+      if (pending.isEmpty()) {
+        break;
+      }
+      source = tree.getNode(pending.getFirst().next());
+    }
+    return new Summary("", node);
+  }
+
+  /**
+   * Returns how an empty cross-reference with {@code attributes} reads in the text of {@code
+   * holder}.
+   */
+  public Presentation.Generated presentReference(NodeView holder, Map<String, String> attributes) {
+    return references.generateWords(new Markup("xref", attributes, holder, true), false);
+  }
+
+  /** Presents the element {@code mark} of the text of {@code node} by itself. */
+  PresentedText presentMark(NodeView node, Mark mark) {
+    List<Mark> marks = new ArrayList<>();
+    for (Mark inner : node.marks()) {
+      if (mark.from() <= inner.from() && inner.to() <= mark.to()) {
+        marks.add(
+            new Mark(
+                inner.from() - mark.from(),
+                inner.to() - mark.from(),
+                inner.type(),
+                inner.attributes()));
+      }
+    }
+    return texts.presentText(
+        new Markup("", Map.of(), node, false),
+        new InlineContent(node.text().substring(mark.from(), mark.to()), marks));
+  }
+
+  /** Returns the printed titles and texts of {@code root} and its descendants, as one line. */
+  String formatSubtree(NodeView root) {
+    StringBuilder text = new StringBuilder();
+    tree.walkNodes(
+        root,
+        node -> {
+          // An identifier in a repository repeats the code in the reference to it.
+          if (!node.id().equals(root.id())
+              && (!isPrintedContent(node) || node.type().endsWith("Ident"))) {
+            return false;
+          }
+          Presentation presentation = presentNode(node);
+          text.append(' ')
+              .append(presentation.title().formatPrinted())
+              .append(' ')
+              .append(presentation.formatText());
+          if (presentation.reusedNode() != null) {
+            text.append(' ')
+                .append(
+                    references.formatContent(
+                        new Targets.Target(tree.getNode(presentation.reusedNode()), null)));
+          }
+          return true;
+        });
+    return Whitespace.normalizeText(text.toString());
+  }
+
+  private PresentedText presentTitle(NodeView node) {
+    PresentedText title = presentLabel(titles.findLabelNode(node));
+    if (!title.isEmpty()) {
+      return title;
+    }
+    NodeView source = findReusedNode(node);
+    if (source != null) {
+      return title.appendGenerated(references.formatTitle(source));
+    } else if (tree.isMapEntry(node)) {
+      return title.appendGenerated(formatNavigationTitle(node));
+    }
+    return Profile.SELF_TITLED.contains(node.type())
+        ? title.appendGenerated(Wording.capitalizeWord(node.type()))
+        : title;
+  }
+
+  private PresentedText presentLabel(NodeView node) {
+    NodeView titleNode = titles.findTitleNode(node);
+    if (titleNode == null) {
+      return PresentedText.fromString(node.label());
+    }
+    PresentedText title =
+        texts.presentText(
+            new Markup(titleNode.type(), titleNode.attributes(), titleNode, false),
+            new InlineContent(titleNode.text(), titleNode.marks()).applyLabel(node.label()));
+    // The modules of one component differ only in the second part of their titles.
+    NodeView infoName =
+        titleNode.type().equals("techName") && tree.isSection(node)
+            ? tree.findChild(
+                tree.getNode(Objects.requireNonNull(titleNode.parent())), "infoName"::equals)
+            : null;
+    return infoName == null
+        ? title
+        : title.appendGenerated(" – " + Titles.computeLabel(infoName.text()));
+  }
+
+  /** Returns the title of a map entry in which no topic stands. */
+  private String formatNavigationTitle(NodeView entry) {
+    NodeView metadata = tree.findChild(entry, "topicmeta"::equals);
+    NodeView title = metadata == null ? null : tree.findChild(metadata, "navtitle"::equals);
+    if (title != null) {
+      return references.formatContent(new Targets.Target(title, null));
+    }
+    NodeView topic = entry.attributes().containsKey("navtitle") ? null : findRemoteTopic(entry);
+    return topic != null
+        ? references.formatTitle(topic)
+        : entry.attributes().getOrDefault("navtitle", "");
+  }
+
+  /** Returns the topic that the map entry {@code node} names, if it stands elsewhere. */
+  private @Nullable NodeView findRemoteTopic(NodeView node) {
+    Targets.Target target =
+        namesRemoteTopic(node)
+            ? targets.findTarget(new Markup(node.type(), node.attributes(), node, true))
+            : null;
+    return target == null ? null : target.node();
+  }
+
+  private boolean namesRemoteTopic(NodeView node) {
+    return DitaReferences.hasTarget(node.attributes())
+        && tree.isMapEntry(node)
+        && tree.findTopic(node) == null;
+  }
+
+  private @Nullable NodeView findReusedNode(NodeView node) {
+    if (node.attributes().isEmpty()) {
+      return null;
+    }
+    Markup element = new Markup(node.type(), node.attributes(), node, true);
+    if (ReferencePresenter.isReuse(element)) {
+      Targets.Target target = targets.findReused(element);
+      return target == null || target.mark() != null ? null : target.node();
+    }
+    // A topic is printed where it stands, unless that is only a key definition or the like.
+    NodeView topic = tree.getOrigin(node).isPrinted() ? findRemoteTopic(node) : null;
+    return topic == null || tree.getOrigin(topic).isPrinted() ? null : topic;
+  }
+
+  private Presentation.Generated generateWords(Markup element, boolean isContainer) {
+    NodeView node = element.holder();
+    Presentation.Generated words = Presentation.Generated.NONE;
+    if (ReferencePresenter.isReuse(element)) {
+      words = words.replaceWords("", references.presentReusedText(element).formatPrinted());
+    } else if (namesRemoteTopic(node) && tree.isSection(node)) {
+      Map<String, String> attributes = new TreeMap<>(node.attributes());
+      attributes.keySet().retainAll(Set.of("href", "keyref", "format", "scope"));
+      words = presentReference(node, attributes);
+      words = words.replaceWords("See " + words.after(), "");
+    } else if (mayGenerateText(node)) {
+      words = references.generateWords(element, isContainer);
+    }
+    String before = Whitespace.collapseRuns(findSeparator(node) + words.before()).stripLeading();
+    return words.replaceWords(before, Whitespace.collapseRuns(words.after()).stripTrailing());
+  }
+
+  private String findSeparator(NodeView node) {
+    NodeView parent =
+        Role.fromType(node.type()) == Role.OTHER ? tree.findNode(node.parent()) : null;
+    if (parent == null || !Profile.SEPARATORS.containsKey(parent.type())) {
+      return "";
+    }
+    int index = tree.getChildren(parent).indexOf(node.id());
+    NodeView previous = index < 1 ? null : tree.getNode(tree.getChildren(parent).get(index - 1));
+    return previous == null || findRole(previous) == Role.HIDDEN
+        ? ""
+        : Objects.requireNonNull(
+            Wording.findSeparator(parent.type(), parent.attributes(), previous.type()));
+  }
+
+  private String selectStyle(NodeView node) {
+    if (node.type().equals("info") && tree.isDita(node)) {
+      return ""; // In DITA it is part of a step.
+    }
+    return Profile.HEADING_ROWS.contains(node.type())
+        ? "heading"
+        : Profile.STYLES.getOrDefault(node.type(), "");
+  }
+
+  /** A note whose title is only its severity needs no second heading. */
+  private static String selectHeading(NodeView node, Role role) {
+    if (!role.isAdmonition()) {
+      return Profile.HEADINGS.getOrDefault(node.type(), "");
+    }
+    String kind =
+        node.attributes()
+            .getOrDefault("othertype", node.attributes().getOrDefault("type", node.type()));
+    kind = kind.equals("hazardstatement") ? "warning" : kind.replace("Spec", "");
+    return node.label().equalsIgnoreCase(kind) || node.label().equalsIgnoreCase(role.name())
+        ? ""
+        : Wording.capitalizeWord(kind);
+  }
+
+  /** Cuts {@code text} to the length of a summary. */
+  public static String shortenText(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_SUMMARY_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_SUMMARY_LENGTH)) + "…";
+  }
+}

@@ -1,0 +1,78 @@
+package keel.formats.presentation;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.Resources;
+import keel.formats.xml.Vocabulary;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of elements.properties. Maps have an element's type as their key. */
+final class Profile {
+  private static final Properties TABLE =
+      Resources.readProperties(Profile.class, "elements.properties");
+
+  static final Set<String> SECTIONS = readNames("sections");
+  static final Set<String> UNNUMBERED = readNames("unnumbered");
+
+  /** Sections whose type is their title if they have none. */
+  static final Set<String> SELF_TITLED = readNames("selfTitled");
+
+  /** DITA and S1000D put these between a section and its content. */
+  static final Set<String> BODIES = readNames("bodies");
+
+  /** Content for editors, which the page shows and print omits. */
+  private static final Set<String> UNPRINTED = readNames("unprinted");
+
+  static final Set<String> LINKS = readNames("links");
+  static final Set<String> IMAGES = readNames("images");
+  static final Set<String> FOOTNOTES = readNames("footnotes");
+  static final Set<String> HEADING_ROWS = readNames("headingRows");
+
+  /** Children by whose text a reference names their parent. */
+  static final Set<String> NAMES = readNames("names");
+
+  static final Set<String> TECHNICAL_ATTRIBUTES = readNames("technicalAttributes");
+  static final Set<String> VALUE_ATTRIBUTES = readNames("valueAttributes");
+
+  /** The word before the number of a titled block. */
+  static final Map<String, String> CAPTION_WORDS = readGroup("captionWord.");
+
+  static final Map<String, String> HEADINGS = readGroup("heading.");
+  static final Map<String, String> TEMPLATES = readGroup("template.");
+  static final Map<String, String> SEPARATORS = readGroup("separator.");
+  static final Map<String, String> STYLES = new HashMap<>();
+
+  static {
+    ModuleCodes.TEMPLATES.forEach((type, code) -> TEMPLATES.put(type, "_" + code + "|_"));
+    readGroup("style.")
+        .forEach(
+            (style, types) -> Resources.parseNames(types).forEach(type -> STYLES.put(type, style)));
+  }
+
+  private Profile() {}
+
+  /**
+   * In an unknown vocabulary a name such as {@code data} may be content, so all elements are
+   * printed.
+   */
+  static boolean isUnprinted(String type, @Nullable Vocabulary vocabulary) {
+    return UNPRINTED.contains(type) && (vocabulary != Vocabulary.GENERIC || type.startsWith("#"));
+  }
+
+  private static Set<String> readNames(String key) {
+    return Resources.parseNames(TABLE.getProperty(key));
+  }
+
+  private static Map<String, String> readGroup(String prefix) {
+    Map<String, String> values = new HashMap<>();
+    for (String key : TABLE.stringPropertyNames()) {
+      if (key.startsWith(prefix)) {
+        values.put(key.substring(prefix.length()), TABLE.getProperty(key));
+      }
+    }
+    return values;
+  }
+}

@@ -1,0 +1,298 @@
+package keel.formats.presentation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Supplier;
+import keel.core.Mark;
+import keel.core.NodeView;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.Whitespace;
+import org.jspecify.annotations.Nullable;
+
+/** Words what an element takes from elsewhere: cross-references, keys, reused text and warnings. */
+final class ReferencePresenter {
+  /**
+   * References may form cycles, or multiply at each level. These limits apply to each outermost
+   * one.
+   */
+  private static final int MAX_DEPTH = 8;
+
+  private static final int MAX_EXPANSION_COUNT = 200;
+  private static final String ELLIPSIS = "…";
+
+  private record NoticeKind(String attribute, Role role, String prefix) {}
+
+  private static final List<NoticeKind> NOTICE_KINDS =
+      List.of(
+          new NoticeKind("applicRefId", Role.NOTE, "Applicable to: "),
+          new NoticeKind("warningRefs", Role.WARNING, "Warning: "),
+          new NoticeKind("cautionRefs", Role.CAUTION, "Caution: "));
+
+  private final Presenter presenter;
+  private final ManualTree tree;
+  private final Targets targets;
+  private final SectionNumbers sections;
+  private final Set<Targets.Target> activeTargets = new HashSet<>();
+  private int expansionCount;
+
+  ReferencePresenter(
+      Presenter presenter, ManualTree tree, Targets targets, SectionNumbers sections) {
+    this.presenter = presenter;
+    this.tree = tree;
+    this.targets = targets;
+    this.sections = sections;
+  }
+
+  /** Returns whether {@code element} is a DITA content reference. */
+  static boolean isReuse(Markup element) {
+    return element.findAttribute("conkeyref", "conref") != null;
+  }
+
+  private String describeMissing(Markup reference) {
+    String name =
+        reference.findAttribute(
+            "conkeyref",
+            "conref",
+            "keyref",
+            "linkend",
+            "internalRefId",
+            "nextActionRefId",
+            "otherterm",
+            "href",
+            "xlink:href");
+    return name == null ? "[missing reference]" : targets.describeMissing(name);
+  }
+
+  /** As {@link Wording#generateWords}, with what {@code element} refers to. */
+  Presentation.Generated generateWords(Markup element, boolean isContainer) {
+    Presentation.Generated words =
+        Wording.generateWords(
+            element, tree.getOrigin(element.holder()).getVocabularyOrDefault(), isContainer);
+    if (element.attributes().isEmpty()) {
+      return words;
+    }
+    Presentation.Generated reference = presentReference(element);
+    return new Presentation.Generated(
+        words.before(), reference.after() + words.after(), reference.link(), reference.image());
+  }
+
+  List<Presentation.Notice> listNotices(Markup element) {
+    List<Presentation.Notice> notices = new ArrayList<>();
+    for (NoticeKind kind : NOTICE_KINDS) {
+      for (String id : Whitespace.splitWords(element.getAttribute(kind.attribute))) {
+        Targets.Target target = targets.findById(element.holder(), id);
+        notices.add(
+            target == null
+                ? new Presentation.Notice(
+                    kind.role, kind.prefix + targets.describeMissing(id), Link.BROKEN)
+                : new Presentation.Notice(
+                    kind.role, kind.prefix + formatContent(target), Link.toNode(target.node())));
+      }
+    }
+    return notices;
+  }
+
+  /** Returns the text that a content reference within a sentence stands for. */
+  PresentedText presentReusedText(Markup reference) {
+    Targets.Target target = targets.findReused(reference);
+    if (target == null) {
+      return PresentedText.fromString(describeMissing(reference));
+    }
+    Mark mark = target.mark();
+    return mark == null
+        ? PresentedText.fromString(formatContent(target))
+        : expandTarget(
+            target,
+            () -> presenter.presentMark(target.node(), mark),
+            PresentedText.fromString(ELLIPSIS));
+  }
+
+  /**
+   * Returns "[1]" for a footnote and "(1)" for a callout anchor in the text of {@code holder}; else
+   * "".
+   */
+  String numberMark(NodeView holder, Mark mark) {
+    boolean isFootnote = Profile.FOOTNOTES.contains(mark.type());
+    if (!isFootnote && !mark.type().equals("co")) {
+      return "";
+    }
+    List<Mark> marks =
+        holder.marks().stream()
+            .filter(other -> other.type().equals(mark.type()))
+            .sorted(Comparator.comparingInt(Mark::from))
+            .toList();
+    int index = marks.indexOf(mark);
+    // A changed label shifts the marks of its title.
+    index =
+        index >= 0
+            ? index
+            : marks.stream().map(Mark::attributes).toList().indexOf(mark.attributes());
+    if (index < 0) {
+      return "";
+    }
+    int ordinal = index + 1 + (isFootnote ? sections.countFootnotesBefore(holder) : 0);
+    String number = mark.attributes().getOrDefault("label", Integer.toString(ordinal));
+    return isFootnote ? "[" + number + "]" : "(" + number + ")";
+  }
+
+  /** Returns the numbers of the anchors that {@code callout} explains; empty if it names none. */
+  String numberCallout(NodeView callout) {
+    StringJoiner numbers = new StringJoiner(", ");
+    for (String id : Whitespace.splitWords(callout.attributes().getOrDefault("arearefs", ""))) {
+      Targets.Target target = targets.findById(callout, id);
+      if (target != null && target.mark() != null) {
+        numbers.add(numberMark(target.node(), target.mark()).replaceAll("[()]", ""));
+      }
+    }
+    return numbers.toString();
+  }
+
+  String formatTitle(NodeView node) {
+    return expandTarget(
+        new Targets.Target(node, null), () -> presenter.formatTitle(node), ELLIPSIS);
+  }
+
+  /** The result has its words in {@code after}. */
+  private Presentation.Generated presentReference(Markup element) {
+    String type = element.type();
+    if (Profile.IMAGES.contains(type)) {
+      String path = targets.findImagePath(element);
+      String name =
+          path.isEmpty() ? element.findAttribute("infoEntityIdent", "entityref", "keyref") : path;
+      return new Presentation.Generated(
+          "", name == null ? "" : " [Image: " + name + "] ", null, path);
+    } else if (type.equals("keycap") && element.isEmpty()) {
+      return createWords(Wording.capitalizeWord(element.getAttribute("function")), null);
+    }
+    String keyText = element.isEmpty() ? formatKeyText(element) : "";
+    String url = targets.findWebUrl(element);
+    if (url != null) {
+      return createWords(
+          element.isEmpty() && keyText.isEmpty() ? url : keyText, new Link(null, url, false));
+    }
+    boolean isLink = Profile.LINKS.contains(type);
+    boolean isBranch = element.attributes().containsKey("nextActionRefId");
+    if (!isLink
+        && !isBranch
+        && !ModuleCodes.isReference(type)
+        && !(element.isEmpty()
+            && keyText.isEmpty()
+            && element.attributes().containsKey("keyref"))) {
+      return createWords(keyText, null);
+    }
+    Targets.Target target = targets.findTarget(element);
+    Link link = target != null ? Link.toNode(target.node()) : Link.BROKEN;
+    if (ModuleCodes.isReference(type)) {
+      // The code itself is shown, so a repository that was not imported hides nothing.
+      String text =
+          target == null
+              ? (isLink ? "[missing " + type.replace("Ref", "") + "]" : "")
+              : type.endsWith("Code")
+                  ? ""
+                  : isLink ? formatContent(target) : describeTarget(target);
+      return createWords(text, target != null || isLink ? link : null);
+    } else if (!isBranch && (!element.isEmpty() || !keyText.isEmpty())) {
+      return createWords(keyText, link);
+    }
+    Targets.Target endTerm =
+        element.attributes().containsKey("endterm")
+            ? targets.findById(element.holder(), element.getAttribute("endterm"))
+            : null;
+    String text =
+        endTerm != null
+            ? formatContent(endTerm)
+            : target != null ? describeTarget(target) : describeExternal(element);
+    return createWords(isBranch ? " Go to " + text : text, link);
+  }
+
+  /** A link to a file that is no part of a manual, such as a PDF, reads as its path. */
+  private String describeExternal(Markup link) {
+    String path = link.findAttribute("url", "href", "xlink:href");
+    return path == null || path.startsWith("#") || DitaReferences.isLocalTopic(link.attributes())
+        ? describeMissing(link)
+        : path;
+  }
+
+  private static Presentation.Generated createWords(String text, @Nullable Link link) {
+    return new Presentation.Generated("", text, link, "");
+  }
+
+  /** Returns the text that the definition of the key of {@code reference} gives it, or "". */
+  private String formatKeyText(Markup reference) {
+    NodeView node = targets.findKeyDefinition(reference, "keyref");
+    NodeView metadata = node == null ? null : tree.findChild(node, "topicmeta"::equals);
+    if (metadata == null) {
+      return "";
+    }
+    NodeView keywords = tree.findChild(metadata, "keywords"::equals);
+    node = keywords == null ? null : tree.findChild(keywords, "keyword"::equals);
+    node = node != null ? node : tree.findChild(metadata, type -> type.matches("keytext|linktext"));
+    return node == null ? "" : formatContent(new Targets.Target(node, null));
+  }
+
+  String formatContent(Targets.Target target) {
+    Mark mark = target.mark();
+    return expandTarget(
+        target,
+        () ->
+            mark != null
+                ? presenter.presentMark(target.node(), mark).formatPrinted()
+                : presenter.formatSubtree(target.node()),
+        ELLIPSIS);
+  }
+
+  /**
+   * Names a target by its own number, title or words. Only one without any is named by its section.
+   */
+  private String describeTarget(Targets.Target target) {
+    NodeView node = target.node();
+    String text =
+        (target.mark() != null ? target.mark().attributes() : node.attributes()).get("xreflabel");
+    if (text == null) {
+      text =
+          target.mark() != null
+              ? formatContent(target)
+              : expandTarget(target, () -> describeNode(node), ELLIPSIS);
+    }
+    NodeView section = tree.findSection(node);
+    if (text.isBlank()) {
+      text = expandTarget(new Targets.Target(section, null), () -> describeNode(section), ELLIPSIS);
+    }
+    return text.isBlank() ? Wording.formatWords(node.type()) : text;
+  }
+
+  private String describeNode(NodeView node) {
+    String name = presenter.numberNode(node).name();
+    String title = presenter.formatTitle(node);
+    if (!name.isEmpty() || !title.isEmpty()) {
+      return name.isEmpty() || title.isEmpty() ? name + title : name + ", “" + title + "”";
+    }
+    NodeView nameNode =
+        Role.fromType(node.type()) == Role.OTHER
+            ? tree.findChild(node, Profile.NAMES::contains)
+            : null;
+    return nameNode != null
+        ? presenter.formatSubtree(nameNode)
+        : presenter.summarizeNode(node).text();
+  }
+
+  /** Returns the result of {@code expansion}, or {@code fallback} in a cycle or past the limits. */
+  private <T> T expandTarget(Targets.Target target, Supplier<T> expansion, T fallback) {
+    expansionCount = activeTargets.isEmpty() ? 0 : expansionCount + 1;
+    if (activeTargets.size() == MAX_DEPTH
+        || expansionCount > MAX_EXPANSION_COUNT
+        || !activeTargets.add(target)) {
+      return fallback;
+    }
+    try {
+      return expansion.get();
+    } finally {
+      activeTargets.remove(target);
+    }
+  }
+}

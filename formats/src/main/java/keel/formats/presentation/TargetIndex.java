@@ -1,0 +1,106 @@
+package keel.formats.presentation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.formats.xml.InlineContent;
+import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.Whitespace;
+import keel.formats.xml.XmlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that imported references name: by XML id, DITA key or file, and S1000D code. The first
+ * definition of a key wins. Immutable. It may be older than the state that it is used with, because
+ * {@link Targets} checks each result.
+ */
+public final class TargetIndex {
+  /** Stands for an index that is not built yet. */
+  public static final TargetIndex EMPTY = new TargetIndex();
+
+  private final Map<String, Id> nodesByKey = new HashMap<>();
+
+  private TargetIndex() {}
+
+  /** Walks the visible manual, and also passes each node to {@code observer}. */
+  public static TargetIndex build(DocumentView document, Consumer<NodeView> observer) {
+    TargetIndex index = new TargetIndex();
+    List<Origin> origins = new ArrayList<>(List.of(Origin.NONE));
+    List<String> types = new ArrayList<>(List.of(""));
+    document.walkSubtree(
+        document.getRootId(),
+        (node, depth) -> {
+          while (origins.size() > depth + 1) {
+            origins.removeLast();
+            types.removeLast();
+          }
+          origins.add(origins.getLast().enterNode(node));
+          listKeys(node, origins.getLast(), types.getLast())
+              .forEach(key -> index.nodesByKey.putIfAbsent(key, node.id()));
+          types.add(node.type());
+          observer.accept(node);
+          return true;
+        });
+    return index;
+  }
+
+  @Nullable Id findNode(String key) {
+    return nodesByKey.get(key);
+  }
+
+  /** An empty {@code id} names the root of the file {@code scope}. */
+  static String createIdKey(String scope, String qualifier, String id) {
+    return scope + "#" + qualifier + "/" + id;
+  }
+
+  static String createAnchorKey(String id) {
+    return createIdKey("", "", id);
+  }
+
+  static String createDitaKey(String scope, String name) {
+    return "key " + Origin.getImportDirectory(scope) + name;
+  }
+
+  static List<String> listKeys(NodeView node, Origin origin, String parentType) {
+    Map<String, String> attributes = node.attributes();
+    if (attributes.isEmpty() && node.marks().isEmpty()) {
+      return List.of();
+    }
+    List<String> keys = new ArrayList<>();
+    for (String id : listXmlIds(node)) {
+      keys.add(createAnchorKey(id));
+      keys.add(createIdKey(origin.scope(), "", id));
+      keys.add(createIdKey(origin.scope(), origin.idQualifier(), id));
+    }
+    if (attributes.containsKey(Reserved.FILE)) {
+      keys.add(createIdKey(origin.scope(), "", ""));
+    }
+    for (String name : Whitespace.splitWords(attributes.getOrDefault("keys", ""))) {
+      keys.add(createDitaKey(origin.scope(), name));
+    }
+    if (node.type().endsWith("Ident") || ModuleCodes.IDENTS.contains(parentType)) {
+      keys.add(ModuleCodes.createKey(node.type(), attributes));
+    }
+    return keys;
+  }
+
+  /** Returns the ids of {@code node} and of the elements in its text. */
+  private static List<String> listXmlIds(NodeView node) {
+    List<String> ids = new ArrayList<>();
+    InlineContent.forEachElement(
+        node,
+        attributes -> {
+          String id = XmlNode.findXmlId(attributes);
+          if (id != null) {
+            ids.add(id);
+          }
+        });
+    return ids;
+  }
+}

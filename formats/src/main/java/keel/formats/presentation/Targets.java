@@ -1,0 +1,163 @@
+package keel.formats.presentation;
+
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.XmlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what the references of every vocabulary name. Conditions are not evaluated. */
+final class Targets {
+  private static final Pattern WEB_URL = Pattern.compile("(?i)(https?://|ftp://|mailto:).*");
+
+  /** A node or, if {@code mark} is given, an element in its text. */
+  record Target(NodeView node, @Nullable Mark mark) {}
+
+  private final ManualTree tree;
+  private final Supplier<TargetIndex> index;
+  private boolean hasMissedKey;
+
+  Targets(ManualTree tree, Supplier<TargetIndex> index) {
+    this.tree = tree;
+    this.index = index;
+  }
+
+  boolean hasMissedKey() {
+    return hasMissedKey;
+  }
+
+  /** Returns what stands for the target {@code name}, which was not found. */
+  String describeMissing(String name) {
+    return index.get().equals(TargetIndex.EMPTY) ? "[" + name + "]" : "[missing: " + name + "]";
+  }
+
+  /** Returns the target of a cross-reference. */
+  @Nullable Target findTarget(Markup link) {
+    String nodeId = link.findAttribute(Reserved.TARGET);
+    String xmlId = link.findAttribute("linkend", "internalRefId", "nextActionRefId", "otherterm");
+    if (nodeId != null) {
+      NodeView node = tree.findNode(Id.parse(nodeId));
+      return node == null ? null : new Target(node, null);
+    } else if (xmlId != null) {
+      return findById(link.holder(), xmlId);
+    } else if (link.getAttribute("xlink:href").startsWith("#")) {
+      return findById(link.holder(), link.getAttribute("xlink:href").substring(1));
+    } else if (DitaReferences.hasTarget(link.attributes())) {
+      return findByUri(link, "keyref", "href");
+    }
+    return findByCode(link);
+  }
+
+  /** Returns the element whose content a DITA content reference stands for. */
+  @Nullable Target findReused(Markup reference) {
+    return findByUri(reference, "conkeyref", "conref");
+  }
+
+  /** Returns the element with {@code xmlId} in the file or module of {@code holder}. */
+  @Nullable Target findById(NodeView holder, String xmlId) {
+    Origin origin = tree.getOrigin(holder);
+    return findInScope(origin.scope(), origin.idQualifier(), xmlId);
+  }
+
+  /** Returns the definition of the DITA key in {@code attribute}, whose value is KEY or KEY/ID. */
+  @Nullable NodeView findKeyDefinition(Markup reference, String attribute) {
+    String value = reference.findAttribute(attribute);
+    return value == null
+        ? null
+        : findIndexed(
+            TargetIndex.createDitaKey(
+                tree.getOrigin(reference.holder()).scope(), value.split("/", 2)[0]));
+  }
+
+  /** Returns the URL of a link to the web. Any other scheme could run a script. */
+  @Nullable String findWebUrl(Markup link) {
+    NodeView definition = findKeyDefinition(link, "keyref");
+    String uri =
+        definition != null
+            ? definition.attributes().get("href")
+            : link.findAttribute("xlink:href", "url", "href");
+    return uri != null && WEB_URL.matcher(uri).matches() ? uri : null;
+  }
+
+  /** Returns the path of an image, relative to the imported file where that is known. */
+  String findImagePath(Markup image) {
+    NodeView definition = findKeyDefinition(image, "keyref");
+    String uri = (definition != null ? definition.attributes() : image.attributes()).get("href");
+    if (uri == null || DitaReferences.isAbsolute(uri)) {
+      return uri != null
+          ? uri
+          : Objects.requireNonNullElse(image.findAttribute("fileref", "xlink:href"), "");
+    }
+    return DitaReferences.resolvePath(
+        tree.getOrigin(definition != null ? definition : image.holder()).scope(), uri);
+  }
+
+  private @Nullable Target findByUri(Markup reference, String keyAttribute, String uriAttribute) {
+    NodeView definition = findKeyDefinition(reference, keyAttribute);
+    String uri =
+        definition != null
+            ? definition.attributes().get("href")
+            : reference.findAttribute(uriAttribute);
+    if (uri == null || DitaReferences.isAbsolute(uri)) {
+      return null;
+    }
+    Origin origin = tree.getOrigin(definition != null ? definition : reference.holder());
+    String[] keyParts = reference.getAttribute(keyAttribute).split("/", 2);
+    String topicId = uri.replaceFirst("^[^#]*#?", "").split("/", 2)[0];
+    return findInScope(
+        DitaReferences.resolvePath(origin.scope(), uri),
+        topicId.equals(".") ? origin.idQualifier() : topicId,
+        definition != null && keyParts.length > 1 ? keyParts[1] : DitaReferences.getTargetId(uri));
+  }
+
+  /** Returns the S1000D module, or the entry of a repository, that has the code of {@code link}. */
+  private @Nullable Target findByCode(Markup link) {
+    NodeView node =
+        ModuleCodes.isReference(link.type())
+            ? findIndexed(ModuleCodes.createKey(link.type(), link.attributes()))
+            : null;
+    if (node == null || node.parent() == null) {
+      return null;
+    }
+    return new Target(
+        node.type().endsWith("Code") ? tree.findSection(node) : tree.getNode(node.parent()), null);
+  }
+
+  private @Nullable Target findInScope(String scope, String qualifier, String xmlId) {
+    NodeView node =
+        findIndexed(
+            TargetIndex.createIdKey(scope, qualifier, xmlId),
+            TargetIndex.createIdKey(scope, "", xmlId));
+    if (node == null) {
+      return null;
+    }
+    return new Target(
+        node,
+        node.marks().stream()
+            .filter(mark -> xmlId.equals(XmlNode.findXmlId(mark.attributes())))
+            .findFirst()
+            .orElse(null));
+  }
+
+  /** Returns the visible node that has the first of {@code keys} that any has. */
+  @Nullable NodeView findIndexed(String... keys) {
+    for (String key : keys) {
+      NodeView node = tree.findNode(index.get().findNode(key));
+      if (node != null && node.state() != NodeState.DELETED) {
+        String parentType = node.parent() == null ? "" : tree.getType(node.parent());
+        if (TargetIndex.listKeys(node, tree.getOrigin(node), parentType).contains(key)) {
+          return node;
+        }
+      }
+    }
+    hasMissedKey = true;
+    return null;
+  }
+}

@@ -1,0 +1,161 @@
+package keel.formats.presentation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import keel.core.Mark;
+import keel.core.NodeView;
+import keel.formats.xml.Fragments;
+import keel.formats.xml.InlineContent;
+import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.TextRun;
+import keel.formats.xml.Vocabulary;
+import keel.formats.xml.Whitespace;
+
+/** Presents a text with its marks and objects. */
+final class TextPresenter {
+  private final ManualTree tree;
+  private final ReferencePresenter references;
+
+  TextPresenter(ManualTree tree, ReferencePresenter references) {
+    this.tree = tree;
+    this.references = references;
+  }
+
+  /** Presents {@code content}, which is that of the element {@code parent}. */
+  PresentedText presentText(Markup parent, InlineContent content) {
+    if (content.marks().isEmpty()) {
+      return PresentedText.fromString(content.text());
+    }
+    Vocabulary vocabulary = tree.getOrigin(parent.holder()).getVocabularyOrDefault();
+    List<PresentedText.Span> spans = new ArrayList<>();
+    for (Mark mark : content.marks()) {
+      spans.add(
+          content.isObject(mark)
+              ? presentObject(parent.holder(), mark, vocabulary)
+              : presentRange(parent.holder(), mark, vocabulary));
+    }
+    return new Spacing(new PresentedText(content.text(), spans), content.marks(), vocabulary)
+        .arrangeWords(parent);
+  }
+
+  private PresentedText.Span presentRange(NodeView holder, Mark mark, Vocabulary vocabulary) {
+    String style = selectStyle(mark, vocabulary);
+    Presentation.Generated generated =
+        style.equals(PresentedText.UNPRINTED_STYLE)
+            ? Presentation.Generated.NONE
+            : generateWords(new Markup(mark.type(), mark.attributes(), holder, false));
+    return new PresentedText.Span(mark.from(), mark.to(), style, generated, null, null);
+  }
+
+  private PresentedText.Span presentObject(NodeView holder, Mark mark, Vocabulary vocabulary) {
+    String style = selectStyle(mark, vocabulary);
+    PresentedText content = presentFragment(holder, mark, vocabulary);
+    Markup element =
+        new Markup(mark.type(), mark.attributes(), holder, content.formatPrinted().isBlank());
+    Presentation.Generated generated = Presentation.Generated.NONE;
+    PresentedText note = null;
+    String number = references.numberMark(holder, mark);
+    if (style.equals(PresentedText.UNPRINTED_STYLE)) {
+      note =
+          content.appendGenerated(
+              Wording.generateWords(
+                      new Markup(mark.type(), mark.attributes(), holder, false), vocabulary, false)
+                  .after());
+      content = PresentedText.fromString(Wording.formatWords(mark.type()));
+    } else if (Profile.FOOTNOTES.contains(mark.type())) {
+      content =
+          ReferencePresenter.isReuse(element) ? references.presentReusedText(element) : content;
+      if (number.isEmpty()) { // It is within another object.
+        generated = generated.replaceWords(" (", ")");
+      } else {
+        note = content;
+        content = PresentedText.fromString(number);
+        style = "superscript";
+      }
+    } else if (ReferencePresenter.isReuse(element)) {
+      content = references.presentReusedText(element);
+    } else if (!number.isEmpty()) {
+      content = PresentedText.fromString(number);
+    } else {
+      generated = generateWords(element);
+      if (element.isEmpty()) {
+        content =
+            PresentedText.fromString(
+                Whitespace.normalizeText(generated.before() + generated.after()));
+        generated =
+            generated.replaceWords(
+                generated.before().startsWith(" ") ? " " : "",
+                generated.after().endsWith(" ") ? " " : "");
+      } else if (ModuleCodes.isReference(mark.type())) {
+        return presentModuleReference(mark, generated, content);
+      }
+    }
+    return new PresentedText.Span(mark.from(), mark.to(), style, generated, content, note);
+  }
+
+  /** The whole reference links to the module that its code names, and ends with a title. */
+  private PresentedText.Span presentModuleReference(
+      Mark mark, Presentation.Generated generated, PresentedText content) {
+    Link link =
+        content.spans().stream()
+            .map(span -> span.generated().link())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(generated.link());
+    String text = content.formatPrinted();
+    if (link != null
+        && link.node() != null
+        && !mark.attributes().getOrDefault(Reserved.OBJECT, "").contains("Title>")) {
+      text += " " + references.formatTitle(tree.getNode(link.node()));
+    }
+    return new PresentedText.Span(
+        mark.from(),
+        mark.to(),
+        "",
+        new Presentation.Generated(generated.before(), generated.after(), link, ""),
+        PresentedText.fromString(Whitespace.normalizeText(text)),
+        null);
+  }
+
+  private Presentation.Generated generateWords(Markup element) {
+    Presentation.Generated generated = references.generateWords(element, false);
+    StringBuilder notices = new StringBuilder();
+    references.listNotices(element).forEach(notice -> notices.append(" [" + notice.text() + "] "));
+    return generated.replaceWords(notices + generated.before(), generated.after());
+  }
+
+  private PresentedText presentFragment(NodeView holder, Mark object, Vocabulary vocabulary) {
+    String xml = object.attributes().getOrDefault(Reserved.OBJECT, "").strip();
+    if (xml.isEmpty() || object.type().startsWith("#")) {
+      return PresentedText.fromString(xml);
+    }
+    TextRun run = TextRun.convertNodes(vocabulary, Fragments.parseNodes(xml), false);
+    return presentText(
+        new Markup(object.type(), object.attributes(), holder, false),
+        new InlineContent(run.text(), run.marks()));
+  }
+
+  private static String selectStyle(Mark mark, Vocabulary vocabulary) {
+    String role = mark.attributes().getOrDefault("role", "");
+    if (Profile.isUnprinted(mark.type(), vocabulary)) {
+      return PresentedText.UNPRINTED_STYLE;
+    } else if (mark.attributes().containsKey(Reserved.CONFLICT)) {
+      return "conflict";
+    } else if (mark.type().equals("footnoteref")) {
+      return "superscript";
+    } else if (!mark.type().equals("emphasis")) {
+      return Profile.STYLES.getOrDefault(mark.type(), "");
+    }
+    // S1000D's default is bold. The import flags such an element, which tells it from the editor's.
+    boolean isS1000d =
+        Vocabulary.S1000D.getPublicName().equals(mark.attributes().get(Reserved.UNCHECKED_TAG));
+    return switch (mark.attributes().getOrDefault("emphasisType", isS1000d ? "em01" : role)) {
+      case "bold", "strong", "em01" -> "bold";
+      case "underline", "em03" -> "underline";
+      case "strikethrough", "em05" -> "deleted";
+      default -> "italic";
+    };
+  }
+}

@@ -1,0 +1,80 @@
+package keel.formats.xml;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Gives the procedures, lists and warnings that the editor creates the nesting of S1000D. */
+public final class S1000dStructure {
+  private static final Set<String> STEP_PARENTS = Set.of("mainProcedure", "proceduralStep");
+  private static final Set<String> LISTS = Set.of("randomList", "sequentialList");
+
+  /** What a step starts with, in order. */
+  private static final List<String> STEP_LEADERS = List.of("title", "warning", "caution");
+
+  private S1000dStructure() {}
+
+  /**
+   * Returns the children that {@code element} is written with. Their names are already translated.
+   */
+  public static List<XmlNode> normalizeChildren(XmlNode element, List<XmlNode> children) {
+    List<XmlNode> result = new ArrayList<>();
+    List<XmlNode> looseItems = null;
+    for (XmlNode child : children) {
+      boolean isProcedure = child.name.equals("procedure") && !element.name.equals("content");
+      boolean isItem = child.name.equals("proceduralStep") || child.name.equals("listItem");
+      if (isItem && (LISTS.contains(element.name) || element.name.equals("listItem"))) {
+        child.name = "listItem";
+      }
+      if (isItem && element.name.equals("listItem")) {
+        if (looseItems == null) {
+          looseItems = new ArrayList<>();
+          result.add(wrapList(element, XmlNode.createElement("sequentialList", looseItems)));
+        }
+        looseItems.add(child);
+        continue;
+      }
+      looseItems = null;
+      if (isProcedure && STEP_PARENTS.contains(element.name)) {
+        for (XmlNode part : Translator.wrapInlineRuns(child.getChildren(), "para")) {
+          part.name = part.name.equals("title") ? "para" : part.name;
+          result.add(part);
+        }
+      } else {
+        child.name = isProcedure ? "sequentialList" : child.name;
+        result.add(LISTS.contains(child.name) ? wrapList(element, child) : child);
+      }
+    }
+    if (element.name.equals("proceduralStep")) {
+      moveWarningsForward(result);
+    }
+    return result;
+  }
+
+  /** S1000D has lists only within paragraphs. */
+  private static XmlNode wrapList(XmlNode parent, XmlNode list) {
+    String wrapperName = Translator.findTextWrapper(Vocabulary.S1000D, parent.name);
+    return Vocabulary.S1000D.textContainers.contains(parent.name)
+        ? list
+        : XmlNode.createElement(Objects.requireNonNullElse(wrapperName, "para"), List.of(list));
+  }
+
+  /** A step's warnings precede its text. */
+  private static void moveWarningsForward(List<XmlNode> children) {
+    int leaderCount =
+        (int) children.stream().takeWhile(child -> !child.name.equals("proceduralStep")).count();
+    List<XmlNode> ownContent = children.subList(0, leaderCount);
+    Comparator<XmlNode> order =
+        Comparator.comparingInt(
+            child ->
+                STEP_LEADERS.contains(child.name)
+                    ? STEP_LEADERS.indexOf(child.name)
+                    : STEP_LEADERS.size());
+    List<XmlNode> elements = ownContent.stream().filter(XmlNode::isElement).toList();
+    if (!elements.equals(elements.stream().sorted(order).toList())) {
+      ownContent.sort(order);
+    }
+  }
+}

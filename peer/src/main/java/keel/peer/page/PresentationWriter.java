@@ -1,0 +1,177 @@
+package keel.peer.page;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import keel.core.NodeView;
+import keel.formats.Json;
+import keel.formats.html.BodyRenderer;
+import keel.formats.presentation.Link;
+import keel.formats.presentation.Presentation;
+import keel.formats.presentation.PresentedText;
+import keel.formats.presentation.Presenter;
+import keel.formats.xml.Whitespace;
+import keel.formats.xml.XmlHandler;
+import keel.formats.xml.XmlNode;
+
+/**
+ * Writes what a {@link Presentation} adds to a node of a page. docs/page-api.md describes the
+ * fields.
+ */
+final class PresentationWriter {
+  /** Bounds the nodes that each content reference adds to a page. */
+  private static final int MAX_REUSED_COUNT = 2000;
+
+  private final JsonGenerator json;
+  private final Presenter presenter;
+
+  PresentationWriter(JsonGenerator json, Presenter presenter) {
+    this.json = json;
+    this.presenter = presenter;
+  }
+
+  /** Writes an object, unless the type, label and text of {@code node} say everything. */
+  void writeNode(NodeView node, boolean hasChildren, boolean isCollapsed) throws IOException {
+    Presentation presentation = presenter.presentNode(node, hasChildren);
+    boolean isPrinted = presenter.isPrintedContent(node);
+    if (isPrinted && presentation.equals(Presentation.createPlain(node))) {
+      return;
+    }
+    json.writeStartObject();
+    json.writeStringField("node", node.id().toString());
+    json.writeStringField("role", Json.getPublicName(presentation.role()));
+    writeUnlessEmpty("style", presentation.style());
+    writeUnlessEmpty("heading", presentation.heading());
+    writeUnlessEmpty("number", presentation.number());
+    if (presenter.tree.isReferencedTopic(node)) {
+      json.writeBooleanField("continuesParent", true);
+    }
+    if (!isPrinted) {
+      json.writeBooleanField("isPrinted", false);
+    }
+    writeTitle(node, presentation);
+    writeList(
+        "notices",
+        presentation.notices(),
+        notice -> {
+          json.writeStringField("role", Json.getPublicName(notice.role()));
+          json.writeStringField("text", notice.text());
+          writeLink(notice.link());
+        });
+    writeGenerated(presentation.generated());
+    writeList("marks", presentation.text().spans(), this::writeSpan);
+    writeFootnotes("footnotes", presentation.text());
+    if (presentation.reusedNode() != null && !isCollapsed) {
+      json.writeStringField("reusedNode", presentation.reusedNode().toString());
+      json.writeArrayFieldStart("reused");
+      new BodyRenderer(presenter, new BodyRenderer.Page() {}, new ElementWriter(), MAX_REUSED_COUNT)
+          .renderReused(presentation.reusedNode());
+      json.writeEndArray();
+    }
+    json.writeEndObject();
+  }
+
+  private void writeTitle(NodeView node, Presentation presentation) throws IOException {
+    String title = Whitespace.normalizeText(presentation.title().formatPrinted());
+    writeUnlessEmpty("title", title.equals(node.label()) ? "" : title);
+    if (!presentation.labelNode().equals(node.id())) {
+      json.writeStringField("labelNode", presentation.labelNode().toString());
+    } else if (!presentation.title().spans().isEmpty()) {
+      writeList(
+          "labelInsertions",
+          presentation.title().listInsertions(node.label()),
+          insertion -> {
+            json.writeNumberField("offset", insertion.offset());
+            json.writeStringField("text", insertion.text());
+          });
+      writeFootnotes("titleFootnotes", presentation.title());
+    }
+  }
+
+  private void writeSpan(PresentedText.Span span) throws IOException {
+    writeUnlessEmpty("style", span.style());
+    writeGenerated(span.generated());
+    if (span.content() != null) {
+      json.writeStringField("text", span.content().formatPrinted());
+    }
+    if (span.note() != null) {
+      writeUnlessEmpty("note", Whitespace.normalizeText(span.note().formatAll()));
+    }
+  }
+
+  private void writeFootnotes(String name, PresentedText text) throws IOException {
+    writeList(
+        name,
+        text.listFootnotes(),
+        span -> {
+          json.writeStringField("number", Objects.requireNonNull(span.content()).source());
+          json.writeStringField(
+              "text",
+              Whitespace.normalizeText(Objects.requireNonNull(span.note()).formatPrinted()));
+        });
+  }
+
+  private void writeGenerated(Presentation.Generated generated) throws IOException {
+    writeUnlessEmpty("before", generated.before());
+    writeUnlessEmpty("after", generated.after());
+    if (generated.link() != null) {
+      writeLink(generated.link());
+    }
+  }
+
+  private void writeLink(Link link) throws IOException {
+    json.writeObjectFieldStart("link");
+    writeUnlessEmpty("node", Objects.toString(link.node(), ""));
+    writeUnlessEmpty("url", Objects.toString(link.url(), ""));
+    json.writeBooleanField("isBroken", link.isBroken());
+    json.writeEndObject();
+  }
+
+  private void writeUnlessEmpty(String name, String value) throws IOException {
+    if (!value.isEmpty()) {
+      json.writeStringField(name, value);
+    }
+  }
+
+  private <T> void writeList(String name, List<T> items, FieldWriter<T> writer) throws IOException {
+    if (!items.isEmpty()) {
+      json.writeArrayFieldStart(name);
+      for (T item : items) {
+        json.writeStartObject();
+        writer.writeFields(item);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+  }
+
+  private interface FieldWriter<T> {
+    void writeFields(T item) throws IOException;
+  }
+
+  /** Writes each HTML element as an array of its tag, its attributes and its children. */
+  private final class ElementWriter implements XmlHandler {
+    @Override
+    public void startElement(XmlNode element) throws IOException {
+      json.writeStartArray();
+      json.writeString(element.name);
+      json.writeStartObject();
+      for (Map.Entry<String, String> attribute : element.attributes.entrySet()) {
+        json.writeStringField(attribute.getKey(), attribute.getValue());
+      }
+      json.writeEndObject();
+    }
+
+    @Override
+    public void endElement() throws IOException {
+      json.writeEndArray();
+    }
+
+    @Override
+    public void addLeaf(XmlNode leaf) throws IOException {
+      json.writeString(leaf.text);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package keel.peer.presentation;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import keel.core.DocumentView;
+import keel.core.document.Document;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.TargetIndex;
+import keel.peer.api.context.ApiContext;
+import keel.peer.http.Exchange;
+import keel.peer.http.JsonFields;
+import keel.storage.Replica;
+
+/**
+ * Runs queries with a {@link Presenter}. A query starts on the event loop, where a small one costs
+ * less than a snapshot. One that reads too much starts again on a worker, so it cannot delay saves.
+ * A reply has {@code isIndexing} if a newer index may resolve more of its references.
+ */
+public final class PresentationQueries {
+  /** About 1 ms of reads. */
+  private static final int EVENT_LOOP_READ_LIMIT = 3000;
+
+  /** Writes fields of a reply. It may run twice, so it has no side effects. */
+  public interface Query {
+    void writeFields(JsonGenerator json, Presenter presenter) throws IOException;
+  }
+
+  private final Replica replica;
+  private final Executor requestWorker;
+  private final BackgroundIndex<TargetIndex> targets;
+
+  public PresentationQueries(ApiContext context) {
+    replica = context.replica();
+    requestWorker = context.requestWorker();
+    targets =
+        new BackgroundIndex<>(
+            document -> TargetIndex.build(document, _ -> {}), context.streamWorker());
+  }
+
+  /** Call it on the event loop. */
+  public void answerQuery(Exchange exchange, Query query) {
+    answerQuery(exchange, replica.getDocument(), _ -> {}, query);
+  }
+
+  /**
+   * Replies with {@code loopFields}, which run once and on the event loop, and then {@code query}.
+   * Both see the present state, which {@code view} shows.
+   */
+  public void answerQuery(
+      Exchange exchange, DocumentView view, JsonFields loopFields, Query query) {
+    byte[] first = JsonFields.encodeObject(loopFields);
+    Document document = replica.getDocument();
+    try {
+      Presenter presenter =
+          new Presenter(
+              new ManualTree(view, EVENT_LOOP_READ_LIMIT, UnaryOperator.identity()),
+              () -> {
+                if (targets.isAwaited(document)) {
+                  throw new ManualTree.ReadLimitException();
+                }
+                return targets.getValueOrDefault(TargetIndex.EMPTY);
+              });
+      sendReply(exchange, first, query, presenter, document::createSnapshot);
+    } catch (ManualTree.ReadLimitException e) {
+      DocumentView snapshot = document.createSnapshot();
+      exchange.runStepOn(
+          requestWorker,
+          _ -> sendReply(exchange, first, query, createPresenter(snapshot), () -> snapshot));
+    }
+  }
+
+  /** Runs {@code query} on a worker, on {@code snapshot}, which the caller no longer uses. */
+  public void answerOnWorker(Exchange exchange, DocumentView snapshot, Query query) {
+    exchange.runStepOn(
+        requestWorker,
+        _ ->
+            sendReply(
+                exchange,
+                JsonFields.encodeObject(_ -> {}),
+                query,
+                createPresenter(snapshot),
+                () -> snapshot));
+  }
+
+  /** Returns a presenter for a worker thread, which may wait for the first index. */
+  public Presenter createPresenter(DocumentView snapshot) {
+    return new Presenter(
+        new ManualTree(snapshot),
+        () -> {
+          if (targets.isAwaited(snapshot)) {
+            targets.buildValue(snapshot);
+          }
+          return targets.getValueOrDefault(TargetIndex.EMPTY);
+        });
+  }
+
+  private void sendReply(
+      Exchange exchange,
+      byte[] firstObject,
+      Query query,
+      Presenter presenter,
+      Supplier<DocumentView> snapshot) {
+    byte[] secondObject =
+        JsonFields.encodeObject(
+            json -> {
+              query.writeFields(json, presenter);
+              if (presenter.hasMissedTarget() && targets.isOutdated(presenter.tree.getDocument())) {
+                json.writeBooleanField("isIndexing", true);
+                targets.scheduleBuild(snapshot);
+              }
+            });
+    exchange.sendContent(
+        HttpResponseStatus.OK, "application/json", mergeObjects(firstObject, secondObject));
+  }
+
+  /** Returns one JSON object with the fields of two. */
+  private static byte[] mergeObjects(byte[] first, byte[] second) {
+    if (first.length == "{}".length()) {
+      return second;
+    }
+    byte[] merged = Arrays.copyOf(first, first.length + second.length - 1);
+    merged[first.length - 1] = ',';
+    System.arraycopy(second, 1, merged, first.length, second.length - 1);
+    return merged;
+  }
+}
