@@ -452,6 +452,7 @@ components:
         - { $ref: "#/components/schemas/RemoveMarkOperation" }
         - { $ref: "#/components/schemas/UndoOperation" }
         - { $ref: "#/components/schemas/DismissOperation" }
+        - { $ref: "#/components/schemas/ResolveOperation" }
     Event:
       description: The executed form of one edit, or a reset, after which the client reads the tree again.
       oneOf: [{ $ref: "#/components/schemas/EditEvent" }, { $ref: "#/components/schemas/ResetEvent" }]
@@ -492,6 +493,7 @@ components:
         op: { const: relabel }
         node: { type: string }
         label: { type: string }
+        previous: { type: [string, "null"], description: The label that the client saw; any other stays as a conflict }
     SplitOperation:
       type: object
       required: [op, node, at]
@@ -566,6 +568,13 @@ components:
       properties:
         op: { const: dismiss }
         conflict: { type: string }
+    ResolveOperation:
+      type: object
+      required: [op, conflict, side]
+      properties:
+        op: { const: resolve }
+        conflict: { type: string }
+        side: { type: integer, description: An index into the conflict's sides }
     Error:
       type: object
       required: [code, message]
@@ -584,6 +593,7 @@ components:
       properties:
         edit: { type: string }
         created: { type: array, items: { type: string } }
+        skipped: { type: array, description: "For an undo, the nodes that it left alone because they have changed since", items: { type: string } }
     TableReceipt:
       type: object
       required: [edit, created, edits]

@@ -8,6 +8,17 @@ export const LOST_UNDO_MESSAGE =
   "Nothing was changed: Undo and Redo cannot reach that step, because Keel on this computer no " +
   "longer has it. The History panel can restore earlier versions.";
 
+export const SKIPPED_UNDO_NOTICE: Notice = {
+  message:
+    "That step was left as it is where someone has changed it since. The History panel can " +
+    "restore earlier versions.",
+  tone: "warning",
+  key: "page",
+};
+
+/** Returns the value of a conflict's side, with its paragraph breaks visible. */
+export const formatSide = (value: string) => value.replaceAll("\u2029", " ¶ ");
+
 export interface SaveState {
   /** Local changes that the peer has not yet confirmed as durable. Zero is shown as "Saved". */
   unsavedCount: number;
@@ -86,6 +97,9 @@ export interface Page {
    * with undefined if the peer refused it.
    */
   renameNode(node: NodeId, label: string): Promise<string | undefined>;
+  /** Makes an edit that the shell has saved the next step to undo. */
+  addUndoStep(edit: string): void;
+  revertStep(direction: "undo" | "redo"): void;
   /** Returns what the user has typed that the peer has not confirmed. */
   getUnsavedText(): string;
   /** Moves keyboard focus to the caret. */

@@ -50,7 +50,7 @@ export type Operation =
   | { op: "delete"; node: NodeId }
   | { op: "restore"; node: NodeId }
   | { op: "move"; node: NodeId; parent: NodeId; after?: NodeId | null }
-  | { op: "relabel"; node: NodeId; label: string }
+  | { op: "relabel"; node: NodeId; label: string; previous?: string }
   | { op: "split"; node: NodeId; at: NodeId; label?: string }
   | { op: "joinText"; node: NodeId; target: NodeId }
   | { op: "splitText"; node: NodeId; offset: number; revision?: string }
@@ -66,13 +66,16 @@ export type Operation =
   | ({ op: "addMark"; attributes?: Attributes } & TextRange)
   | ({ op: "removeMark" } & TextRange)
   | { op: "undo"; edit: string }
-  | { op: "dismiss"; conflict: string };
+  | { op: "dismiss"; conflict: string }
+  | { op: "resolve"; conflict: string; side: number };
 
 export interface EditReply {
   edit: string;
   created: NodeId[];
   /** Of a table command: all edits that its undo reverts, oldest first. */
   edits?: string[];
+  /** Of an undo: the nodes that it left alone, because they have changed since. */
+  skipped?: NodeId[];
 }
 
 export type TreeChange = { node: NodeId } & (

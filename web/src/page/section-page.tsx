@@ -1,7 +1,7 @@
 /** The page as the shell sees it: wires the session, the editor and the toolbar together. */
 import { render } from "preact";
 import type { EditEvent, EditReply, NodeId, TextMatch } from "../api/types";
-import type { Collaborator, Page, PageHost } from "../page-contract";
+import { SKIPPED_UNDO_NOTICE, type Collaborator, type Page, type PageHost } from "../page-contract";
 import { observeTyping, waitForTypingGap } from "../typing";
 import { PageClipboard } from "./clipboard/page-clipboard";
 import { appendParagraph } from "./commands/block-commands";
@@ -124,6 +124,15 @@ export class SectionPage implements Page {
     return edit;
   }
 
+  addUndoStep(edit: string): void {
+    this.session.savedEdits.addEdit(this.editor.beginStep(), edit);
+    this.showState();
+  }
+
+  revertStep(direction: "undo" | "redo"): void {
+    this.editor.revertStep(direction);
+  }
+
   getUnsavedText(): string {
     return this.reporter.getUnsavedText();
   }
@@ -230,6 +239,7 @@ export class SectionPage implements Page {
     if (reply) {
       editor.applyAliases(aliases);
       this.clipboard.applyAliases(aliases);
+      if (reply.skipped?.length) this.host.showNotice(SKIPPED_UNDO_NOTICE);
     }
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");
@@ -308,7 +318,7 @@ export class SectionPage implements Page {
   }
 
   private restoreNode(node: NodeId): void {
-    const group = this.editor.history.beginStep(this.editor.selection);
+    const group = this.editor.beginStep();
     this.session.addIntent({ kind: "operation", operation: { op: "restore", node }, group });
     void this.session.commitIntents();
     this.editor.view.focus();
@@ -316,10 +326,10 @@ export class SectionPage implements Page {
 
   private showState(): void {
     const { caret } = this.editor;
-    // Deleted content is on the page only while it holds the caret.
+    // Deleted content, or a hidden title, is on the page only while it holds the caret.
     if (caret?.node !== this.caretNode) {
       const previous = this.session.model.nodes.get(this.caretNode ?? "");
-      if (previous?.state === "deleted") void this.session.waitForRead();
+      if (previous?.state === "deleted" || previous?.conflicts) void this.session.waitForRead();
       this.caretNode = caret?.node;
     }
     const location = caret && findCell(this.session.model, caret.node);

@@ -12,6 +12,12 @@ const AREAS = [
   ["#review-panel", "#review-panel"],
 ] as const;
 
+const UNDO_DIRECTIONS = new Map<string, "undo" | "redo">([
+  ["Ctrl+Z", "undo"],
+  ["Ctrl+Y", "redo"],
+  ["Ctrl+Shift+Z", "redo"],
+]);
+
 function focusNextArea(workspace: Workspace, direction: 1 | -1): void {
   const areas = AREAS.filter(([, target]) => document.querySelector(target));
   const index = areas.findIndex(([area]) => document.activeElement?.closest(area));
@@ -25,11 +31,14 @@ export function handleGlobalKey(workspace: Workspace, event: KeyboardEvent): voi
   if (workspace.feedback.dialogs.value.length > 0) return;
   const shortcut = formatShortcut(event);
   const panel = PANELS.find((_, index) => shortcut === `Alt+${index + 1}`);
+  const isInReview = (event.target as Element).matches("#review-panel, #review-panel :not(input)");
+  const direction = isInReview ? UNDO_DIRECTIONS.get(shortcut) : undefined;
   if (panel) workspace.panel.value = workspace.panel.value === panel.name ? null : panel.name;
   else if (shortcut === "Ctrl+K") document.getElementById("search-field")!.focus();
   else if (shortcut === "Ctrl+/") workspace.feedback.openDialog({ kind: "help" });
   else if (shortcut === "F6") focusNextArea(workspace, 1);
   else if (shortcut === "Shift+F6") focusNextArea(workspace, -1);
+  else if (direction) workspace.page?.revertStep(direction);
   else return;
   event.preventDefault();
   event.stopPropagation();

@@ -93,6 +93,12 @@ export class Workspace {
     return this.trackSave(() => this.api.submitEdit(preferences.name.value, operations, key));
   }
 
+  /** Saves an edit of the review panel, which Ctrl+Z then undoes. */
+  async submitReviewEdit(...operations: Operation[]): Promise<void> {
+    const { edit } = await this.submitEdit(...operations);
+    this.page?.addUndoStep(edit);
+  }
+
   /** Shows `request`, which must be safe to repeat, as unsaved until it has succeeded. */
   async trackSave<Reply>(request: () => Promise<Reply>): Promise<Reply> {
     const updateState = (difference: number, error?: string) => {

@@ -18,14 +18,14 @@ const TORQUE = "Torque to 50 Nm.";
 
 const SCENARIOS: Scenario[] = [
   {
-    headline: "The same word was changed twice",
+    headline: "The same text was changed twice",
     operations: (getId) => [
       { op: "text", node: getId(TORQUE), offset: 10, delete: 2, insert: "55" },
       { op: "text", node: getId(TORQUE), offset: 10, delete: 2, insert: "60" },
     ],
     statements: ["Ada wrote 55", "Ben wrote 60"],
-    choice: ["Use this", "Ben"],
-    expected: () => [TORQUE, { text: "Torque to 60 Nm." }],
+    choice: ["Use this", "Ada"],
+    expected: () => [TORQUE, { text: "Torque to 55 Nm." }],
   },
   {
     headline: "Renamed in different ways",

@@ -180,10 +180,11 @@ export class Draft {
 
   private setLabel(node: NodeId, label: string): void {
     const last = this.getLastUnsentIntent();
-    if (last?.kind === "operation" && last.operation.op === "relabel") {
-      if (last.operation.node === node) this.session.withdrawIntents(1);
-    }
-    this.applyOperation({ op: "relabel", node, label });
+    const unsent = last?.kind === "operation" ? last.operation : undefined;
+    const replacesUnsent = unsent?.op === "relabel" && unsent.node === node;
+    const previous = replacesUnsent ? unsent.previous : this.getNode(node).label;
+    if (replacesUnsent) this.session.withdrawIntents(1);
+    this.applyOperation({ op: "relabel", node, label, previous });
   }
 
   /** A change inside text that is still unsent rewrites it, so a composition is one insertion. */

@@ -12,8 +12,9 @@ export interface Position extends Field {
   offset: number;
 }
 
-/** A label is one value without character identities, so an anchor in it is only an offset. */
 export interface Anchor extends Position {
+  /** A label has no character identities, so an anchor in it remembers its value. */
+  label?: string;
   /** The characters before the position; the last one that still exists decides. */
   left: Run[];
   /** The character after it, which decides if the one directly before it is gone. */
@@ -33,7 +34,8 @@ export interface NodeRange extends TextRange {
 const MAX_LEFT_RUN_COUNT = 8;
 
 export function createAnchor(model: PageModel, { node, field, offset }: Position): Anchor {
-  const runs = field === "text" ? (model.nodes.get(node)?.runs ?? []) : [];
+  const { label, runs = [] } = model.nodes.get(node) ?? {};
+  if (field === "label") return { node, field, offset, label, left: [], right: [] };
   const left = sliceRuns(runs, 0, offset).slice(-MAX_LEFT_RUN_COUNT);
   return { node, field, offset, left, right: sliceRuns(runs, offset, offset + 1) };
 }
@@ -43,7 +45,11 @@ export function resolveAnchor(model: PageModel, anchor: Anchor): Position | null
   const node = findTextHost(model, anchor.node);
   if (!node) return null;
   if (anchor.field === "label") {
-    return { node: node.id, field: "label", offset: clampOffset(node.label, anchor.offset) };
+    return {
+      node: node.id,
+      field: "label",
+      offset: clampOffset(node.label, mapLabelOffset(anchor, node.label)),
+    };
   }
   const last = anchor.left.at(-1);
   if (last) {
@@ -63,6 +69,12 @@ export function resolveAnchor(model: PageModel, anchor: Anchor): Position | null
   // The start of a joined node's text is now inside its host's.
   const [first] = findRanges(node.runs, anchor.right);
   return createTextPosition(node.id, first?.from ?? node.text.length);
+}
+
+/** An offset behind a change of the label keeps its distance from the end. */
+function mapLabelOffset({ label: old, offset }: Anchor, label: string): number {
+  if (old === undefined || label.startsWith(old.slice(0, offset))) return offset;
+  return label.endsWith(old.slice(offset)) ? offset + label.length - old.length : offset;
 }
 
 /** Returns where the characters `runs` are now; splits and joins move them between nodes. */

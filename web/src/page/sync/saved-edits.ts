@@ -28,6 +28,10 @@ export class SavedEdits {
     return !remaining?.length;
   }
 
+  addEdit(group: string, edit: string): void {
+    this.partsByGroup.set(group, [[edit]]);
+  }
+
   forgetGroup(group: string): void {
     this.partsByGroup.delete(group);
   }

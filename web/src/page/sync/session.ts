@@ -58,6 +58,7 @@ export class PageSession {
   private revealedNode: NodeId | undefined;
   private readonly windowStarts = new Map<NodeId, number>();
   private includedNodes = new Set<NodeId>();
+  private typedLabel: { node: NodeId; label: string } | undefined;
   private needsRead = true;
   private readTimeMillis = 0;
   private backgroundTimer: ReturnType<typeof setTimeout> | undefined;
@@ -240,6 +241,7 @@ export class PageSession {
       applyAliases(intents, aliases);
     }
     this.confirmed = createModel(page);
+    this.showTypedLabel(finished);
     this.model = previewIntents(this.confirmed, intents);
     for (const { id, window } of this.confirmed.nodes.values()) {
       if (window && !this.windowStarts.has(id)) this.windowStarts.set(id, window.from);
@@ -253,6 +255,26 @@ export class PageSession {
     for (const resolve of waiters) resolve();
     for (const event of events) this.handleEdit(event);
     if (page.isIndexing) this.scheduleBackgroundRead();
+  }
+
+  /** While two people type in one title, each keeps seeing and continuing their own side. */
+  private showTypedLabel(saved: Intent[]): void {
+    for (const intent of saved) {
+      if (intent.kind === "operation" && intent.operation.op === "relabel") {
+        this.typedLabel = intent.operation;
+      }
+    }
+    if (this.typedLabel?.node !== this.listener.listSelectedNodes()[0]) this.typedLabel = undefined;
+    if (!this.typedLabel) return;
+    const { node: id, label } = this.typedLabel;
+    const node = this.confirmed.nodes.get(id);
+    if (
+      node?.conflicts?.some(
+        ({ kind, values }) => kind === "concurrent_label" && values.includes(label),
+      )
+    ) {
+      node.label = label;
+    }
   }
 
   private isLostRace(error: ApiError, first: Intent): boolean {

@@ -1,7 +1,7 @@
 /** What is drawn over the text: selected cells, conflicts and other people's cursors. */
 import { Decoration, DecorationSet } from "prosemirror-view";
 import type { ConflictKind, NodeId, TextMatch } from "../../api/types";
-import type { Collaborator } from "../../page-contract";
+import { formatSide, type Collaborator } from "../../page-contract";
 import { clampOffset } from "../model/anchors";
 import type { GridCell } from "../model/grid";
 import { listPath, type PageConflict, type PageModel, type PageNode } from "../model/page-model";
@@ -87,7 +87,7 @@ function decorateConflict(
     ? index.getField({ node: node.id, field: "text" })
     : index.fields.find((other) => listPath(model, other.node).includes(node));
   if (!field) return [];
-  const versions = values.map((value) => `“${value}”`).join(" or ");
+  const versions = values.map((value) => `“${formatSide(value)}”`).join(" or ");
   const text = versions ? `${CONFLICT_NAMES[kind]}: ${versions}` : CONFLICT_NAMES[kind];
   const end = field.start + (isText ? Math.min(to, field.length) : field.length);
   const start = Math.min(end, field.start + from);

@@ -196,6 +196,12 @@ export class Editor {
     });
   }
 
+  /** Starts a step of the undo history that further typing does not continue. */
+  beginStep(): string {
+    this.typing = null;
+    return this.history.beginStep(this.selection);
+  }
+
   revertStep(direction: "undo" | "redo"): boolean {
     if (this.composition) return true;
     // An undo does not depend on the shown text, so it waits only behind other input.

@@ -1,6 +1,6 @@
 import { ApiError } from "../../api/client";
 import type { ManualNode, NodeId, NodeSummary, Operation, OutlineRow } from "../../api/types";
-import { LOST_UNDO_MESSAGE } from "../../page-contract";
+import { LOST_UNDO_MESSAGE, SKIPPED_UNDO_NOTICE } from "../../page-contract";
 import { retryUntilAnswered } from "../../scheduling";
 import { formatTitle } from "../wording";
 import type { OutlineModel } from "./model";
@@ -127,7 +127,9 @@ export class OutlineEditor {
     if (edit === undefined) return;
     const { workspace } = this.model;
     try {
-      destination.push((await workspace.submitEdit({ op: "undo", edit })).edit);
+      const reply = await workspace.submitEdit({ op: "undo", edit });
+      destination.push(reply.edit);
+      if (reply.skipped?.length) workspace.feedback.showNotice(SKIPPED_UNDO_NOTICE);
     } catch (error) {
       if (!(error instanceof ApiError && error.code === "unknown_edit")) throw error;
       source.length = 0; // The others are older.

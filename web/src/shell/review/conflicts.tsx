@@ -1,6 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { ApiError } from "../../api/client";
-import type { Conflict, EditOrigin, ItemPage, NodeLocation, Operation } from "../../api/types";
+import type { Conflict, EditOrigin, ItemPage, NodeLocation } from "../../api/types";
 import { formatPath, HighlightedText } from "../search";
 import { useQuery } from "../use-query";
 import { formatAuthor, formatCount, formatTime, formatTitle } from "../wording";
@@ -10,48 +9,10 @@ import { ActionButton, EmptyState, NodeLink, PAGE_SIZE, Pager, QueryStatus } fro
 
 const CONTEXT_LENGTH = 60;
 
-/** Replaces the conflict's range. The revision makes the peer transform it past later edits. */
-async function createWordOperation(
-  { api }: Workspace,
-  conflict: Conflict,
-  word: string,
-): Promise<Operation> {
-  const { node } = conflict;
-  for (;;) {
-    const before = await api.getNode(node);
-    const { items } = await api.requestJson<{ items: Conflict[] }>(
-      "GET",
-      `/nodes/${node}/conflicts`,
-    );
-    const { text, revision } = await api.getNode(node);
-    const current = items.find(({ id }) => id === conflict.id);
-    if (!current)
-      throw new ApiError(404, "unknown_conflict", `no conflict has the id ${conflict.id}`);
-    if (text === before.text) {
-      return {
-        op: "text",
-        node,
-        revision,
-        offset: current.from!,
-        delete: current.to! - current.from!,
-        insert: word,
-      };
-    }
-  }
-}
-
-async function resolveConflict(
-  workspace: Workspace,
-  conflict: Conflict,
-  { operations, word }: Resolution,
-) {
-  const textOperations =
-    word === undefined ? [] : [await createWordOperation(workspace, conflict, word)];
-  await workspace.submitEdit(
-    { op: "dismiss", conflict: conflict.id },
-    ...operations,
-    ...textOperations,
-  );
+function resolveConflict(workspace: Workspace, { id }: Conflict, resolution: Resolution) {
+  return "side" in resolution
+    ? workspace.submitReviewEdit({ op: "resolve", conflict: id, side: resolution.side })
+    : workspace.submitReviewEdit({ op: "dismiss", conflict: id }, ...resolution.operations);
 }
 
 async function loadDetails({ api }: Workspace, conflict: Conflict) {
@@ -107,7 +68,7 @@ function ConflictCard({ workspace, conflict }: { workspace: Workspace; conflict:
 
   const { locations, origins, text } = result.value;
   const location = locations.get(conflict.node);
-  const { headline, outcome, sides, resolutions } = explainConflict(conflict, locations);
+  const { headline, outcome, sides, resolutions } = explainConflict(conflict, locations, text);
   const renderButton = (resolution: Resolution) => (
     <ActionButton
       workspace={workspace}

@@ -1,13 +1,9 @@
 import type { Conflict, ConflictSide, NodeId, NodeLocation, Operation } from "../../api/types";
+import { formatSide } from "../../page-contract";
 import { describeType, formatTitle } from "../wording";
 
-/** One way to resolve a conflict: the operations that follow its dismissal, in the same edit. */
-export interface Resolution {
-  label: string;
-  operations: Operation[];
-  /** Replaces the range of a text conflict. */
-  word?: string;
-}
+/** One way to resolve a conflict: a side's index, or the operations that follow its dismissal. */
+export type Resolution = { label: string } & ({ side: number } | { operations: Operation[] });
 
 export interface Explanation {
   headline: string;
@@ -21,6 +17,7 @@ export interface Explanation {
 export function explainConflict(
   conflict: Conflict,
   locations: ReadonlyMap<NodeId, NodeLocation | null>,
+  text = "",
 ): Explanation {
   const { node, sides } = conflict;
   const thing = describeType(locations.get(node)?.type ?? "item");
@@ -40,16 +37,15 @@ export function explainConflict(
   });
   const offerVersions = (
     describe: (side: ConflictSide) => Explanation["sides"][0],
-    take: (side: ConflictSide) => Operation,
+    take?: (side: ConflictSide) => Operation,
+    shownIndex = 0,
   ) =>
-    sides.map((side, index) => ({
-      ...describe(side),
-      isShown: index === 0,
-      resolution:
-        index === 0
-          ? { label: "Keep this", operations: [] }
-          : { label: "Use this", operations: [take(side)] },
-    }));
+    sides.map((side, index) => {
+      const isShown = index === shownIndex;
+      const label = isShown ? "Keep this" : "Use this";
+      const choice = take ? { operations: isShown ? [] : [take(side)] } : { side: index };
+      return { ...describe(side), isShown, resolution: { label, ...choice } };
+    });
   const deletedNode = sides.find(({ action }) => action === "delete")?.target ?? null;
   const restoration: Resolution[] =
     deletedNode === null || locations.get(deletedNode)?.state === "live"
@@ -69,19 +65,15 @@ export function explainConflict(
       return {
         headline: "Renamed in different ways",
         outcome: "",
-        sides: offerVersions(
-          ({ value }) => ({ deed: "named it", value: value ?? "" }),
-          ({ value }) => ({ op: "relabel", node, label: value ?? "" }),
-        ),
+        sides: offerVersions(({ value }) => ({ deed: "named it", value: value ?? "" })),
         resolutions: [],
       };
     case "concurrent_attribute":
       return {
         headline: `Different values for “${conflict.attribute}”`,
         outcome: "",
-        sides: offerVersions(
-          ({ value }) => (value === null ? { deed: "removed it" } : { deed: "set it to", value }),
-          ({ value }) => ({ op: "setAttribute", node, name: conflict.attribute!, value }),
+        sides: offerVersions(({ value }) =>
+          value === null ? { deed: "removed it" } : { deed: "set it to", value },
         ),
         resolutions: [],
       };
@@ -92,16 +84,22 @@ export function explainConflict(
         sides: offerVersions(describeDeed, ({ target }) => ({ op: "move", node, parent: target! })),
         resolutions: [],
       };
-    case "concurrent_text":
+    case "concurrent_text": {
+      const shown = text.slice(conflict.from, conflict.to);
+      const shownIndex = sides.findIndex(({ value }) => value?.split("\u2029")[0] === shown);
       return {
-        headline: "The same word was changed twice",
-        outcome: "The text now has both changes, so it may be wrong.",
-        sides: sides.map(({ value }) => ({
-          ...(value ? { deed: "wrote", value } : { deed: "removed the word" }),
-          resolution: { label: "Use this", operations: [], word: value ?? "" },
-        })),
-        resolutions: [{ label: "Keep the text as it is", operations: [] }],
+        headline: "The same text was changed twice",
+        outcome: shownIndex < 0 ? "The text has both changes, so it may be wrong." : "",
+        sides: offerVersions(
+          ({ value }) =>
+            value ? { deed: "wrote", value: formatSide(value) } : { deed: "removed it" },
+          undefined,
+          shownIndex,
+        ),
+        // A conflict from the first release shows the merged characters, which are no side.
+        resolutions: shownIndex < 0 ? [{ label: "Keep the text as it is", operations: [] }] : [],
       };
+    }
     case "rejected_move":
       return {
         headline: "A move could not be applied",

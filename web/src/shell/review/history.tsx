@@ -63,12 +63,13 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
   if (!result.value) return <QueryStatus result={result} />;
   const [page, current, [location]] = result.value;
 
-  function revertNode(edit: string, fields?: string[]) {
+  async function revertNode(edit: string, fields?: string[]) {
     const body = { edit, author: preferences.name.value, fields };
     const headers = { "idempotency-key": createRandomKey() };
-    return workspace.trackSave(() =>
-      api.requestJson("POST", `/nodes/${node}/revert`, { body, headers }),
+    const reply = await workspace.trackSave(() =>
+      api.requestJson<{ edit: string | null }>("POST", `/nodes/${node}/revert`, { body, headers }),
     );
+    if (reply.edit) workspace.page?.addUndoStep(reply.edit);
   }
 
   return (
@@ -124,7 +125,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                 {item.deleted && current.state !== "live" && (
                   <ActionButton
                     workspace={workspace}
-                    action={() => workspace.submitEdit({ op: "restore", node })}
+                    action={() => workspace.submitReviewEdit({ op: "restore", node })}
                   >
                     Undo the deletion
                   </ActionButton>

@@ -10,7 +10,7 @@ function MemoryCard({ workspace, item }: { workspace: Workspace; item: MemoryIte
   const title = formatTitle({ type: item.type, title: item.label || item.text });
 
   async function restoreNode(operation: Operation) {
-    await workspace.submitEdit(operation);
+    await workspace.submitReviewEdit(operation);
     workspace.navigation.navigateTo(node);
     workspace.feedback.showNotice({
       message: `“${title}” is back in the manual.`,

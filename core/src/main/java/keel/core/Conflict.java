@@ -41,7 +41,7 @@ public record Conflict(
    * One party's contribution.
    *
    * @param entry an id within the counter range of the party's edit
-   * @param value the label, attribute value or word that the party wrote
+   * @param value the label, attribute value or whole text of the range that the party wrote
    * @param target the parent that it chose, the node that it deleted, the sibling that it split
    *     off, or the node that it joined or put between
    */

@@ -10,4 +10,8 @@ import java.util.Map;
 public record Mark(int from, int to, String type, Map<String, String> attributes) {
   /** U+FFFC, which stands for an atomic inline object. */
   public static final char OBJECT_CHARACTER = '\uFFFC';
+
+  public Mark shift(int distance) {
+    return new Mark(from + distance, to + distance, type, attributes);
+  }
 }

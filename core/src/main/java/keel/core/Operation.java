@@ -19,8 +19,15 @@ public sealed interface Operation {
   /** Moves a subtree, also out of the memory area. */
   record Move(Id node, Id parent, Position position) implements Operation {}
 
-  /** Replaces the label. */
-  record Relabel(Id node, String label) implements Operation {}
+  /**
+   * Replaces the label. If the client names the {@code previous} label that it saw, only that one
+   * is replaced, and any other stays as the side of a conflict.
+   */
+  record Relabel(Id node, String label, @Nullable String previous) implements Operation {
+    public Relabel(Id node, String label) {
+      this(node, label, null);
+    }
+  }
 
   /**
    * Gives the children from {@code at} on to a new next sibling; a null label copies the node's.
@@ -58,4 +65,7 @@ public sealed interface Operation {
 
   /** Accepts the current outcome of a conflict. */
   record Dismiss(String conflict) implements Operation {}
+
+  /** Closes a conflict about a text, label or attribute with the value of the side {@code side}. */
+  record Resolve(String conflict, int side) implements Operation {}
 }

@@ -136,7 +136,7 @@ abstract class EntryDecoder {
       case DISMISSAL -> new Entry.Dismissal(id, input.readLong());
       case CHILD_BOUNDARY, TEXT_BOUNDARY ->
           new Entry.Boundary(id, kind, readKey(), readId(), PackedIds.NONE);
-      case MARK -> new Entry.Markup(id, readKey(), readKey(), readSymbol(), readAttributes());
+      case MARK -> readMarkup(id);
       case JOIN -> new Entry.Join(id, readId(), readId(), readId(), readId());
       case JOIN_MARKER -> new Entry.JoinMarker(id, readId(), readId());
       case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), readContent());
@@ -146,6 +146,9 @@ abstract class EntryDecoder {
               id, input.readInt(Integer.MAX_VALUE), readKey(), readContent(), readId());
       case TEXT_GAP -> new Entry.TextGap(id, readKey(), readKey(), readContext());
       case TEXT_SIDE -> readTextSide(id);
+      case TEXT_MERGE -> new Entry.TextMerge(id, readId());
+      case JOIN_CONTEXT -> new Entry.JoinContext(id, readId(), readContext());
+      case MARK_TOMBSTONE -> new Entry.MarkTombstone(id, readMarkup(id));
       case CHARACTER -> throw new MalformedDataException("character outside a run");
     };
   }
@@ -183,6 +186,10 @@ abstract class EntryDecoder {
     long moveId = readId();
     return new Entry.Placement(
         id, EntryKind.ORIGIN, timestamp, family, key, readTimestamp(moveId), moveId);
+  }
+
+  private Entry.Markup readMarkup(long id) {
+    return new Entry.Markup(id, readKey(), readKey(), readSymbol(), readAttributes());
   }
 
   private Entry readTextSide(long id) {

@@ -209,6 +209,13 @@ abstract class EntryEncoder {
         writeContext(gap.context());
       }
       case TEXT_SIDE -> writeTextSide((Entry.TextSide) entry);
+      case TEXT_MERGE -> writeId(((Entry.TextMerge) entry).firstId());
+      case JOIN_CONTEXT -> {
+        Entry.JoinContext join = (Entry.JoinContext) entry;
+        writeId(join.markerId());
+        writeContext(join.context());
+      }
+      case MARK_TOMBSTONE -> writeMarkup(((Entry.MarkTombstone) entry).markup());
       case CHARACTER ->
           throw new IllegalArgumentException("characters are written as runs: " + entry);
     }

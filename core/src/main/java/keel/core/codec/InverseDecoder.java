@@ -22,6 +22,7 @@ public final class InverseDecoder extends EntryDecoder {
   private static final int OLD_REVERT_DELETE = 1;
   private static final int OLD_REVERT_MOVE = 2;
   private static final int OLD_REVERT_VALUE = 5;
+  private static final int OLD_REVERT_SPLICE = 6;
   private static final int OLD_REPEAT_SPLIT = 9;
 
   private final SiteTable sites;
@@ -78,9 +79,17 @@ public final class InverseDecoder extends EntryDecoder {
               readNullableString(),
               readNullableString(),
               tag != OLD_REVERT_VALUE && readBoolean());
-      case InverseEncoder.REVERT_SPLICE ->
+      case InverseEncoder.REVERT_SPLICE, OLD_REVERT_SPLICE ->
           new Inverse.RevertSplice(
-              node, createText(readRuns(), input.readString()), createText(readRuns(), null));
+              node,
+              createText(readRuns(), input.readString()),
+              createText(readRuns(), null),
+              tag == OLD_REVERT_SPLICE ? null : readNullableString(),
+              tag == OLD_REVERT_SPLICE ? null : readNullableString());
+      case InverseEncoder.REVERT_BREAK ->
+          new Inverse.RevertBreak(node, input.readString(), input.readString(), readInverses());
+      case InverseEncoder.REVERT_ENTRY -> new Inverse.RevertEntry(node, readEntry(), readBoolean());
+      case InverseEncoder.SKIPPED -> new Inverse.Skipped(node);
       case InverseEncoder.REVERT_MARK ->
           new Inverse.RevertMark(node, (Entry.Markup) readEntry(), readBoolean());
       default -> throw new MalformedDataException("inverse with unknown tag " + tag);

@@ -20,8 +20,6 @@ public final class InverseEncoder extends EntryEncoder {
   static final int DELETE_NODE = 0;
   static final int REMOVE_SPLIT = 3;
   static final int JOIN_TEXT = 4;
-
-  static final int REVERT_SPLICE = 6;
   static final int REVERT_MARK = 7;
   static final int SEPARATE_TEXT = 8;
   static final int REPEAT_SPLIT = 10;
@@ -30,6 +28,10 @@ public final class InverseEncoder extends EntryEncoder {
   static final int REVERT_MOVE = 13;
   static final int REPEAT_MOVE = 14;
   static final int REVERT_VALUE = 15;
+  static final int REVERT_SPLICE = 20;
+  static final int REVERT_BREAK = 21;
+  static final int REVERT_ENTRY = 22;
+  static final int SKIPPED = 23;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -57,7 +59,21 @@ public final class InverseEncoder extends EntryEncoder {
         writeRuns(splice.removed());
         output.writeString(splice.removed().getCharacters());
         writeRuns(splice.inserted());
+        writeNullableString(splice.before());
+        writeNullableString(splice.after());
       }
+      case Inverse.RevertBreak change -> {
+        writeTag(REVERT_BREAK, inverse);
+        output.writeString(change.before());
+        output.writeString(change.after());
+        writeInverses(change.steps());
+      }
+      case Inverse.RevertEntry change -> {
+        writeTag(REVERT_ENTRY, inverse);
+        writeEntry(change.entry());
+        writeBoolean(change.wasInserted());
+      }
+      case Inverse.Skipped _ -> writeTag(SKIPPED, inverse);
       case Inverse.DeleteNode _ -> writeTag(DELETE_NODE, inverse);
       case Inverse.RevertDelete delete -> {
         writeTag(REVERT_DELETE, inverse);

@@ -3,6 +3,7 @@ package keel.core.codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
@@ -20,7 +21,6 @@ import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 import keel.core.state.Text;
-import keel.core.state.WordChanges;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link NodeEncoder} wrote. One thread uses an instance at a time. */
@@ -158,16 +158,21 @@ public final class NodeDecoder extends EntryDecoder {
     long[] children = (flags & NodeEncoder.HAS_CHILDREN) != 0 ? new long[input.readCount()] : null;
     int[][] childKeys = children == null ? null : readChildren(children);
     Text text;
-    WordChanges wordChanges = WordChanges.EMPTY;
     if (hasRuns) {
       text = Text.fromRuns(characters, runDecoder.readRuns(characters.length()));
-      wordChanges = WordChanges.fromSorted(runDecoder.readWordChanges(changeCount, text));
+      if (changeCount > 0) { // Only a record of format 1 has them here, and no later kind of entry.
+        entries =
+            Stream.concat(
+                    Arrays.stream(entries),
+                    Arrays.stream(
+                        new WordChangeDecoder(this, runDecoder).readWordChanges(changeCount, text)))
+                .toArray(Entry[]::new);
+      }
     } else {
       text = Text.createInitial(characters);
     }
     Node node = new Node(id, type, childFamily, textFamily, entries, placement, text);
     node.setInheritance(inheritance);
-    node.wordChanges = wordChanges;
     node.isPinned = (flags & NodeEncoder.STATE_MASK) == NodeEncoder.PINNED_STATE;
     node.state = node.isPinned ? NodeState.DELETED : STATES[flags & NodeEncoder.STATE_MASK];
     node.isListed = (flags & NodeEncoder.IS_LISTED) != 0;

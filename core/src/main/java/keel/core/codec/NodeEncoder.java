@@ -11,11 +11,12 @@ import keel.core.state.SymbolTable;
 
 /**
  * Encodes a node as a stored record. Layout: a flag byte (state in the low two bits); the text; the
- * type; the two families if {@link #IS_MEMBER}; the number of word changes if {@link #HAS_RUNS};
- * the other entries, own and then inherited, with their count; the index of the placement in effect
- * if there are several; the listed children if {@link #HAS_CHILDREN}; and if {@link #HAS_RUNS}, the
- * runs and word changes as {@link RunEncoder} writes them. Sites and symbols are indexes into the
- * tables of the checkpoint's header.
+ * type; the two families if {@link #IS_MEMBER}; the number of {@link WordChangeDecoder word
+ * changes}, which is 0 since format 2, if {@link #HAS_RUNS}; the other entries, own and then
+ * inherited, with their count; the index of the placement in effect if there are several; the
+ * listed children if {@link #HAS_CHILDREN}; and if {@link #HAS_RUNS}, the runs and word changes as
+ * {@link RunEncoder} writes them. Sites and symbols are indexes into the tables of the checkpoint's
+ * header.
  */
 public final class NodeEncoder extends EntryEncoder {
   static final int STATE_MASK = 3;
@@ -26,7 +27,9 @@ public final class NodeEncoder extends EntryEncoder {
   static final int IS_LISTED = 4;
   static final int MAY_HAVE_LATE_EDIT = 8;
 
-  /** The node was split off or has a join entry, so the text that it shows may be elsewhere. */
+  /**
+   * The node was split off or {@link Node#hasDerivedText}, so its record may lack what it shows.
+   */
   static final int IS_MEMBER = 16;
 
   static final int HAS_CHILDREN = 32;
@@ -58,7 +61,7 @@ public final class NodeEncoder extends EntryEncoder {
 
     this.sites = sites;
     this.symbols = symbols;
-    runEncoder = new RunEncoder(this, sites);
+    runEncoder = new RunEncoder(this);
   }
 
   public byte[] encode(Node node) {
@@ -67,9 +70,9 @@ public final class NodeEncoder extends EntryEncoder {
     otherId = PackedIds.NONE;
     Entry[] entries = node.getEntries();
     boolean isMember =
-        node.childFamily != node.id || node.textFamily != node.id || node.hasKind(EntryKind.JOIN);
+        node.childFamily != node.id || node.textFamily != node.id || node.hasDerivedText();
     boolean isUnmoved = node.getFirstPlacement().kind() == EntryKind.INITIAL;
-    boolean hasRuns = !node.text.isInitial() || node.wordChanges.size() > 0;
+    boolean hasRuns = !node.text.isInitial();
     output.writeByte(
         (node.isPinned ? PINNED_STATE : node.state.ordinal())
             | (node.isListed ? IS_LISTED : 0)
@@ -90,7 +93,7 @@ public final class NodeEncoder extends EntryEncoder {
     }
     int firstIndex = isUnmoved ? 1 : 0;
     if (hasRuns) {
-      output.writeVarint(node.wordChanges.size());
+      output.writeVarint(0);
     }
     List<Entry.Ranged> inherited = node.getInheritedEntries();
     output.writeVarint(entries.length - firstIndex + inherited.size());
@@ -108,7 +111,6 @@ public final class NodeEncoder extends EntryEncoder {
     }
     if (hasRuns) {
       runEncoder.writeRuns(node.text.getRuns());
-      runEncoder.writeWordChanges(node.wordChanges.toArray(), node.text);
     }
     return output.toByteArray();
   }

@@ -219,7 +219,7 @@ final class NodeTranscoder {
         otherKeys.copyKey(id, 0, id);
         fields.copyId(memberIds, id);
       }
-      case MARK -> copyMarkup(id);
+      case MARK, MARK_TOMBSTONE -> copyMarkup(id);
       case TOMBSTONE -> {
         fields.copyVarint(otherNumbers);
         otherKeys.copyKey(id, 0, id);
@@ -232,7 +232,17 @@ final class NodeTranscoder {
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
       case TEXT_SIDE -> copyTextSide(id);
-      case WORD_CHANGE, CHARACTER ->
+      case TEXT_MERGE -> fields.copyId(otherIds, id);
+      case JOIN_CONTEXT -> {
+        fields.copyId(otherIds, id);
+        fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
+      }
+      case WORD_CHANGE -> {
+        otherKeys.copyKey(id, 0, id);
+        otherKeys.copyKey(id, 0, id);
+        fields.copyString();
+      }
+      case CHARACTER ->
           throw new MalformedDataException("entry of kind " + kind + " outside the runs");
     }
   }

@@ -82,24 +82,24 @@ final class RunTranscoder {
   }
 
   private void copyWordChange(int flags, long node) {
-    if ((flags & RunEncoder.FOLLOWS_PREVIOUS) == 0) {
+    if ((flags & WordChangeDecoder.FOLLOWS_PREVIOUS) == 0) {
       fields.copyVarint(changeStarts);
     }
-    if ((flags & RunEncoder.IS_WHOLE_WORD) == 0) {
+    if ((flags & WordChangeDecoder.IS_WHOLE_WORD) == 0) {
       fields.copyVarint(otherNumbers);
     }
-    if ((flags & RunEncoder.HAS_FIRST_CHARACTER) == 0) {
+    if ((flags & WordChangeDecoder.HAS_FIRST_CHARACTER) == 0) {
       copyKeyAfterTag(fields.copyVarint(changeTags), changeOffsetDeltas, changeKeys, node);
     }
-    if ((flags & RunEncoder.HAS_LAST_CHARACTER) == 0) {
+    if ((flags & WordChangeDecoder.HAS_LAST_CHARACTER) == 0) {
       copyKeyAfterTag(fields.copyVarint(changeTags), changeOffsetDeltas, changeKeys, node);
     }
-    if ((flags & RunEncoder.IS_SHOWN) == 0) {
+    if ((flags & WordChangeDecoder.IS_SHOWN) == 0) {
       fields.copyString();
     }
-    if (RunEncoder.getBaseRun(flags) == RunEncoder.NO_BASE_RUN) {
+    if (WordChangeDecoder.getBaseRun(flags) == WordChangeDecoder.NO_BASE_RUN) {
       fields.copyId(otherIds, node);
-    } else if ((flags & RunEncoder.HAS_PREDICTED_ID) == 0) {
+    } else if ((flags & WordChangeDecoder.HAS_PREDICTED_ID) == 0) {
       fields.copyVarint(changeDistances);
     }
   }

@@ -51,7 +51,7 @@ public final class NodeDelta {
             node.childFamily,
             node.textFamily,
             isInitial ? node.text.getCharacters() : "");
-    for (Entry entry : node.listAllEntries()) {
+    for (Entry entry : node.getEntries()) {
       if (entry.kind() != EntryKind.INITIAL) {
         delta.insertedEntries.add(entry);
       }
@@ -110,7 +110,7 @@ public final class NodeDelta {
    * these normalized steps do not insert: its insertion has cancelled with a later removal.
    */
   public void addCancelledRemovals(Node current, Int2ObjectMap<CounterRange> held) {
-    for (Entry entry : current.listAllEntries()) {
+    for (Entry entry : current.getEntries()) {
       if (isHeld(entry.id(), held)
           && entry.kind() != EntryKind.INITIAL
           && Collections.binarySearch(insertedEntries, entry, BY_ID) < 0) {

@@ -221,6 +221,11 @@ public final class Document extends StateView {
     return header.hasPendingSteps;
   }
 
+  /** Returns the nodes that the local undo {@code edit} left alone, as they had changed since. */
+  public List<Id> listSkippedNodes(Id edit) {
+    return workspace.undoHistory().listSkippedNodes(edit, header.sites);
+  }
+
   public UndoHistory getUndoHistory() {
     return workspace.undoHistory();
   }

@@ -8,6 +8,7 @@ import keel.core.Operation;
 import keel.core.codec.InverseDecoder;
 import keel.core.codec.InverseEncoder;
 import keel.core.ot.IndexedIntegrator;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
@@ -37,6 +38,9 @@ public final class EditBuilder {
   private final ValueOperations values;
   private final MarkOperations marks;
   private final TextOperations texts;
+  private final SideOperations sides;
+  private final TextReverter textReverter;
+  private final ConflictOperations conflicts;
   private final EditContext edit;
   private final Workspace workspace;
 
@@ -53,8 +57,14 @@ public final class EditBuilder {
     values = new ValueOperations(edit);
     inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves);
     splits = new SplitOperations(edit, workspace.tree(), entries, moves, joins);
-    marks = new MarkOperations(edit, workspace.revisions());
-    texts = new TextOperations(edit, workspace.revisions(), marks);
+    EditRevisions revisions = new EditRevisions(edit, workspace.revisions());
+    marks = new MarkOperations(edit, revisions);
+    sides = new SideOperations(edit);
+    texts = new TextOperations(edit, revisions, marks, sides);
+    textReverter = new TextReverter(edit, texts, marks);
+    conflicts =
+        new ConflictOperations(
+            edit, values, new TextConflictResolver(edit, texts, marks, sides, this::splitText));
   }
 
   /** Applies {@code operations}. After an exception, the caller rolls the transaction back. */
@@ -86,11 +96,10 @@ public final class EditBuilder {
       case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
       case Operation.Restore restore -> moves.restoreNode(getActiveNode(restore.node()));
       case Operation.Relabel relabel ->
-          values.setValue(
+          values.setLabel(
               getActiveNode(relabel.node()),
-              EntryKind.LABEL,
-              "",
-              Arguments.checkText("label", relabel.label()));
+              Arguments.checkText("label", relabel.label()),
+              relabel.previous());
       case Operation.SetAttribute set ->
           values.setValue(
               getActiveNode(set.node()),
@@ -100,10 +109,11 @@ public final class EditBuilder {
       case Operation.Split split ->
           splits.splitChildren(edit.getNode(split.node()), edit.getNode(split.at()), split.label());
       case Operation.SplitText split ->
-          splits.splitText(
-              texts.findCursor(edit.getNode(split.node()), split.offset(), split.revision()));
+          splitText(
+              texts.findSplitPoint(edit.getNode(split.node()), split.offset(), split.revision()));
       case Operation.JoinText join ->
-          joins.joinText(edit.getNode(join.node()), edit.getNode(join.target()));
+          textReverter.changeBreak(
+              () -> joins.joinText(edit.getNode(join.node()), edit.getNode(join.target())));
       case Operation.AddMark add ->
           marks.addMark(edit.getNode(add.node()), add.mark(), add.revision());
       case Operation.RemoveMark remove ->
@@ -113,13 +123,16 @@ public final class EditBuilder {
               remove.to(),
               remove.type(),
               remove.revision());
-      case Operation.Dismiss dismiss -> values.dismissConflict(dismiss.conflict());
+      case Operation.Dismiss dismiss -> conflicts.dismissConflict(dismiss.conflict());
+      case Operation.Resolve resolve ->
+          conflicts.resolveConflict(resolve.conflict(), resolve.side());
       case Operation.Undo undo -> undoEdit(undo.edit(), author);
     }
     workspace.tree().resolve();
   }
 
   public Edit finish(long wallClockMillis, String author) {
+    edit.texts.finish();
     return edit.finish(wallClockMillis, Arguments.checkText("author", author));
   }
 
@@ -131,6 +144,10 @@ public final class EditBuilder {
   /** Returns what a later undo of this edit needs, for the {@link UndoHistory}. */
   public byte[] encodeInverses() {
     return InverseEncoder.encode(edit.inverses, edit.sites);
+  }
+
+  private void splitText(TextCursor cursor) {
+    textReverter.changeBreak(() -> splits.splitText(cursor));
   }
 
   private Node getActiveNode(Id id) {
@@ -195,9 +212,21 @@ public final class EditBuilder {
         }
       }
       case Inverse.RevertValue value -> values.revertValue(node, value);
-      case Inverse.RevertSplice splice ->
-          texts.revertSplice(node, splice.removed(), splice.inserted());
-      case Inverse.RevertMark mark -> marks.revertMark(node, mark.markup(), mark.wasInserted());
+      case Inverse.RevertSplice splice -> textReverter.revertSplice(node, splice);
+      case Inverse.RevertBreak change -> textReverter.revertBreak(node, change, this::applyInverse);
+      case Inverse.RevertMark mark ->
+          textReverter.revertMark(node, mark.markup(), mark.wasInserted());
+      case Inverse.RevertEntry change ->
+          setEntryPresent(node, change.entry(), !change.wasInserted());
+      case Inverse.Skipped _ -> {}
+    }
+  }
+
+  private void setEntryPresent(Node node, Entry entry, boolean isPresent) {
+    switch (entry) {
+      case Entry.TextSide side -> sides.setSideOpen(node, side, isPresent);
+      case Entry.Value value -> values.setSidePresent(node, value, isPresent);
+      default -> conflicts.setDismissed(node, ((Entry.Dismissal) entry).fingerprint(), isPresent);
     }
   }
 

@@ -27,6 +27,7 @@ final class EditContext implements StepSink {
   final NodeTable nodes;
   final SiteTable sites;
   final KeyFactory keys;
+  final TextRecorder texts = new TextRecorder(this);
   final long timestamp;
   final List<Id> createdNodes = new ArrayList<>();
 
@@ -74,15 +75,33 @@ final class EditContext implements StepSink {
   }
 
   /**
-   * Returns the id for a word change: if possible that of the first or the last character that was
-   * just typed. A new id would end the run, so each keystroke would be a run of its own.
+   * Returns the id for a text head: if possible that of the character that was just typed. A new id
+   * would end the run, so each keystroke would be a run of its own.
    */
-  long createWordChangeId(boolean isLast) {
-    if (lastEntryId == nextId - 1) {
-      return createId();
-    }
-    lastEntryId = isLast ? nextId - 1 : lastEntryId + 1;
+  long createHeadId() {
+    lastEntryId = lastEntryId == nextId - 1 ? createIds(1) : nextId - 1;
     return lastEntryId;
+  }
+
+  long getLatestId() {
+    return nextId - 1;
+  }
+
+  boolean isOwnSite(long id) {
+    return PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(firstId);
+  }
+
+  /** Returns whether this edit has created {@code id}. */
+  boolean isNew(long id) {
+    return firstId <= id && id < nextId;
+  }
+
+  /** Tells the client that an undo has left {@code node} alone, as someone has changed it since. */
+  void reportSkipped(long node) {
+    Inverse skipped = new Inverse.Skipped(node);
+    if (!inverses.contains(skipped)) {
+      inverses.add(skipped);
+    }
   }
 
   /** Returns the first of {@code count} consecutive new ids for typed characters. */
@@ -157,14 +176,33 @@ final class EditContext implements StepSink {
 
   @Override
   public void insertEntry(long node, Entry entry) {
-    integrator.insertEntry(node, entry);
-    encoder.insertEntry(node, entry);
+    texts.recordStep(
+        node,
+        entry,
+        () -> {
+          integrator.insertEntry(node, entry);
+          encoder.insertEntry(node, entry);
+        });
   }
 
   @Override
   public void removeEntry(long node, long entryId) {
-    integrator.removeEntry(node, entryId);
-    encoder.removeEntry(node, entryId);
+    Node holder = nodes.getNode(node);
+    int index = holder.findEntry(entryId);
+    if (index < 0) {
+      return;
+    }
+    Entry entry = holder.getEntries()[index];
+    texts.recordStep(
+        node,
+        entry,
+        () -> {
+          integrator.removeEntry(node, entryId);
+          encoder.removeEntry(node, entryId);
+        });
+    if (entry instanceof Entry.Boundary boundary && entry.kind() == EntryKind.TEXT_BOUNDARY) {
+      texts.insertBreakTombstone(holder, boundary.key(), entryId);
+    }
   }
 
   @Override

@@ -110,12 +110,16 @@ final class JoinOperations {
   }
 
   private void applyJoin(Node node, Node target) {
+    edit.texts.openText(target);
+    edit.texts.openText(node);
     if (node.hasDeleteMarker()) { // The marker that a move overrode would hide the text.
       moves.placeNode(node, node.placement.family(), node.placement.key());
     }
     moveChildren(node, target);
     NodeText text = NodeText.of(nodes, target);
-    insertJoin(node, deletes.insertDeleteMarker(node), text);
+    long markerId = deletes.insertDeleteMarker(node);
+    insertJoin(node, markerId, text);
+    edit.texts.insertJoinContext(node, markerId);
     edit.inverses.add(new Inverse.SeparateText(node.id));
     LongSet members = new LongOpenHashSet();
     text.segments().forEach(segment -> members.add(segment.member().id));

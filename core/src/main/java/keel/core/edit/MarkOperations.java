@@ -20,9 +20,9 @@ final class MarkOperations {
   private record Span(Node family, int[] first, int[] last) {}
 
   private final EditContext edit;
-  private final RevisionCache revisions;
+  private final EditRevisions revisions;
 
-  MarkOperations(EditContext edit, RevisionCache revisions) {
+  MarkOperations(EditContext edit, EditRevisions revisions) {
     this.edit = edit;
     this.revisions = revisions;
   }
@@ -59,6 +59,8 @@ final class MarkOperations {
               >= family.text.getRankAfter(markup.last(), edit.sites)
           && !removeIfDuplicate(family, markup, marks)) {
         removeMarkup(family, markup);
+        long id = edit.createId();
+        edit.insertEntry(family.id, new Entry.MarkTombstone(id, markup.copy(id)));
       }
     }
   }
@@ -113,7 +115,7 @@ final class MarkOperations {
    * an old revision needs no further transformation.
    */
   private List<Span> findSpans(Node node, int from, int to, @Nullable String revisionName) {
-    Revision revision = revisions.getRevision(NodeText.of(edit.nodes, node), revisionName);
+    Revision revision = revisions.openRevision(node, revisionName);
     Arguments.checkMarkRange(revision, from, to);
     List<Span> spans = new ArrayList<>(1);
     Revision.Part previous = null;

@@ -3,31 +3,18 @@ package keel.core.edit;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.state.KeyRange;
-import keel.core.state.OrderKeys;
-import keel.core.state.SiteTable;
 import keel.core.state.Text;
-import keel.core.state.WordChanges;
-import keel.core.tree.CompoundWords;
+import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
-import keel.core.tree.Words;
 
 /** The {@link NodeText} of {@code node} at one time. Immutable; it holds ids, never nodes. */
 record Revision(long node, List<Part> parts) implements CharSequence {
   /**
    * One segment: the indexes from start to end of its family's text, at {@code offset} of the
    * whole.
-   *
-   * @param wordChanges the family's word changes at that time
    */
-  record Part(
-      long family,
-      Text familyText,
-      WordChanges wordChanges,
-      KeyRange range,
-      int start,
-      int end,
-      int offset) {
+  record Part(long family, Text familyText, KeyRange range, int start, int end, int offset) {
     int getEndOffset() {
       return offset + end - start;
     }
@@ -35,17 +22,6 @@ record Revision(long node, List<Part> parts) implements CharSequence {
     /** Returns the index in {@code familyText} that is nearest to an offset of the whole text. */
     int getIndex(int textOffset) {
       return Math.clamp((long) start + textOffset - offset, start, end);
-    }
-
-    /** Returns whether a word change lies between the characters on both sides of an offset. */
-    boolean hasErasedWord(int textOffset, SiteTable sites) {
-      int index = getIndex(textOffset);
-      int[] lower = index > start ? familyText.getKey(index - 1) : range.lower();
-      int[] upper = index < end ? familyText.getKey(index) : range.upper();
-      int change = wordChanges.findEndingAfter(lower, 0, sites);
-      return change < wordChanges.size()
-          && (upper == null
-              || OrderKeys.compare(wordChanges.get(change).first(), upper, sites) < 0);
     }
   }
 
@@ -58,7 +34,6 @@ record Revision(long node, List<Part> parts) implements CharSequence {
           new Part(
               slice.family().id,
               slice.family().text,
-              slice.family().wordChanges,
               slice.range(),
               slice.start(),
               slice.end(),
@@ -77,23 +52,8 @@ record Revision(long node, List<Part> parts) implements CharSequence {
     return parts.get(index);
   }
 
-  /**
-   * Returns the part that receives an insertion at {@code offset}. Between two parts, it is the one
-   * with the word that the insertion changes, so that a concurrent change of it is a conflict.
-   */
-  Part findInsertionPart(int offset, boolean isReplacement, SiteTable sites) {
-    if (parts.size() > 1
-        && !isReplacement
-        && !CompoundWords.isInWord(this, offset - 1)
-        && !CompoundWords.isInWord(this, offset)) {
-      for (Part part : parts) {
-        if (part.offset() <= offset
-            && offset <= part.getEndOffset()
-            && part.hasErasedWord(offset, sites)) {
-          return part;
-        }
-      }
-    }
+  /** Returns the part that receives an insertion: between two parts, the one with its word. */
+  Part findInsertionPart(int offset, boolean isReplacement) {
     Part left = findPartEndingAt(offset);
     boolean bindsRight =
         offset == left.getEndOffset()

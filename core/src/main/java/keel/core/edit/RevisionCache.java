@@ -8,7 +8,6 @@ import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.tree.ExecutedForm;
 import keel.core.tree.NodeText;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the texts that clients were shown, most recent first and up to a size, so that an edit
@@ -49,15 +48,7 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
     return name;
   }
 
-  /** Returns the revision {@code name} of a node, or its {@code current} text if that is null. */
-  Revision getRevision(NodeText current, @Nullable String name) {
-    if (name == null) {
-      return Revision.of(current);
-    }
-    if (name.equals(current.getRevision(sites))) {
-      issueRevision(current); // A later operation of the edit may name it too.
-    }
-    long node = current.getNode().id;
+  Revision getRevision(long node, String name) {
     Revision revision = revisions.get(name);
     if (revision == null || revision.node() != node) {
       throw new InvalidOperationException(
@@ -87,7 +78,7 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
     Text text = part.familyText();
     Text.Lineage lineage = text.getLineage();
     if (lineage == null) {
-      byteCount += sign * (300L + text.length() + 16L * part.wordChanges().size());
+      byteCount += sign * (300L + text.length());
       return;
     }
     byteCount += sign * TREE_VERSION_BYTES;

@@ -131,9 +131,7 @@ final class SplitOperations {
             kind == EntryKind.TEXT_BOUNDARY
                 ? Joins.findHost(nodes, boundaries.getMember(index))
                 : boundaries.getMember(index));
-    if (previous == null
-        || (kind == EntryKind.TEXT_BOUNDARY && family.wordChanges.size() > 0)
-        || !isDirectlyBefore(previous, boundaries.getMember(index), part)) {
+    if (previous == null || !isDirectlyBefore(previous, boundaries.getMember(index), part)) {
       return false;
     }
     boolean isJoined = previous.id != boundaries.getMember(index);
@@ -283,6 +281,7 @@ final class SplitOperations {
       }
     }
     copies.removeCopies(family, part.id);
+    edit.removeEntries(part, EntryKind.SPLIT);
     tree.resolve();
   }
 

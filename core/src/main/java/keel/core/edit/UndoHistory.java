@@ -2,11 +2,15 @@ package keel.core.edit;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.codec.InverseDecoder;
+import keel.core.state.Inverse;
+import keel.core.state.SiteTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +77,17 @@ public final class UndoHistory {
     NavigableMap<Integer, String> changes = authors.get(id.site());
     Map.Entry<Integer, String> change = changes == null ? null : changes.floorEntry(id.counter());
     return change == null ? null : change.getValue();
+  }
+
+  /** They are stored with the inverses, so a repeated request gets the same reply. */
+  public List<Id> listSkippedNodes(Id id, SiteTable sites) {
+    byte[] inverses = findInverses(id);
+    return inverses == null
+        ? List.of()
+        : InverseDecoder.decode(inverses, sites).stream()
+            .filter(Inverse.Skipped.class::isInstance)
+            .map(skipped -> sites.unpack(skipped.node()))
+            .toList();
   }
 
   byte @Nullable [] findInverses(Id id) {

@@ -1,18 +1,13 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import keel.core.Conflict;
-import keel.core.Id;
-import keel.core.InvalidOperationException;
+import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
-import keel.core.tree.ConflictFinder;
-import keel.core.tree.NodeViews;
 import org.jspecify.annotations.Nullable;
 
-/** Relabel, set attribute and dismiss: the operations that replace the values that they saw. */
+/** Relabel and set attribute: the operations that replace the values that they saw. */
 final class ValueOperations {
   private final EditContext edit;
 
@@ -22,19 +17,33 @@ final class ValueOperations {
 
   /** Sets the label, whose {@code name} is empty, or an attribute; null removes the value. */
   void setValue(Node node, EntryKind kind, String name, @Nullable String value) {
-    setValue(node, kind, name, value, edit.timestamp);
+    setValue(node, kind, name, value, edit.timestamp, null);
+  }
+
+  /** Replaces only the label {@code seen}, unless that is null. */
+  void setLabel(Node node, String label, @Nullable String seen) {
+    setValue(node, EntryKind.LABEL, "", label, edit.timestamp, seen);
   }
 
   private void setValue(
-      Node node, EntryKind kind, String name, @Nullable String value, long timestamp) {
-    String previous = getValue(node, kind, name);
-    boolean wasInitial = true;
+      Node node,
+      EntryKind kind,
+      String name,
+      @Nullable String value,
+      long timestamp,
+      @Nullable String seen) {
+    List<Entry.Value> replaced =
+        node.<Entry.Value>getList(kind).stream()
+            .filter(
+                entry -> entry.name().equals(name) && (seen == null || seen.equals(entry.value())))
+            .toList();
     BoundaryCopies copies = new BoundaryCopies(edit);
-    for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
-      if (entry.name().equals(name)) {
-        wasInitial &= entry.isInitial();
-        copies.removeEntry(node, entry);
-      }
+    replaced.forEach(entry -> copies.removeEntry(node, entry));
+    boolean wasInitial = !replaced.isEmpty() && replaced.stream().allMatch(Entry.Value::isInitial);
+    String previous = replaced.isEmpty() ? null : replaced.getFirst().value();
+    if (replaced.stream().map(Entry.Value::value).distinct().count() > 1) {
+      previous = null; // An undo reopens the conflict instead.
+      replaced.forEach(entry -> edit.inverses.add(new Inverse.RevertEntry(node.id, entry, false)));
     }
     if (value != null) {
       long id = edit.createId();
@@ -72,7 +81,10 @@ final class ValueOperations {
             kind,
             name,
             inverse.previous(),
-            inverse.wasInitial() ? 0 : Entry.Value.REINSTATED_TIMESTAMP);
+            inverse.wasInitial() ? 0 : Entry.Value.REINSTATED_TIMESTAMP,
+            null);
+      } else {
+        edit.reportSkipped(node.id);
       }
     } else if (isPresent) {
       for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
@@ -81,41 +93,26 @@ final class ValueOperations {
         }
       }
       edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, concurrent, value, false));
+    } else {
+      edit.reportSkipped(node.id);
     }
   }
 
-  /** Does nothing if the conflict has been closed meanwhile. */
-  void dismissConflict(String conflictId) {
-    int separator = conflictId.indexOf(ConflictFinder.ID_SEPARATOR);
-    Id nodeId = separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
-    if (nodeId == null) {
-      throw new InvalidOperationException(
-          InvalidOperationException.Code.UNKNOWN_CONFLICT,
-          "'" + conflictId + "' is not the id of a conflict");
-    }
-    Node node = edit.getNode(nodeId);
-    LongArrayList fingerprints = new LongArrayList();
-    for (Conflict conflict : ConflictFinder.findAll(edit.nodes, node)) {
-      fingerprints.add(ConflictFinder.getFingerprint(conflict));
-    }
-    for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
-      if (!fingerprints.contains(dismissal.fingerprint())) {
-        edit.removeEntry(node.id, dismissal.id());
+  /** Adds or removes the side {@code value} of a conflict. */
+  void setSidePresent(Node node, Entry.Value value, boolean isPresent) {
+    for (Entry.Value entry : node.<Entry.Value>getList(value.kind())) {
+      if (entry.name().equals(value.name())
+          && entry.timestamp() == value.timestamp()
+          && entry.value().equals(value.value())) {
+        new BoundaryCopies(edit).removeEntry(node, entry);
       }
     }
-    for (Conflict conflict : ConflictFinder.findOpen(edit.nodes, node)) {
-      if (conflict.id().equals(conflictId)) {
-        for (Conflict piece : ConflictFinder.findOpenPieces(edit.nodes, node, conflict)) {
-          edit.insertEntry(
-              node.id, new Entry.Dismissal(edit.createId(), ConflictFinder.getFingerprint(piece)));
-        }
-      }
+    if (isPresent) {
+      edit.insertEntry(
+          node.id,
+          new Entry.Value(
+              edit.createId(), value.kind(), value.timestamp(), value.name(), value.value()));
     }
-  }
-
-  private static @Nullable String getValue(Node node, EntryKind kind, String name) {
-    return kind == EntryKind.LABEL
-        ? NodeViews.getLabel(node)
-        : NodeViews.getAttributes(node).get(name);
+    edit.inverses.add(new Inverse.RevertEntry(node.id, value, isPresent));
   }
 }

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Mark;
@@ -35,6 +35,8 @@ import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.Parts;
+import keel.core.tree.TextConflict;
+import keel.core.tree.TextConflicts;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,6 @@ public final class NodeHistory {
   private final SiteTable sites;
   private final LongSet sourceIds = new LongLinkedOpenHashSet();
   private final LongSet textFamilyIds = new LongLinkedOpenHashSet();
-  private final LongSet joinedIds = new LongLinkedOpenHashSet();
 
   /** The source nodes, each after those from which it can inherit. */
   private final LongSet memberIds = new LongLinkedOpenHashSet();
@@ -141,9 +142,25 @@ public final class NodeHistory {
     }
     NodeText shown = NodeText.of(replayed, node);
     String label = NodeViews.getLabel(node);
-    String text = shown.getCharacters();
+    TextConflict.Version authored =
+        new TextConflict.Version(
+            sites.pack(edit.getId()), shown.getCharacters(), shown.getMarks(sites));
+    // The version is its author's also where the merge shows another's, so every side is
+    // recoverable.
+    for (TextConflict conflict : TextConflicts.findOpen(replayed, node).reversed()) {
+      for (TextConflict.Version side : conflict.versions()) {
+        Id change = sites.unpack(side.author());
+        if (change.site() == edit.site()
+            && change.counter() >= edit.firstCounter()
+            && !side.text().equals(conflict.shownText())) {
+          authored = authored.replaceSpan(conflict.spans().getFirst(), side);
+          break;
+        }
+      }
+    }
+    String text = authored.text();
     Map<String, String> attributes = NodeViews.getAttributes(node);
-    List<Mark> marks = shown.getMarks(sites);
+    List<Mark> marks = authored.marks();
     Entry.Placement placement = Candidates.getFirst(node);
     boolean isDeleted = node.hasDeleteMarker();
     Set<Change> changes = EnumSet.noneOf(Change.class);
@@ -195,7 +212,16 @@ public final class NodeHistory {
 
   /** Returns whether a replayed join names a node whose creation is in a gap of the history. */
   private boolean hasMissingJoinedNode() {
-    return joinedIds.longStream().anyMatch(id -> replayed.findNode(id) == null);
+    return textFamilyIds
+        .longStream()
+        .mapToObj(replayed::findNode)
+        .filter(Objects::nonNull)
+        .flatMap(family -> family.<Entry.Join>getList(EntryKind.JOIN).stream())
+        .flatMapToLong(
+            join ->
+                LongStream.of(
+                    join.family(), join.member(), current.getNode(join.member()).textFamily))
+        .anyMatch(id -> replayed.findNode(id) == null);
   }
 
   private static void addChange(Set<Change> changes, Change change, Object before, Object after) {
@@ -225,10 +251,7 @@ public final class NodeHistory {
     @Override
     public void insertEntry(long nodeId, Entry entry) {
       Node node = touchNode(nodeId);
-      if (node != null && textFamilyIds.contains(nodeId) && entry instanceof Entry.Join join) {
-        joinedIds.addAll(LongList.of(join.member(), current.getNode(join.member()).textFamily));
-      }
-      if (node != null && entry.kind() != EntryKind.WORD_CHANGE) { // No version shows them.
+      if (node != null) {
         isInheritanceOutdated |= entry.kind().changesTree();
         node.insertEntry(~Arrays.binarySearch(node.getEntries(), entry, order), entry);
       }

@@ -15,10 +15,10 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
-import keel.core.tree.Words;
 
 /** Plans the ordinary operations that return a node to an earlier version. Used by one thread. */
 public final class Reversion {

@@ -22,20 +22,12 @@ final class EntryIntegrator {
 
   void insertEntry(Node node, Entry entry) {
     EntryKind kind = Entry.getKind(entry);
-    int index =
-        entry instanceof Entry.WordChange change
-            ? ~node.wordChanges.search(change, order)
-            : ~searchEntries(node, entry, kind);
+    int index = ~searchEntries(node, entry, kind);
     if (index < 0 || kind == EntryKind.INITIAL) {
       throw new MalformedDataException(
           "entry " + order.sites().unpack(entry.id()) + " duplicates another");
     }
-    if (entry instanceof Entry.WordChange change) {
-      node.wordChanges = node.wordChanges.insert(index, change);
-      index += node.getEntries().length;
-    } else {
-      node.insertEntry(index, entry);
-    }
+    node.insertEntry(index, entry);
     if (observer != null) {
       observer.accept(new Step(true, node.id, index, entry));
     }
@@ -57,31 +49,12 @@ final class EntryIntegrator {
    */
   @Nullable EntryKind removeEntry(Node node, long entryId, int kindMask) {
     int index = node.findEntry(entryId);
-    if (index < 0) {
-      return (EntryKind.WORD_CHANGE.getMask() & kindMask) == 0
-          ? null
-          : removeWordChange(node, entryId);
-    }
-    if ((node.getKind(index).getMask() & kindMask) == 0) {
+    if (index < 0 || (node.getKind(index).getMask() & kindMask) == 0) {
       return null;
     }
     if (observer != null) {
       observer.accept(new Step(false, node.id, index, node.getEntries()[index]));
     }
     return node.removeEntry(index);
-  }
-
-  /** In a step's index, the word changes follow all other entries. */
-  private @Nullable EntryKind removeWordChange(Node node, long entryId) {
-    int index = node.wordChanges.findIndex(entryId, order);
-    if (index < 0) {
-      return null;
-    }
-    if (observer != null) {
-      observer.accept(
-          new Step(false, node.id, node.getEntries().length + index, node.wordChanges.get(index)));
-    }
-    node.wordChanges = node.wordChanges.remove(index);
-    return EntryKind.WORD_CHANGE;
   }
 }

@@ -214,6 +214,10 @@ public sealed interface Entry {
     public EntryKind kind() {
       return EntryKind.MARK;
     }
+
+    public Markup copy(long newId) {
+      return new Markup(newId, first, last, type, attributes);
+    }
   }
 
   /**
@@ -275,8 +279,8 @@ public sealed interface Entry {
    * A removed run, kept so that the text of a concurrent author can be rebuilt.
    *
    * @param generation above that of each tombstone that its author saw; the lowest is pruned first
-   * @param characters empty for a removed text boundary
-   * @param copy the removed one of {@link Run#copies}, or the member of a removed boundary
+   * @param characters empty for a removed text boundary, and for a join that was ended
+   * @param copy the removed one of {@link Run#copies}, the boundary's id, or the join's marker
    */
   record Tombstone(long id, int generation, int[] key, String characters, long copy)
       implements Entry {
@@ -319,6 +323,39 @@ public sealed interface Entry {
     @Override
     public EntryKind kind() {
       return EntryKind.TEXT_SIDE;
+    }
+
+    public TextSide copy(long newId, @Nullable String newText) {
+      List<Mark> newMarks = newText == null ? List.of() : marks;
+      return new TextSide(newId, author, winner, lower, upperFamily, upper, newText, newMarks);
+    }
+  }
+
+  /** Says that the changes from {@code firstId} to its own id only stored the result of a merge. */
+  record TextMerge(long id, long firstId) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.TEXT_MERGE;
+    }
+
+    public boolean contains(long changeId) {
+      return firstId <= changeId && changeId < id;
+    }
+  }
+
+  /** What the author of a join had seen of the text; as in a {@link TextHead}. */
+  record JoinContext(long id, long markerId, long[] context) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.JOIN_CONTEXT;
+    }
+  }
+
+  /** A mark that was removed with its last character. It returns if a merge shows those again. */
+  record MarkTombstone(long id, Markup markup) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.MARK_TOMBSTONE;
     }
   }
 

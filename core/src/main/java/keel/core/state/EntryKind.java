@@ -16,7 +16,7 @@ public enum EntryKind {
   MARK,
   JOIN,
   JOIN_MARKER,
-  /** Held in {@link WordChanges}, not in the entry array. */
+  /** Only format 1 writes it. */
   WORD_CHANGE,
   TEXT_HEAD,
   TOMBSTONE,
@@ -24,6 +24,9 @@ public enum EntryKind {
   TEXT_SIDE,
   UNDO,
   NEXT_SIBLING,
+  TEXT_MERGE,
+  JOIN_CONTEXT,
+  MARK_TOMBSTONE,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 
@@ -36,7 +39,8 @@ public enum EntryKind {
           | TEXT_HEAD.getMask()
           | TOMBSTONE.getMask()
           | TEXT_GAP.getMask()
-          | TEXT_SIDE.getMask();
+          | TEXT_SIDE.getMask()
+          | TEXT_MERGE.getMask();
 
   private static final EntryKind[] VALUES = values();
 

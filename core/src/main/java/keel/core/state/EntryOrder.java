@@ -18,7 +18,7 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
       int order = OrderKeys.compare(a.first(), b.first(), sites);
       return order != 0 ? order : sites.compareIds(a.id(), b.id());
     }
-    int order = Integer.compare(getListRank(first.kind()), getListRank(second.kind()));
+    int order = first.kind().compareTo(second.kind());
     if (order != 0) {
       return order;
     }
@@ -38,12 +38,5 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
   public int compareTimes(long firstTimestamp, long firstId, long secondTimestamp, long secondId) {
     int order = Long.compare(firstTimestamp, secondTimestamp);
     return order != 0 ? order : sites.compareIds(firstId, secondId);
-  }
-
-  /** The two lists outside a node's entry array follow those in it. */
-  private static int getListRank(EntryKind kind) {
-    return kind == EntryKind.WORD_CHANGE || kind == EntryKind.CHARACTER
-        ? Integer.SIZE + kind.ordinal()
-        : kind.ordinal();
   }
 }

@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.List;
 import keel.core.NodeState;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,27 @@ public sealed interface Inverse {
       boolean wasInitial)
       implements Inverse {}
 
-  /** Reverts a splice. Only the keys of {@code inserted} matter. */
-  record RevertSplice(long node, Text removed, Text inserted) implements Inverse {}
+  /**
+   * Reverts a splice. Only the keys of {@code inserted} matter.
+   *
+   * @param before with {@code after}, the words that the splice left beside it; null in format 1
+   */
+  record RevertSplice(
+      long node, Text removed, Text inserted, @Nullable String before, @Nullable String after)
+      implements Inverse {}
+
+  /**
+   * Applies {@code steps}, which add or remove the paragraph break before the node, unless that
+   * would cut or form another word than with the words {@code before} and {@code after} it.
+   */
+  record RevertBreak(long node, String before, String after, List<Inverse> steps)
+      implements Inverse {}
+
+  /** Reverts the insertion or the removal of a dismissal, or of the hidden side of a conflict. */
+  record RevertEntry(long node, Entry entry, boolean wasInserted) implements Inverse {}
+
+  /** Reverts nothing. It records that the edit, an undo, left the node alone. */
+  record Skipped(long node) implements Inverse {}
 
   /** Reverts the insertion or the removal of {@code markup}. */
   record RevertMark(long node, Entry.Markup markup, boolean wasInserted) implements Inverse {}

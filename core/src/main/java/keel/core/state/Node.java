@@ -32,7 +32,6 @@ public final class Node {
   public final long textFamily;
 
   public Text text;
-  public WordChanges wordChanges = WordChanges.EMPTY;
 
   /** The placement in effect. */
   public Entry.Placement placement;
@@ -158,7 +157,6 @@ public final class Node {
     childBoundaries = source.childBoundaries;
     textBoundaries = source.textBoundaries;
     text = source.text;
-    wordChanges = source.wordChanges;
     placement = source.placement;
     knownParent = null;
     childRangeVersion++;
@@ -173,14 +171,14 @@ public final class Node {
     visibleChildCandidates = source.visibleChildCandidates;
   }
 
-  /** Returns the entries before the word changes, in {@link EntryOrder}; not to be modified. */
+  /** Returns all entries but the characters, in {@link EntryOrder}; not to be modified. */
   public Entry[] getEntries() {
     return entries;
   }
 
-  /** Returns all entries but the characters, in {@link EntryOrder}; not to be modified. */
-  public Entry[] listAllEntries() {
-    return wordChanges.size() == 0 ? entries : wordChanges.appendTo(entries);
+  /** Returns false if each member of this text family shows just its range of the stored text. */
+  public boolean hasDerivedText() {
+    return hasKind(EntryKind.JOIN) || getList(EntryKind.TEXT_HEAD).size() > 1;
   }
 
   /** Returns whether the open transaction has created this node. */

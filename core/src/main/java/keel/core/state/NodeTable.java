@@ -236,8 +236,7 @@ public final class NodeTable extends NodeSource {
   }
 
   private static boolean isCostlyToLoad(Node node) {
-    return node.getChildCount() + node.getEntries().length + node.wordChanges.size()
-            > MAX_SMALL_ELEMENT_COUNT
+    return node.getChildCount() + node.getEntries().length > MAX_SMALL_ELEMENT_COUNT
         || node.text.length() > MAX_SMALL_TEXT_LENGTH;
   }
 

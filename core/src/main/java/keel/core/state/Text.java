@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import keel.core.Hashes;
@@ -52,6 +53,15 @@ public abstract sealed class Text permits FlatText, TreeText {
 
   /** Returns the runs, in linear time; the caller must not modify the array. */
   public abstract Run[] getRuns();
+
+  /** Passes each run and its characters to {@code action}. */
+  public final void forEachRun(BiConsumer<Run, String> action) {
+    int start = 0;
+    for (Run run : getRuns()) {
+      action.accept(run, substring(start, start + run.length()));
+      start += run.length();
+    }
+  }
 
   public abstract ListCursor<Run> openRunCursor();
 

@@ -1,9 +1,7 @@
 package keel.core.tree;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import keel.core.Conflict;
 import keel.core.Hashes;
 import keel.core.Id;
@@ -38,18 +36,11 @@ public final class ConflictFinder {
     isJoined = Joins.isJoined(nodes, node);
   }
 
-  /**
-   * Returns the conflicts of {@code node}, with the dismissed ones, and with one for each piece of
-   * a {@link CompoundWords compound word}.
-   */
+  /** Returns the conflicts of {@code node}, with the dismissed ones. */
   public static List<Conflict> findAll(NodeSource nodes, Node node) {
-    return runFinder(nodes, node).conflicts;
-  }
-
-  private static ConflictFinder runFinder(NodeSource nodes, Node node) {
     ConflictFinder finder = new ConflictFinder(nodes, node);
     if (node.isUndonePart()) {
-      return finder;
+      return finder.conflicts;
     }
     TreeConflicts tree = new TreeConflicts(nodes, finder.text, finder::addConflict);
     tree.addMoveConflicts();
@@ -65,25 +56,14 @@ public final class ConflictFinder {
     } else if (node.state == NodeState.LIVE) {
       tree.addMoveAgainstDeleteConflict();
     }
-    return finder;
+    return finder.conflicts;
   }
 
   /** Returns the conflicts of {@code node} that nobody has dismissed. */
   public static List<Conflict> findOpen(NodeSource nodes, Node node) {
-    ConflictFinder finder = runFinder(nodes, node);
-    List<Conflict> conflicts = finder.conflicts;
+    List<Conflict> conflicts = findAll(nodes, node);
     conflicts.removeIf(conflict -> isDismissed(node, getFingerprint(conflict)));
-    return conflicts.isEmpty()
-        ? conflicts
-        : CompoundConflicts.mergePieces(conflicts, finder.text.getCharacters());
-  }
-
-  /** Returns those of {@link #findAll} that the open {@code conflict} of {@code node} presents. */
-  public static List<Conflict> findOpenPieces(NodeSource nodes, Node node, Conflict conflict) {
-    return findAll(nodes, node).stream()
-        .filter(piece -> CompoundConflicts.containsPiece(conflict, piece))
-        .filter(piece -> !isDismissed(node, getFingerprint(piece)))
-        .toList();
+    return conflicts;
   }
 
   /**
@@ -96,7 +76,8 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
         || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
-        || node.hasKind(EntryKind.JOIN)
+        || node.hasDerivedText()
+        || node.hasKind(EntryKind.TEXT_SIDE)
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;
     }
@@ -112,8 +93,7 @@ public final class ConflictFinder {
         return true;
       }
     }
-    return node.wordChanges.size() > 1
-        && !WordConflicts.findCollisions(TextSlice.of(node, node.id, sites), sites).isEmpty();
+    return WordChangeSides.hasCollision(node, sites);
   }
 
   /** Returns the number that identifies {@code conflict} among those of its node. */
@@ -121,13 +101,8 @@ public final class ConflictFinder {
     return computeFingerprint(conflict.kind(), conflict.sides());
   }
 
-  /** Returns whether someone has dismissed {@code collision} in the text of {@code member}. */
-  public static boolean isDismissed(
-      Node member, WordConflicts.Collision collision, SiteTable sites) {
-    return member.hasKind(EntryKind.DISMISSAL)
-        && isDismissed(
-            member,
-            computeFingerprint(Conflict.Kind.CONCURRENT_TEXT, createWordSides(collision, sites)));
+  static boolean isDismissed(Node node, Conflict.Kind kind, List<Conflict.Side> sides) {
+    return isDismissed(node, computeFingerprint(kind, sides));
   }
 
   private static boolean isDismissed(Node node, long fingerprint) {
@@ -163,29 +138,10 @@ public final class ConflictFinder {
   }
 
   private void addTextConflicts() {
-    int offset = 0;
-    List<Conflict.Side> previousSides = List.of();
-    Set<List<Conflict.Side>> listedSides = new HashSet<>();
-    for (NodeText.Segment segment : text.segments()) {
-      TextSlice slice = segment.slice();
-      for (WordConflicts.Collision collision : WordConflicts.findCollisions(slice, sites)) {
-        if (segment.member().id != node.id && isDismissed(segment.member(), collision, sites)) {
-          continue;
-        }
-        List<Conflict.Side> sides = createWordSides(collision, sites);
-        if (!sides.equals(previousSides) && !listedSides.add(sides)) {
-          continue;
-        }
-        // A word that was split and joined again collides in both segments.
-        int from =
-            sides.equals(previousSides)
-                ? conflicts.removeLast().from()
-                : offset + collision.from() - slice.start();
-        int to = offset + collision.to() - slice.start();
-        addConflict(Conflict.Kind.CONCURRENT_TEXT, null, from, to, sides);
-        previousSides = sides;
-      }
-      offset += slice.length();
+    for (TextConflict conflict : TextConflicts.findOpen(nodes, node)) {
+      TextConflict.Span span = conflict.spans().getFirst();
+      addConflict(
+          Conflict.Kind.CONCURRENT_TEXT, null, span.from(), span.to(), conflict.createSides(sites));
     }
   }
 
@@ -194,16 +150,6 @@ public final class ConflictFinder {
     if (!sides.isEmpty()) {
       addConflict(Conflict.Kind.CONCURRENT_JOIN, sides);
     }
-  }
-
-  private static List<Conflict.Side> createWordSides(
-      WordConflicts.Collision collision, SiteTable sites) {
-    List<Conflict.Side> sides = new ArrayList<>();
-    for (Entry.WordChange change : collision.changes()) {
-      sides.add(
-          new Conflict.Side(Conflict.Action.EDIT, sites.unpack(change.id()), change.word(), null));
-    }
-    return sides;
   }
 
   private Conflict.Side createEditSide(long id, @Nullable String value) {

@@ -13,6 +13,7 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.TreeChange;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
@@ -45,7 +46,7 @@ public final class ExecutedForm {
   private final Long2ObjectOpenHashMap<ClientChildList> clientChildren =
       new Long2ObjectOpenHashMap<>();
 
-  /** The nodes that have been compared because a join may have changed their text. */
+  private final LongSet comparedFamilies = new LongOpenHashSet(0);
   private final LongSet comparedHosts = new LongOpenHashSet(0);
 
   private ExecutedForm(NodeTable nodes, RevisionIssuer revisions) {
@@ -190,17 +191,39 @@ public final class ExecutedForm {
         });
   }
 
+  /** A merge can change the text of any family that is connected to that of {@code node}. */
   private void addTextChanges(Node old, Node node) {
-    if (Joins.hasJoinInFamily(after, node)) {
-      LongArrayList members = TextMembers.listChanged(old, node, sites);
-      members.add(node.id); // Its state decides whether it is joined.
-      for (long member : members.toLongArray()) {
-        addHostChanges(Joins.findHost(before, member));
-        addHostChanges(Joins.findHost(after, member));
-      }
-    } else if (node.textFamily == node.id && (old.text.length() > 0 || node.text.length() > 0)) {
-      TextMembers.listChanged(old, node, sites).forEach(this::addShownTextChanges);
+    boolean hasJoin = Joins.hasJoinInFamily(after, node);
+    if (hasJoin) {
+      addMemberChanges(node.id); // Its state decides whether it is joined.
     }
+    if ((hasJoin
+            || (node.textFamily == node.id
+                && (old.text.length() > 0
+                    || node.text.length() > 0
+                    || node.hasKind(EntryKind.TEXT_HEAD))))
+        && !comparedFamilies.contains(node.textFamily)) {
+      Long2ObjectOpenHashMap<Node> oldFamilies = new Long2ObjectOpenHashMap<>(2);
+      for (Node family : TextResolution.of(after, after.getTextFamily(node)).listFamilies()) {
+        comparedFamilies.add(family.id);
+        Node stored = before.findNode(family.id);
+        if (stored == null) {
+          continue;
+        }
+        if (!oldFamilies.containsKey(family.id)) {
+          TextResolution.of(before, stored)
+              .listFamilies()
+              .forEach(each -> oldFamilies.put(each.id, each));
+        }
+        TextMembers.listChanged(oldFamilies.get(family.id), family, sites)
+            .forEach(this::addMemberChanges);
+      }
+    }
+  }
+
+  private void addMemberChanges(long member) {
+    addHostChanges(Joins.findHost(before, member));
+    addHostChanges(Joins.findHost(after, member));
   }
 
   private void addHostChanges(long host) {

@@ -2,7 +2,9 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -94,14 +96,21 @@ public final class Joins {
     LongSet ids = LongLinkedOpenHashSet.of(node.textFamily);
     for (int index = 0; index < families.size(); index++) {
       for (Entry.Join join : families.get(index).<Entry.Join>getList(EntryKind.JOIN)) {
-        for (long id : new long[] {join.family(), nodes.getNode(join.member()).textFamily}) {
-          if (ids.add(id)) {
-            families.add(nodes.getNode(id));
-          }
+        long id = getOtherFamily(nodes, families.get(index), join);
+        if (ids.add(id)) {
+          families.add(nodes.getNode(id));
         }
       }
     }
     return families;
+  }
+
+  /** Returns the family that {@code join} connects its {@code holder} to; perhaps that itself. */
+  static long getOtherFamily(NodeSource nodes, Node holder, Entry.Join join) {
+    return join.family() != holder.id
+            || holder.getBoundaries(EntryKind.TEXT_BOUNDARY).findMember(join.member()) >= 0
+        ? join.family()
+        : nodes.getNode(join.member()).textFamily;
   }
 
   /** Returns the member whose boundary ends the range of {@code member}, or none. */
@@ -110,21 +119,41 @@ public final class Joins {
     return end == null ? PackedIds.NONE : end.member();
   }
 
-  /** Returns the segment of {@code node}, and in preorder those of the nodes joined to it. */
-  List<NodeText.Segment> listSegments(Node node, Node textFamily) {
-    indexes.put(textFamily.id, new JoinIndex(textFamily));
-    List<NodeText.Segment> segments = new ArrayList<>();
+  /** Returns {@code node}, and in preorder the nodes that are joined to it. */
+  List<Node> listMembers(Node node) {
+    List<Node> members = new ArrayList<>();
     for (List<Node> stack = new ArrayList<>(List.of(node)); !stack.isEmpty(); ) {
       Node member = stack.removeLast();
-      TextSlice slice = getIndex(member.textFamily).getSlice(member.id, nodes.sites);
-      segments.add(new NodeText.Segment(member, slice));
-      for (Node joined : listJoinedTo(member).reversed()) {
+      members.add(member);
+      for (Node joined : listJoinedTo(member.textFamily, member.id).reversed()) {
         if (joined.id != node.id) { // A node has one target, so only the first can repeat.
           stack.add(joined);
         }
       }
     }
-    return segments;
+    return members;
+  }
+
+  /** Returns the joins by which {@code member} is joined: one, or several concurrent ones. */
+  public static List<Entry.Join> listJoins(NodeSource nodes, Node member) {
+    return new Joins(nodes).listCandidates(member);
+  }
+
+  /** Returns the nodes that were split off the end of {@code host}, or were once joined to it. */
+  LongList listFormerTails(Node host) {
+    Node last = listMembers(host).getLast();
+    LongList tails = new LongArrayList();
+    getIndex(last.textFamily).listJoinsTo(last.id).forEach(join -> tails.add(join.member()));
+    long next = findNextMember(nodes.getTextFamily(last), last.id);
+    if (next != PackedIds.NONE) {
+      tails.add(next);
+    }
+    return tails;
+  }
+
+  /** Spares a later look-up of {@code family}. */
+  void addFamily(Node family) {
+    indexes.put(family.id, new JoinIndex(family));
   }
 
   /** Returns the joins of {@code member} that could be in effect; the last one is. */
@@ -169,9 +198,9 @@ public final class Joins {
   }
 
   /** Returns the nodes that are joined directly to {@code target}, in their former order. */
-  private List<Node> listJoinedTo(Node target) {
+  List<Node> listJoinedTo(long family, long target) {
     List<Node> joined = new ArrayList<>(1);
-    for (Entry.Join join : getIndex(target.textFamily).listJoinsTo(target.id)) {
+    for (Entry.Join join : getIndex(family).listJoinsTo(target)) {
       Node member = nodes.getNode(join.member());
       Entry.Join effective = findJoin(member);
       if (effective != null
@@ -203,7 +232,7 @@ public final class Joins {
     return joins.isEmpty() ? null : joins.getLast();
   }
 
-  private JoinIndex getIndex(long family) {
+  JoinIndex getIndex(long family) {
     return indexes.computeIfAbsent(family, _ -> new JoinIndex(nodes.getNode(family)));
   }
 
@@ -221,7 +250,7 @@ public final class Joins {
   }
 
   /** Returns null for a node that is archived and not fetched, and so has no part in a join. */
-  private static @Nullable Node findRecord(NodeSource nodes, long id) {
+  static @Nullable Node findRecord(NodeSource nodes, long id) {
     try {
       return nodes.findNode(id);
     } catch (ArchiveUnavailableException e) {

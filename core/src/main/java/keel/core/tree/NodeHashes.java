@@ -18,7 +18,7 @@ public final class NodeHashes {
   /** Returns what {@code node} contributes to the tree hash, which edits maintain incrementally. */
   public static long hashNode(Node node, SiteTable sites) {
     long hash = hashChange(null, node, sites);
-    for (Entry entry : node.listAllEntries()) {
+    for (Entry entry : node.getEntries()) {
       hash += entry.kind() == EntryKind.INITIAL ? 0 : sites.hashId(entry.id());
     }
     return hash;

@@ -6,7 +6,6 @@ import java.util.List;
 import keel.core.Hashes;
 import keel.core.Mark;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The text that a node shows: its own range of its family, and then those of the nodes that are
- * {@link Joins joined} to it. Valid until the next change of the state.
+ * {@link Joins joined} to it, with concurrent edits {@link TextResolution merged}. Valid until the
+ * next change of the state.
  *
  * @param segments never empty; the first is the node's own
  */
@@ -31,10 +31,30 @@ public record NodeText(List<Segment> segments) {
 
   /** As above, for a caller that has loaded the text family of {@code node}. */
   public static NodeText of(NodeSource nodes, Node node, Node textFamily) {
-    return new NodeText(
-        textFamily.hasKind(EntryKind.JOIN)
-            ? new Joins(nodes).listSegments(node, textFamily)
-            : List.of(new Segment(node, TextSlice.of(textFamily, node.id, nodes.sites))));
+    return textFamily.hasDerivedText()
+        ? of(nodes, node, TextResolution.of(nodes, textFamily))
+        : new NodeText(List.of(new Segment(node, TextSlice.of(textFamily, node.id, nodes.sites))));
+  }
+
+  static NodeText of(NodeSource nodes, Node node, TextResolution resolution) {
+    List<Segment> segments = new ArrayList<>(1);
+    for (Node member : resolution.joins.listMembers(node)) {
+      Node family = resolution.getFamily(member.textFamily);
+      segments.add(new Segment(member, TextSlice.of(family, member.id, nodes.sites)));
+    }
+    return new NodeText(segments);
+  }
+
+  /** Returns the offset in the segment of {@code member} that is nearest to {@code key}, or -1. */
+  int findOffset(long member, int[] key, SiteTable sites) {
+    int offset = 0;
+    for (Segment segment : segments) {
+      if (segment.member().id == member) {
+        return offset + segment.slice().findOffset(key, sites);
+      }
+      offset += segment.slice().length();
+    }
+    return -1;
   }
 
   public Node getNode() {
@@ -115,8 +135,7 @@ public record NodeText(List<Segment> segments) {
     int offset = 0;
     for (TextSlice slice : listSlices()) {
       for (Mark mark : slice.getMarks(sites)) {
-        marks.add(
-            new Mark(offset + mark.from(), offset + mark.to(), mark.type(), mark.attributes()));
+        marks.add(mark.shift(offset));
       }
       offset += slice.length();
     }

@@ -44,8 +44,15 @@ public record TextDifference(int oldIndex, int deleteCount, int newIndex, int in
     }
   }
 
-  /** Returns the slices of {@code text} whose characters {@code other} has too. */
-  public static List<Text> findCommonParts(Text text, Text other, SiteTable sites) {
+  /** Returns the slices of {@code whole} whose characters {@code other} has too. */
+  public static List<Text> findCommonParts(Text whole, Text other, SiteTable sites) {
+    if (other.length() == 0) {
+      return List.of();
+    }
+    Text text =
+        whole.slice(
+            whole.getRank(other.getKey(0), sites),
+            whole.getRankAfter(other.getKey(other.length() - 1), sites));
     List<Text> parts = new ArrayList<>();
     int start = 0;
     for (TextDifference difference : compute(text, other, sites)) {
@@ -55,6 +62,14 @@ public record TextDifference(int oldIndex, int deleteCount, int newIndex, int in
     parts.add(text.slice(start, text.length()));
     parts.removeIf(part -> part.length() == 0);
     return parts;
+  }
+
+  public Text getRemoved(Text before) {
+    return before.slice(oldIndex, oldIndex + deleteCount);
+  }
+
+  public Text getInserted(Text after) {
+    return after.slice(newIndex, newIndex + insertCount);
   }
 
   private static final class Cursor {

@@ -54,6 +54,11 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
     return end - start;
   }
 
+  /** Returns the number of the slice's characters whose keys are below {@code key}. */
+  int findOffset(int[] key, SiteTable sites) {
+    return Math.clamp(family.text.getRank(key, sites), start, end) - start;
+  }
+
   public Text getText() {
     return family.text.slice(start, end);
   }

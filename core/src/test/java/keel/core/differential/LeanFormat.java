@@ -164,7 +164,13 @@ record LeanFormat(SiteTable sites) {
       case Entry.DeleteMarker marker -> fields.context = marker.context();
       case Entry.Skip skip -> fields.reference = skip.placementId();
       case Entry.WordChange change -> fields.key = change.first();
-      case Entry.TextHead _, Entry.Tombstone _, Entry.TextGap _, Entry.TextSide _ -> {}
+      case Entry.TextHead _,
+          Entry.Tombstone _,
+          Entry.TextGap _,
+          Entry.TextSide _,
+          Entry.TextMerge _,
+          Entry.JoinContext _,
+          Entry.MarkTombstone _ -> {}
       case Entry.Join join -> {
         fields.reference = join.member();
         fields.moveId = join.markerId();

@@ -72,7 +72,8 @@ class WrongRulesTest {
         .containsOnly("ayxc");
     assertThat(edits.listOrders())
         .extracting(order -> edits.deliverBatch(order).getNode(tree.document.getRootId()).text())
-        .containsOnly("ayxc");
+        .as("the latest author's word")
+        .containsOnly("aybc");
   }
 
   /** dOPT transforms r against p, although r was defined after q and p was not. */

@@ -81,6 +81,14 @@ class JoinedTextPropertiesTest {
               listCharacters(node).forEach(expected::remove);
             }
           }
+          for (Conflict conflict : document.listConflicts()) {
+            conflict
+                .sides()
+                .forEach(
+                    side ->
+                        expected.removeIf(
+                            each -> side.value() != null && side.value().indexOf(each) >= 0));
+          }
           assertThat(expected).isEmpty();
         });
   }
@@ -139,7 +147,12 @@ class JoinedTextPropertiesTest {
   private static void checkCharacters(Document document, Set<String> situations) {
     List<NodeView> nodes = Dumps.listAllNodes(document);
     List<Character> visible = listVisibleCharacters(nodes);
-    assertThat(visible).doesNotHaveDuplicates();
+    // A word that two splits have cut is retyped in one part, and a third version can show it
+    // again.
+    if (document.listConflicts().stream()
+        .noneMatch(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_TEXT)) {
+      assertThat(visible).doesNotHaveDuplicates();
+    }
     assertThat(document.listConflicts()).extracting(Conflict::id).doesNotHaveDuplicates();
     MemoryArea area = document.createSnapshot().getMemoryArea();
     TextComposition composition = new TextComposition(new CachingView(document));

@@ -73,7 +73,7 @@ final class LargeDocumentPeer {
 
         default -> {}
       }
-      if (mirror == null && random.nextInt(8) == 0) {
+      if (mirror == null && random.nextInt(5) == 0) {
         EncodedComposition composition = Composer.composeEdits(batch);
         BulkMerge merge = document.startBulkMerge(composition);
         IntStream.range(0, composition.getBlockCount()).parallel().forEach(merge::mergeBlock);

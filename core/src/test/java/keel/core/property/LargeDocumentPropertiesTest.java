@@ -222,7 +222,7 @@ class LargeDocumentPropertiesTest {
     RecomputedTree tree = new RecomputedTree(state, sites, random);
     assertSameElements(
         Dumps.describeStructure(document.createSnapshot()),
-        tree.describeStructure(steps.getFirst().node()));
+        tree.describeStructure(steps.getFirst().node(), document));
     rejectionCount += tree.rejectionCount;
     return document;
   }

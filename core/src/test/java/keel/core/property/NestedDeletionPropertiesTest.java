@@ -38,7 +38,7 @@ class NestedDeletionPropertiesTest {
             assertThat(Dumps.describeStructure(replica.document))
                 .isEqualTo(
                     new RecomputedTree(replica.state, history.sites, random)
-                        .describeStructure(root));
+                        .describeStructure(root, replica.document));
           }
           history.replicas.subList(0, 2).forEach(replica -> compareBatchSizes(replica, random));
         });

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import keel.core.DocumentView;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -31,6 +32,7 @@ final class RecomputedTree {
   private final Map<Long, List<Long>> children = new TreeMap<>();
   private final Map<Long, StringBuilder> texts = new TreeMap<>();
   private final Map<Long, List<Long>> joinedNodes = new TreeMap<>();
+  private final Set<Long> mergedTexts = new HashSet<>();
   private final Set<Long> liveNodes = new HashSet<>();
   private final Set<Long> visibleNodes = new HashSet<>();
 
@@ -73,10 +75,50 @@ final class RecomputedTree {
       }
     }
     addJoins();
+    findMergedTexts();
   }
 
-  /** Returns the lines of {@link Dumps#describeStructure} for the subtree of {@code node}. */
-  List<String> describeStructure(long node) {
+  /**
+   * Finds the nodes whose text, with all that splits and joins connect it to, has several heads or
+   * a join that is not in effect.
+   */
+  private void findMergedTexts() {
+    Map<Long, Set<Long>> groups = new TreeMap<>();
+    state.entries.keySet().forEach(node -> groups.put(node, new HashSet<>(Set.of(node))));
+    for (long family : state.entries.keySet()) {
+      List<Long> related = new ArrayList<>(listTextMembers(family));
+      for (Entry entry : state.entries.get(family)) {
+        if (entry instanceof Entry.Join join) {
+          related.addAll(List.of(join.family(), join.member()));
+        }
+      }
+      Set<Long> group = groups.get(family);
+      related.forEach(node -> group.addAll(List.copyOf(groups.get(node))));
+      group.forEach(node -> groups.put(node, group));
+    }
+    for (Set<Long> group : groups.values()) {
+      if (group.stream()
+              .flatMap(node -> state.entries.get(node).stream())
+              .anyMatch(
+                  entry ->
+                      entry instanceof Entry.Join join
+                          && joinedNodes.values().stream()
+                              .noneMatch(joined -> joined.contains(join.member())))
+          || group.stream()
+                  .flatMap(node -> state.entries.get(node).stream())
+                  .filter(Entry.TextHead.class::isInstance)
+                  .count()
+              > 1) {
+        mergedTexts.addAll(group);
+      }
+    }
+  }
+
+  /**
+   * Returns the lines of {@link Dumps#describeStructure} for the subtree of {@code node}. A text
+   * with concurrent heads is taken from {@code document}; the intention checker covers those.
+   */
+  List<String> describeStructure(long node, DocumentView document) {
     List<String> lines = new ArrayList<>();
     NodeState nodeState =
         liveNodes.contains(node)
@@ -88,10 +130,12 @@ final class RecomputedTree {
             sites.unpack(node),
             parent == PackedIds.NONE ? null : sites.unpack(parent),
             nodeState,
-            getShownText(node, node)));
+            mergedTexts.contains(node)
+                ? document.getNode(sites.unpack(node)).text()
+                : getShownText(node, node)));
     children.getOrDefault(node, List.of()).stream()
         .sorted(this::comparePositions)
-        .forEach(child -> lines.addAll(describeStructure(child)));
+        .forEach(child -> lines.addAll(describeStructure(child, document)));
     return lines;
   }
 

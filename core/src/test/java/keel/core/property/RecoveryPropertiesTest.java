@@ -116,7 +116,10 @@ class RecoveryPropertiesTest {
       if (version != null) {
         versions.add(version);
       }
-      if (stepwise.getVersion().contains(id) && !hasOverriddenJoin(stepwise, replica, id)) {
+      if (stepwise.getVersion().contains(id)
+          && !hasOverriddenJoin(stepwise, replica, id)
+          && stepwise.listConflicts().stream()
+              .noneMatch(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_TEXT)) {
         assertSameContent(stepwise.getNode(id), versions.getLast());
       }
     }

@@ -37,7 +37,8 @@ class ResolutionPropertiesTest {
                 List<String> actual = Dumps.describeStructure(document);
                 assertThat(actual)
                     .isEqualTo(
-                        expected.describeStructure(history.sites.pack(document.getRootId())));
+                        expected.describeStructure(
+                            history.sites.pack(document.getRootId()), document));
                 assertThat(actual.size())
                     .as("each node is reachable once")
                     .isEqualTo(replica.state.entries.size());
@@ -180,6 +181,10 @@ class ResolutionPropertiesTest {
                             history.sites.unpack(step.node()), head -> new HashSet<>(Set.of(head)));
                     family.add(history.sites.unpack(boundary.member()));
                     parts.put(history.sites.unpack(boundary.member()), family);
+                    if (!step.isInsert() && operation instanceof Operation.Undo) {
+                      deletions.add(
+                          Map.entry(history.sites.unpack(boundary.member()), message.context()));
+                    }
                   }
                   if (step.isInsert() && step.entry().kind() == EntryKind.DELETE) {
                     deletions.add(Map.entry(history.sites.unpack(step.node()), message.context()));

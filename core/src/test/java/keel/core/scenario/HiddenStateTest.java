@@ -25,7 +25,8 @@ class HiddenStateTest {
     second.getFirst().receiveEdits(erasure);
 
     assertThat(first.getFirst().getText("p")).isEmpty();
-    assertThat(second.getFirst().getText("p")).isEqualTo("x");
+    assertThat(first.getFirst().describeConflicts()).isEmpty();
+    assertThat(second.getFirst().describeConflicts()).containsExactly("concurrent_text:p");
   }
 
   @Test

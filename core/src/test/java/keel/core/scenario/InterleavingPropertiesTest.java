@@ -23,7 +23,7 @@ class InterleavingPropertiesTest {
   }
 
   @Test
-  void runsOfCharactersStayWhole() {
+  void runsOfWordsStayWhole() {
     assertRunsStayWhole(true);
   }
 
@@ -54,7 +54,7 @@ class InterleavingPropertiesTest {
   }
 
   private static boolean checkRuns(boolean isText, Direction direction, Random random) {
-    List<Peer> peers = Scenario.createPeers("p'ooo'(o o o)", 3);
+    List<Peer> peers = Scenario.createPeers("p'o o o '(o o o)", 3);
     for (int step = random.nextInt(20); step > 0; step--) {
       Peer peer = peers.get(random.nextInt(3));
       int length = readList(peer, isText).length();
@@ -62,7 +62,7 @@ class InterleavingPropertiesTest {
         int index = random.nextInt(length);
         peer.apply(
             isText
-                ? new Operation.Splice(peer.getId("p"), index, 1, "", null)
+                ? new Operation.Splice(peer.getId("p"), 2 * index, 2, "", null)
                 : new Operation.Delete(peer.document.getChildren(peer.getId("p")).get(index)));
       } else {
         insertElement(peer, isText, random.nextInt(length + 1), 'o');
@@ -97,7 +97,7 @@ class InterleavingPropertiesTest {
 
   private static void insertElement(Peer peer, boolean isText, int index, char value) {
     if (isText) {
-      peer.spliceText("p", index, 0, String.valueOf(value));
+      peer.spliceText("p", 2 * index, 0, value + " ");
     } else {
       peer.insertNode("p", index, String.valueOf(value));
     }
@@ -105,7 +105,7 @@ class InterleavingPropertiesTest {
 
   private static String readList(Peer peer, boolean isText) {
     return isText
-        ? peer.getText("p")
+        ? peer.getText("p").replace(" ", "")
         : String.join(
             "",
             peer.document.getChildren(peer.getId("p")).stream()

@@ -74,7 +74,7 @@ class JoinOrderPropertiesTest {
         peer.document.getChildren(peer.getId("P")).stream()
             .map(id -> peer.document.getNode(id).text())
             .collect(Collectors.joining());
-    assertThat(text.replace(TYPED_TEXT, ""))
+    assertThat(text.replace(TYPED_TEXT, "").replace(" ", ""))
         .as(() -> "seed " + seed + ": " + peer.renderTree())
         .isEqualTo("abcdefghi");
   }

@@ -88,13 +88,13 @@ class SplitKeyPropertiesTest {
   void concurrentTextSplitsStayInOrderAfterInsertBehindEarlierSplit() {
     new Scenario(
             peer -> {
-              peer.insertNode(null, 0, "P(p'abcd')");
+              peer.insertNode(null, 0, "P(p'a b c d')");
               peer.splitText("p", "b", "q");
               peer.insertNode("P", 2, "X");
             })
         .editOffline(peer -> peer.splitText("q", "c", "r"))
         .editOffline(peer -> peer.splitText("q", "d", "s"))
-        .assertConvergesTo("P(p'a' q'b' r'c' s'd' X)");
+        .assertConvergesTo("P(p'a ' q'b ' r'c ' s'd' X)");
   }
 
   /** Returns two synchronized peers that have both split nodes and inserted children. */

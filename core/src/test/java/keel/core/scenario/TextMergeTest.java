@@ -22,9 +22,9 @@ class TextMergeTest {
   }
 
   @Test
-  void twoChangesToOneNumberShowBothVersions() {
+  void conflictStaysOpenUntilItsHiddenSideIsTyped() {
     race(peer -> peer.replaceText("p", "0", "5"), peer -> peer.replaceText("p", "5", "6"))
-        .assertConvergesTo("P(p'Tighten to 65 Nm now')")
+        .assertConvergesTo("P(p'Tighten to 55 Nm now')", "P(p'Tighten to 60 Nm now')")
         .assertConflicts("concurrent_text:p")
         .forEachOutcome(
             peers -> {
@@ -34,13 +34,14 @@ class TextMergeTest {
                   .extracting(Conflict.Side::value)
                   .containsExactlyInAnyOrder("55", "60");
               assertThat(peer.getText("p").substring(conflict.from(), conflict.to()))
-                  .isEqualTo("65");
-              peer.typeText("p", conflict.to(), " or so");
-              peer.typeText("p", conflict.from(), "about ");
+                  .isEqualTo(conflict.sides().getFirst().value());
+              peer.typeText("p", conflict.to() + 1, "or so ");
+              peer.typeText("p", conflict.from() - 1, " about");
               assertThat(peer.describeConflicts())
                   .as("after typing beside it")
                   .containsExactly("concurrent_text:p");
-              peer.replaceText("p", "65", "60");
+              peer.replaceText(
+                  "p", conflict.sides().getFirst().value(), conflict.sides().getLast().value());
               Peer.synchronize(peers);
               assertThat(peers.getLast().describeConflicts()).isEmpty();
             });
@@ -63,7 +64,7 @@ class TextMergeTest {
               peer.spliceText("p", 9, 1, "");
               peer.typeText("p", 9, "3");
             })
-        .assertConvergesTo("P(p'at 2 500 300 Pa')")
+        .assertConvergesTo("P(p'at 1 500 300 Pa')")
         .forEachOutcome(peers -> assertResolvable(peers.getFirst(), "2 500 000", "1 500 300"));
   }
 
@@ -85,16 +86,6 @@ class TextMergeTest {
   }
 
   @Test
-  void numbersThatAreNotDigitGroupsStaySeparate() {
-    for (String text : List.of("M1 500", "1 50", "1 5000", "1000 500", "1, 500")) {
-      Scenario.parseTree("P(p'" + text + "')")
-          .editOffline(peer -> peer.replaceText("p", "1", "2"))
-          .editOffline(peer -> peer.replaceText("p", "5", "3"))
-          .assertConflicts();
-    }
-  }
-
-  @Test
   void partsOfTwoJoinedParagraphsAreOneNumber() {
     List<Peer> peers = Scenario.createPeers("P(p'at 5' q'0 Pa')", 2);
     peers.getFirst().joinText("q", "p");
@@ -103,19 +94,8 @@ class TextMergeTest {
     peers.getFirst().undoEdit(change);
     peers.getLast().spliceText("p", 3, 1, "6");
     Peer.synchronize(peers);
-    assertThat(peers.getFirst().getText("p")).isEqualTo("at 60 Pa");
+    assertThat(peers.getFirst().getText("p")).isEqualTo("at 65 Pa");
     assertResolvable(peers.getFirst(), "50", "65");
-  }
-
-  @Test
-  void changesInALongWordConflictOnlyIfTheyAreNear() {
-    for (int distance : new int[] {128, 129}) {
-      Scenario.parseTree("P(p'" + "x".repeat(400) + "')")
-          .editOffline(peer -> peer.spliceText("p", 100, 1, "a"))
-          .editOffline(peer -> peer.spliceText("p", 100 + distance, 1, "b"))
-          .forEachOutcome(
-              peers -> assertThat(peers.getFirst().describeConflicts()).hasSize(129 - distance));
-    }
   }
 
   /** Checks the sides of the only conflict in "at NUMBER Pa", and replaces its range by one. */
@@ -132,15 +112,15 @@ class TextMergeTest {
 
   @Test
   void changesToDifferentWordsAreNoConflict() {
-    race(peer -> peer.replaceText("p", "50", "55"), peer -> peer.replaceText("p", "Nm", "kNm"))
-        .assertConvergesTo("P(p'Tighten to 55 kNm now')")
+    race(peer -> peer.replaceText("p", "50", "55"), peer -> peer.replaceText("p", "now", "later"))
+        .assertConvergesTo("P(p'Tighten to 55 Nm later')")
         .assertConflicts();
   }
 
   @Test
-  void typingSurvivesClearing() {
+  void typingInClearedParagraphIsAConflictOfWholeTexts() {
     race(peer -> peer.spliceText("p", 0, 20, ""), peer -> peer.spliceText("p", 8, 0, "bolt "))
-        .assertConvergesTo("P(p'bolt ')")
+        .assertConvergesTo("P(p)", "P(p'Tighten bolt to 50 Nm now')")
         .assertConflicts("concurrent_text:p");
   }
 
@@ -229,7 +209,7 @@ class TextMergeTest {
               peer.spliceText("p", 8, 0, object);
               peer.addMark("p", object, "xref");
             },
-            peer -> peer.spliceText("p", 8, 0, "x"))
+            peer -> peer.spliceText("p", 0, 0, "x"))
         .forEachOutcome(
             peers -> {
               Peer peer = peers.getLast();
@@ -265,7 +245,9 @@ class TextMergeTest {
     String revision = peer.getRevision("p");
     peer.spliceText("p", 8, 0, "bolt ");
     peer.apply(new Operation.Splice(peer.getId("p"), 0, 20, "", revision));
-    assertThat(peer.getText("p")).isEqualTo("bolt ");
+    assertThat(peer.document.listConflicts().getFirst().sides())
+        .extracting(Conflict.Side::value)
+        .containsExactly("", "Tighten bolt to 50 Nm now");
   }
 
   @Test
@@ -276,7 +258,7 @@ class TextMergeTest {
     peers.getLast().replaceText("p", "0", "5");
     Peer.synchronize(peers);
     peer.apply(new Operation.Splice(peer.getId("p"), 11, 1, "6", revision));
-    assertThat(peer.getText("p")).isEqualTo("Tighten to 65 Nm now");
+    assertThat(peer.getText("p")).isEqualTo("Tighten to 60 Nm now");
     assertThat(peer.describeConflicts()).containsExactly("concurrent_text:p");
     assertThat(peer.document.listConflicts().getFirst().sides())
         .extracting(Conflict.Side::value)
@@ -303,14 +285,6 @@ class TextMergeTest {
   }
 
   @Test
-  void sameReplacementTwiceIsConflictBecauseItDoubles() {
-    Consumer<Peer> script = peer -> peer.replaceText("p", "0", "5");
-    race(script, script)
-        .assertConvergesTo("P(p'Tighten to 555 Nm now')")
-        .assertConflicts("concurrent_text:p");
-  }
-
-  @Test
   void wordsAddedAtOneOffsetAreNoConflict() {
     race(peer -> peer.typeText("p", 20, " a"), peer -> peer.typeText("p", 20, " b"))
         .assertConvergesTo("P(p'Tighten to 50 Nm now a b')", "P(p'Tighten to 50 Nm now b a')")
@@ -325,13 +299,14 @@ class TextMergeTest {
               Peer peer = peers.getFirst();
               peer.apply(new Operation.Dismiss(peer.document.listConflicts().getFirst().id()));
               Peer.synchronize(peers);
+              String shown = peer.getText("p").substring(11, 13);
               peer.spliceText("p", 13, 0, "0");
               assertThat(peer.describeConflicts()).isEmpty();
               peers.getLast().spliceText("p", 11, 0, "1");
               Peer.synchronize(peers);
               assertThat(peer.document.listConflicts().getFirst().sides())
                   .extracting(Conflict.Side::value)
-                  .containsExactlyInAnyOrder("650", "165");
+                  .containsExactlyInAnyOrder(shown + "0", "1" + shown);
             });
   }
 }

@@ -85,13 +85,14 @@ class UndoPropertiesTest {
     Peer peer = createPeer();
     Peer other = new Peer(Map.of(), 1);
     Id node = getParagraph(peer, 0);
+    peer.apply(new Operation.Splice(node, 2, 0, " ", null));
     Id split = peer.apply(new Operation.SplitText(node, 2, null));
     other.receiveEdits(peer.log);
     other.apply(new Operation.SplitText(node, 1, null));
     peer.receiveEdits(other.log);
     peer.undoEdit(split);
     other.receiveEdits(peer.log);
-    assertThat(describeParagraphs(peer)).containsExactly("a[]", "bcd[]");
+    assertThat(describeParagraphs(peer)).containsExactly("a[]", "b cd[]");
     assertThat(other.describeState()).isEqualTo(peer.describeState());
   }
 
@@ -105,8 +106,8 @@ class UndoPropertiesTest {
     Id replacement = peer.apply(new Operation.Splice(node, 0, 1, "D", null));
     Id split = peer.apply(new Operation.SplitText(node, 1, null));
     peer.apply(new Operation.SplitText(node, 0, null));
-    peer.undoEdit(replacement);
     peer.undoEdit(split);
+    peer.undoEdit(replacement);
     peer.undoEdit(deletion);
     assertThat(describeParagraphs(peer)).containsExactly("[]", "aB[]");
   }

@@ -37,21 +37,21 @@ class UndoTest {
   }
 
   @Test
-  void undoOfTypingKeepsTextTypedInside() {
+  void undoLeavesTypingThatOthersHaveTypedInside() {
     Id typing = first.spliceText("p", 0, 0, "now do ");
     Peer.synchronize(peers);
     second.spliceText("p", 4, 0, "we ");
     Peer.synchronize(peers);
     first.undoEdit(typing);
-    assertText("we check the seal");
+    assertText("now we do check the seal");
   }
 
   @Test
-  void redoAroundLaterTypingDoesNotConflictWithItself() {
+  void redoLeavesARangeWithLaterTyping() {
     Id undo = first.undoEdit(first.replaceText("p", "he seal", " "));
     first.spliceText("p", 9, 0, "ir");
     first.undoEdit(undo);
-    assertText("check t ir");
+    assertText("check their seal");
   }
 
   @Test

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.regex.Pattern;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
@@ -16,8 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Seeded properties of the {@code concurrent_text} conflict. */
 class WordConflictPropertiesTest {
   private static final int SEED_COUNT = Integer.getInteger("keel.seedCount", 1000);
-  private static final String TREE = "P(p'set valve 1250 to 50 Nm')";
-  private static final Pattern DIGIT_GROUPS = Pattern.compile("\\b\\d{1,3} \\d{3}(?!\\d)");
+  private static final String TREE = "P(p'set valve mccl to fl Nm')";
 
   @ParameterizedTest
   @ValueSource(ints = {0, 6})
@@ -64,11 +62,8 @@ class WordConflictPropertiesTest {
       String base = peers.getFirst().getText("p");
       int firstWord = random.nextInt(6);
       int secondWord = random.nextBoolean() ? firstWord : random.nextInt(6);
-      String first = changeWord(peers.getFirst(), firstWord, "34", random);
-      String second = changeWord(peers.getLast(), secondWord, "67", random);
-      if (firstWord != secondWord && hasDigitGroups(peers)) {
-        continue;
-      }
+      String first = changeWord(peers.getFirst(), firstWord, "XY", random);
+      String second = changeWord(peers.getLast(), secondWord, "UV", random);
       Peer.synchronize(peers);
       List<Conflict> conflicts = peers.getFirst().document.listConflicts();
       String description =
@@ -113,17 +108,14 @@ class WordConflictPropertiesTest {
       String revision = peer.getRevision("p");
       int firstWord = random.nextInt(6);
       int secondWord = random.nextBoolean() ? firstWord : random.nextInt(6);
-      String first = changeWord(peers.getLast(), firstWord, "34", random);
-      if (firstWord != secondWord && hasDigitGroups(peers)) {
-        continue;
-      }
+      String first = changeWord(peers.getLast(), firstWord, "XY", random);
       Peer.synchronize(peers);
       int from = random.nextInt(words[secondWord].length() + 1);
       int to = random.nextInt(from, words[secondWord].length() + 1);
       peer.apply(
           new Operation.Splice(
-              peer.getId("p"), getWordOffset(words, secondWord) + from, to - from, "7", revision));
-      String second = new StringBuilder(words[secondWord]).replace(from, to, "7").toString();
+              peer.getId("p"), getWordOffset(words, secondWord) + from, to - from, "U", revision));
+      String second = new StringBuilder(words[secondWord]).replace(from, to, "U").toString();
       assertThat(peer.document.listConflicts())
           .as("seed %d", seed)
           .flatExtracting(Conflict::sides)
@@ -139,15 +131,12 @@ class WordConflictPropertiesTest {
     Peer peer = peers.getFirst();
     for (int count = 0; count < joinCount; count++) {
       int offset = random.nextInt(peer.getText("p").length() + 1);
-      peer.undoEdit(peer.apply(new Operation.SplitText(peer.getId("p"), offset, null)));
+      Operation split = new Operation.SplitText(peer.getId("p"), offset, null);
+      Id part = peer.commitEdit(List.of(split)).getCreated().getFirst();
+      peer.apply(new Operation.JoinText(part, peer.getId("p")));
     }
     Peer.synchronize(peers);
     return peers;
-  }
-
-  /** Returns whether a change has made one number of two words. */
-  private static boolean hasDigitGroups(List<Peer> peers) {
-    return peers.stream().anyMatch(peer -> DIGIT_GROUPS.matcher(peer.getText("p")).find());
   }
 
   private static int getWordOffset(String[] words, int wordIndex) {

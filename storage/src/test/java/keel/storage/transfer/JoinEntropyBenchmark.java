@@ -77,7 +77,7 @@ final class JoinEntropyBenchmark {
     for (Run run : node.text.getRuns()) {
       addId(Role.TEXT, run.getNewestId(), ids, parentIds);
     }
-    for (Entry change : node.wordChanges.toArray()) {
+    for (Entry change : node.getList(EntryKind.TOMBSTONE)) {
       addId(Role.TEXT, change.id(), ids, parentIds);
     }
     for (int index = 0; index < node.getChildCount(); index++) {

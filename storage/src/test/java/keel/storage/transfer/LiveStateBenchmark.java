@@ -18,7 +18,6 @@ import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.Text;
-import keel.core.state.WordChanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,8 @@ final class LiveStateBenchmark {
   private static final List<Field> FIELDS =
       List.of(
           new Field("deleted nodes", node -> node.state.isVisible() ? node : null),
-          new Field("word changes", LiveStateBenchmark::removeWordChanges),
+          new Field("tombstones", node -> removeEntries(node, EntryKind.TOMBSTONE)),
+          new Field("text heads", node -> removeEntries(node, EntryKind.TEXT_HEAD)),
           new Field("runs", LiveStateBenchmark::removeRuns),
           new Field("boundaries", node -> removeEntries(node, EntryKind.CHILD_BOUNDARY)),
           new Field("split markers", node -> removeEntries(node, EntryKind.SPLIT)),
@@ -88,7 +88,7 @@ final class LiveStateBenchmark {
   }
 
   private void countSegments(Node node) {
-    for (Entry entry : node.listAllEntries()) {
+    for (Entry entry : node.getEntries()) {
       switch (entry) {
         case Entry.Placement placement -> addKey(entry.kind(), placement.key());
         case Entry.Boundary boundary -> addKey(entry.kind(), boundary.key());
@@ -120,11 +120,6 @@ final class LiveStateBenchmark {
             System.out.printf(
                 "%s: %,d keys of %.1f segments (at most %d)%n",
                 kind, counts.getCount(), counts.getAverage(), counts.getMax()));
-  }
-
-  private static Node removeWordChanges(Node node) {
-    node.wordChanges = WordChanges.EMPTY;
-    return node;
   }
 
   private static Node removeRuns(Node node) {

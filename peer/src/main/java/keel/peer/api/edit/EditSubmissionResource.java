@@ -3,6 +3,7 @@ package keel.peer.api.edit;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Id;
+import keel.core.Operation;
 import keel.formats.NodeJson;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
@@ -51,13 +52,23 @@ public final class EditSubmissionResource implements Handler {
   }
 
   public void submitEdit(Exchange exchange, EditRequest request, @Nullable String key) {
+    CompletableFuture<EditReceipt> saved = saveEdit(request, key);
     exchange.sendJsonWhenDone(
-        saveEdit(request, key),
+        saved,
         receipt ->
             json -> {
               json.writeStringField("edit", receipt.edit().toString());
               NodeJson.writeIds(json, "created", receipt.created());
+              if (request.operations().stream().anyMatch(Operation.Undo.class::isInstance)) {
+                NodeJson.writeIds(
+                    json,
+                    "skipped",
+                    context.replica().getDocument().listSkippedNodes(receipt.edit()));
+              }
             });
+    if (!saved.isDone()) {
+      exchange.allowOverlap();
+    }
   }
 
   CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String key) {

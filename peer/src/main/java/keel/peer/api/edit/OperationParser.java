@@ -27,10 +27,10 @@ final class OperationParser {
 
   private static final String OPERATIONS =
       "insert, delete, restore, move, relabel, split, splitText, joinText, text, setAttribute,"
-          + " addMark, removeMark, undo, dismiss";
+          + " addMark, removeMark, undo, dismiss, resolve";
   private static final String FIELDS =
       "op, node, parent, after, at, target, label, offset, delete, insert, revision, name, value,"
-          + " from, to, type, attributes, edit, conflict";
+          + " from, to, type, attributes, edit, conflict, side, previous";
 
   private final JsonReader reader;
   private final Id rootId;
@@ -60,8 +60,9 @@ final class OperationParser {
       Object value =
           switch (name) {
             case "op", "parent", "at", "target", "name", "edit", "conflict" -> reader.readString();
-            case "after", "label", "insert", "revision", "value" -> reader.readNullableString();
-            case "offset", "delete", "from", "to" -> reader.readClampedInt();
+            case "after", "label", "previous", "insert", "revision", "value" ->
+                reader.readNullableString();
+            case "offset", "delete", "from", "to", "side" -> reader.readClampedInt();
             case "type" -> NodeJson.readType(reader);
             case "attributes" -> {
               attributes = NodeJson.readAttributes(reader);
@@ -83,7 +84,9 @@ final class OperationParser {
       case "delete" -> new Operation.Delete(takeId("node"));
       case "restore" -> new Operation.Restore(takeId("node"));
       case "move" -> new Operation.Move(takeId("node"), takeId("parent"), takePosition());
-      case "relabel" -> new Operation.Relabel(takeId("node"), takeString("label"));
+      case "relabel" ->
+          new Operation.Relabel(
+              takeId("node"), takeString("label"), takeNullableString("previous"));
       case "split" ->
           new Operation.Split(takeId("node"), takeId("at"), takeNullableString("label"));
       case "splitText" ->
@@ -101,6 +104,7 @@ final class OperationParser {
               takeId("node"), takeInt("from"), takeInt("to"), takeString("type"), takeRevision());
       case "undo" -> new Operation.Undo(RequestIds.parseEditId(takeString("edit")));
       case "dismiss" -> new Operation.Dismiss(takeString("conflict"));
+      case "resolve" -> new Operation.Resolve(takeString("conflict"), takeInt("side"));
       default ->
           throw reader.createError(
               "has op " + JsonReader.quoteValue(op) + ", expected one of: " + OPERATIONS);

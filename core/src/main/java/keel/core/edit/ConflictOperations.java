@@ -1,0 +1,93 @@
+package keel.core.edit;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.tree.ConflictFinder;
+import org.jspecify.annotations.Nullable;
+
+/** Dismisses conflicts and chooses their sides. An undo reopens them. */
+record ConflictOperations(EditContext edit, ValueOperations values, TextConflictResolver texts) {
+  /** Does nothing if the conflict has been closed meanwhile. */
+  void dismissConflict(String conflictId) {
+    Conflict conflict = findOpenConflict(conflictId);
+    if (conflict == null) {
+      return;
+    }
+    Node node = edit.getNode(conflict.node());
+    if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {
+      texts.resolveConflict(node, conflict, -1);
+      return;
+    }
+    if (edit.nodes.getTextFamily(node).hasKind(EntryKind.WORD_CHANGE)) {
+      edit.texts.openText(node); // Only this makes the dismissals of their conflicts obsolete.
+    }
+    List<Long> fingerprints =
+        ConflictFinder.findAll(edit.nodes, node).stream()
+            .map(ConflictFinder::getFingerprint)
+            .toList();
+    for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
+      if (!fingerprints.contains(dismissal.fingerprint())) {
+        edit.removeEntry(node.id, dismissal.id());
+      }
+    }
+    setDismissed(node, ConflictFinder.getFingerprint(conflict), true);
+  }
+
+  void resolveConflict(String conflictId, int sideIndex) {
+    Conflict conflict = findOpenConflict(conflictId);
+    if (conflict == null) {
+      throw createUnknownConflict("'" + conflictId + "' is closed, or has other sides now");
+    }
+    String value =
+        sideIndex >= 0 && sideIndex < conflict.sides().size()
+            ? conflict.sides().get(sideIndex).value()
+            : null;
+    if (value == null) {
+      throw Arguments.createBadRequest(
+          "side=" + sideIndex + " is not a side with a value of conflict '" + conflictId + "'");
+    }
+    Node node = edit.getNode(conflict.node());
+    if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {
+      texts.resolveConflict(node, conflict, sideIndex);
+    } else if (conflict.attribute() == null) {
+      values.setValue(node, EntryKind.LABEL, "", value);
+    } else {
+      values.setValue(node, EntryKind.ATTRIBUTE, conflict.attribute(), value);
+    }
+  }
+
+  void setDismissed(Node node, long fingerprint, boolean isDismissed) {
+    for (Entry.Dismissal other : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
+      if (other.fingerprint() == fingerprint) {
+        edit.removeEntry(node.id, other.id());
+      }
+    }
+    Entry.Dismissal dismissal = new Entry.Dismissal(edit.createId(), fingerprint);
+    if (isDismissed) {
+      edit.insertEntry(node.id, dismissal);
+    }
+    edit.inverses.add(new Inverse.RevertEntry(node.id, dismissal, isDismissed));
+  }
+
+  private @Nullable Conflict findOpenConflict(String conflictId) {
+    int separator = conflictId.indexOf(ConflictFinder.ID_SEPARATOR);
+    Id nodeId = separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
+    if (nodeId == null) {
+      throw createUnknownConflict("'" + conflictId + "' is not the id of a conflict");
+    }
+    return ConflictFinder.findOpen(edit.nodes, edit.getNode(nodeId)).stream()
+        .filter(conflict -> conflict.id().equals(conflictId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static InvalidOperationException createUnknownConflict(String message) {
+    return new InvalidOperationException(InvalidOperationException.Code.UNKNOWN_CONFLICT, message);
+  }
+}

@@ -1,0 +1,42 @@
+package keel.core.edit;
+
+import java.util.HashMap;
+import java.util.Map;
+import keel.core.state.Node;
+import keel.core.tree.NodeText;
+import org.jspecify.annotations.Nullable;
+
+/** The revisions that the operations of one edit name. */
+final class EditRevisions {
+  private final EditContext edit;
+  private final RevisionCache cache;
+  private final Map<String, Revision> revisionsByName = new HashMap<>();
+
+  EditRevisions(EditContext edit, RevisionCache cache) {
+    this.edit = edit;
+    this.cache = cache;
+  }
+
+  /**
+   * {@link TextRecorder#openText Opens} the text of {@code node}, and returns its revision {@code
+   * name}, or its current text if that is null.
+   */
+  Revision openRevision(Node node, @Nullable String name) {
+    if (name == null) {
+      return openCurrentText(node);
+    }
+    Revision revision = revisionsByName.get(name);
+    if (revision == null || revision.node() != node.id) {
+      boolean isCurrent = name.equals(cache.issueRevision(NodeText.of(edit.nodes, node)));
+      Revision current = openCurrentText(node);
+      revision = isCurrent ? current : cache.getRevision(node.id, name);
+      revisionsByName.put(name, revision);
+    }
+    return revision;
+  }
+
+  private Revision openCurrentText(Node node) {
+    edit.texts.openText(node);
+    return Revision.of(NodeText.of(edit.nodes, node));
+  }
+}

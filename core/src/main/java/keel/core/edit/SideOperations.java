@@ -1,0 +1,55 @@
+package keel.core.edit;
+
+import java.util.Arrays;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.text.Patch;
+import keel.core.text.TextRange;
+import keel.core.tree.Joins;
+import keel.core.tree.TextConflict;
+import keel.core.tree.TextConflicts;
+
+/** Closes and reopens the hidden sides of text conflicts. Their text must have been opened. */
+final class SideOperations {
+  private final EditContext edit;
+
+  SideOperations(EditContext edit) {
+    this.edit = edit;
+  }
+
+  void closeSides(TextConflict conflict) {
+    for (Patch.Item<Entry.TextSide> item : conflict.entries()) {
+      setSideOpen(edit.nodes.getNode(item.family()), item.content(), false);
+    }
+  }
+
+  /** Closes each conflict at {@code range} whose hidden sides the author has just written. */
+  void closeEqualSides(SplicedRange range) {
+    if (!TextConflicts.mayHaveConflict(range.family())) {
+      return;
+    }
+    Node host = edit.nodes.getNode(Joins.findHost(edit.nodes, range.getFirstMember()));
+    TextRange keys = new TextRange(range.family(), range.first(), range.last());
+    for (TextConflict conflict :
+        TextConflicts.findAmong(
+            edit.nodes, host, side -> TextConflicts.touches(side, keys, edit.sites))) {
+      if (!conflict.isDisputed()) {
+        closeSides(conflict);
+      }
+    }
+  }
+
+  /** A closed entry stays, to close the copy that a concurrent edit may have stored. */
+  void setSideOpen(Node family, Entry.TextSide side, boolean isOpen) {
+    edit.texts.openText(family);
+    for (Entry.TextSide other : family.<Entry.TextSide>getList(EntryKind.TEXT_SIDE)) {
+      if (other.author() == side.author() && Arrays.equals(other.lower(), side.lower())) {
+        edit.removeEntry(family.id, other.id());
+      }
+    }
+    edit.insertEntry(family.id, side.copy(edit.createId(), isOpen ? side.text() : null));
+    edit.inverses.add(new Inverse.RevertEntry(family.id, side, isOpen));
+  }
+}

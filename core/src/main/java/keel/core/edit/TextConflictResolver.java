@@ -1,0 +1,79 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import keel.core.Conflict;
+import keel.core.Mark;
+import keel.core.state.Node;
+import keel.core.text.Words;
+import keel.core.tree.NodeText;
+import keel.core.tree.TextConflict;
+import keel.core.tree.TextConflicts;
+
+/** Gives the range of a text conflict the text and the marks of one side, and closes it. */
+record TextConflictResolver(
+    EditContext edit,
+    TextOperations texts,
+    MarkOperations marks,
+    SideOperations sides,
+    Consumer<TextCursor> splitter) {
+  /** A negative {@code sideIndex} keeps the shown text. */
+  void resolveConflict(Node node, Conflict listed, int sideIndex) {
+    edit.texts.openText(node);
+    for (TextConflict conflict : TextConflicts.findOpen(edit.nodes, node)) {
+      if (conflict.spans().getFirst().from() == listed.from()) {
+        sides.closeSides(conflict);
+        if (sideIndex >= 0
+            && !conflict.versions().get(sideIndex).text().equals(conflict.shownText())) {
+          writeVersion(conflict.spans(), conflict.versions().get(sideIndex));
+        }
+      }
+    }
+  }
+
+  /** Each span takes one paragraph of {@code version}. The last takes the rest, and is split. */
+  private void writeVersion(List<TextConflict.Span> spans, TextConflict.Version version) {
+    String text = version.text();
+    int start = 0;
+    for (TextConflict.Span span : spans) {
+      int end = text.indexOf(Words.PARAGRAPH_BREAK, start);
+      end = end < 0 || span.equals(spans.getLast()) ? text.length() : end;
+      writeSpan(span, version, start, end);
+      start = Math.min(end + 1, text.length());
+    }
+  }
+
+  private void writeSpan(TextConflict.Span span, TextConflict.Version version, int start, int end) {
+    Node host = edit.nodes.getNode(span.host());
+    String text = version.text().substring(start, end);
+    texts.spliceText(host, span.from(), span.to() - span.from(), text, null);
+    List<Mark> present = new ArrayList<>(NodeText.of(edit.nodes, host).getMarks(edit.sites));
+    for (Mark whole : version.marks()) {
+      Mark mark =
+          new Mark(
+                  Math.max(start, whole.from()),
+                  Math.min(end, whole.to()),
+                  whole.type(),
+                  whole.attributes())
+              .shift(span.from() - start);
+      if (mark.from() < mark.to() && present.stream().noneMatch(outer -> covers(outer, mark))) {
+        marks.addMark(host, mark, null);
+        present.add(mark);
+      }
+    }
+    for (int index = text.lastIndexOf(Words.PARAGRAPH_BREAK);
+        index >= 0;
+        index = text.lastIndexOf(Words.PARAGRAPH_BREAK, index - 1)) {
+      texts.spliceText(host, span.from() + index, 1, "", null);
+      splitter.accept(texts.findSplitPoint(host, span.from() + index, null));
+    }
+  }
+
+  private static boolean covers(Mark outer, Mark inner) {
+    return outer.from() <= inner.from()
+        && inner.to() <= outer.to()
+        && outer.type().equals(inner.type())
+        && outer.attributes().equals(inner.attributes());
+  }
+}

@@ -1,0 +1,63 @@
+package keel.core.edit;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Arrays;
+import keel.core.state.Entry;
+import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+
+/** Collects the highest id of each site among the changes that a merge of a text asks about. */
+final class TextContext {
+  private final Int2LongMap idsBySite = new Int2LongOpenHashMap(4);
+
+  void addFamily(Node family) {
+    for (Run run : family.text.getRuns()) {
+      run.forEachId(this::addId);
+    }
+    for (Entry entry : family.getEntries()) {
+      switch (entry.kind()) {
+        case TEXT_BOUNDARY, JOIN, MARK_TOMBSTONE, TEXT_SIDE -> addId(entry.id());
+        case TOMBSTONE -> addTombstone((Entry.Tombstone) entry);
+        case TEXT_GAP -> {
+          addId(entry.id());
+          addIds(((Entry.TextGap) entry).context());
+        }
+        default -> {}
+      }
+    }
+  }
+
+  void addIds(long[] ids) {
+    Arrays.stream(ids).forEach(this::addId);
+  }
+
+  void addId(long id) {
+    int site = PackedIds.getSiteIndex(id);
+    if (site != SiteTable.INITIAL_SITE && id > idsBySite.get(site)) {
+      idsBySite.put(site, id);
+    }
+  }
+
+  /** Returns the ids in ascending order. */
+  long[] toIds() {
+    long[] ids = idsBySite.values().toLongArray();
+    Arrays.sort(ids);
+    return ids;
+  }
+
+  long[] toIdsWithoutSiteOf(long id) {
+    idsBySite.remove(PackedIds.getSiteIndex(id));
+    return toIds();
+  }
+
+  private void addTombstone(Entry.Tombstone tombstone) {
+    addId(tombstone.id());
+    addId(
+        tombstone.copy() == Run.ORIGINAL
+            ? Run.getNewestId(tombstone.key(), tombstone.characters().length())
+            : tombstone.copy());
+  }
+}

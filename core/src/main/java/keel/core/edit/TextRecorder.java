@@ -1,0 +1,233 @@
+package keel.core.edit;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.Text;
+import keel.core.text.Patch;
+import keel.core.text.TextRange;
+import keel.core.tree.Joins;
+import keel.core.tree.TextDifference;
+import keel.core.tree.TextResolution;
+import keel.core.tree.TextSlice;
+import keel.core.tree.WordChangeSides;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the entries from which peers rebuild the text that this edit's author saw. Before the
+ * first change of a text it stores the merge of that text's heads; each removal leaves a tombstone;
+ * and {@link #finish} writes the new head.
+ */
+final class TextRecorder {
+  private final EditContext edit;
+
+  /** For each family that has been opened, the heads that it had. */
+  private final Long2ObjectMap<List<Entry.TextHead>> formerHeads =
+      new Long2ObjectLinkedOpenHashMap<>(2);
+
+  /** The joins in effect before this edit, of each node whose joins it may have changed. */
+  private final Long2ObjectMap<List<Entry.Join>> formerJoins =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  TextRecorder(EditContext edit) {
+    this.edit = edit;
+  }
+
+  /** Makes the stored text of {@code node}, and of all that is connected to it, the shown text. */
+  void openText(Node node) {
+    storeResolution(resolveUnopened(node));
+  }
+
+  private @Nullable TextResolution resolveUnopened(Node node) {
+    return formerHeads.containsKey(node.textFamily)
+        ? null
+        : TextResolution.of(edit.nodes, edit.nodes.getTextFamily(node));
+  }
+
+  private void storeResolution(@Nullable TextResolution resolution) {
+    if (resolution == null) {
+      return;
+    }
+    for (Node resolved : resolution.listFamilies()) {
+      Node family = edit.nodes.getNode(resolved.id);
+      WordChangeSides.listOpen(edit.nodes, resolved).forEach(side -> insertCopy(family.id, side));
+      edit.removeEntries(family, EntryKind.WORD_CHANGE);
+      formerHeads.put(family.id, family.getList(EntryKind.TEXT_HEAD));
+      edit.removeEntries(family, EntryKind.TEXT_HEAD);
+      for (Entry.JoinContext join : family.<Entry.JoinContext>getList(EntryKind.JOIN_CONTEXT)) {
+        if (resolution.endsJoin(join)) {
+          insertBreakTombstone(family, TextRange.MIN_KEY, join.markerId());
+        }
+      }
+    }
+    storeMerge(resolution.getPatch());
+  }
+
+  /** Returns the heads that the opened {@code family} had before this edit. */
+  List<Entry.TextHead> listFormerHeads(long family) {
+    return formerHeads.getOrDefault(family, List.of());
+  }
+
+  /**
+   * Runs {@code step}, which inserts or removes {@code entry}. If that can change a paragraph
+   * break, it opens the text: merged as before the step, but stored after it, so that new ids
+   * ascend.
+   */
+  void recordStep(long nodeId, Entry entry, Runnable step) {
+    boolean changesBreak = entry.kind() == EntryKind.TEXT_BOUNDARY;
+    if ((entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE)
+        && !formerJoins.containsKey(nodeId)
+        && Joins.wasJoined(edit.nodes, edit.nodes.getNode(nodeId))) {
+      formerJoins.put(nodeId, Joins.listJoins(edit.nodes, edit.nodes.getNode(nodeId)));
+      changesBreak = true;
+    }
+    TextResolution resolution = changesBreak ? resolveUnopened(edit.nodes.getNode(nodeId)) : null;
+    step.run();
+    storeResolution(resolution);
+  }
+
+  void storeMerge(Patch patch) {
+    long firstId = edit.getLatestId() + 1;
+    for (Patch.Item<Text> item : patch.removedText()) {
+      removeCharacters(edit.nodes.getNode(item.family()), item.content());
+    }
+    for (Patch.Item<Text> item : patch.insertedText()) {
+      if (!Patch.isProvisional(item.content().getKey(0))) {
+        restoreCharacters(item.family(), item.content());
+      }
+    }
+    for (Patch.Item<Text> item : patch.insertedText()) {
+      if (Patch.isProvisional(item.content().getKey(0))) {
+        insertProvisional(edit.nodes.getNode(item.family()), item.content());
+      }
+    }
+    if (edit.getLatestId() >= firstId) {
+      List<Patch.Item<Text>> items =
+          patch.removedText().isEmpty() ? patch.insertedText() : patch.removedText();
+      edit.insertEntry(items.getFirst().family(), new Entry.TextMerge(edit.createId(), firstId));
+    }
+    patch.removedEntries().forEach(item -> edit.removeEntry(item.family(), item.content().id()));
+    patch.insertedEntries().forEach(item -> insertCopy(item.family(), item.content()));
+  }
+
+  /** Inserts new characters between two keys, and returns their run. */
+  Run insertCharacters(Node family, int @Nullable [] left, int @Nullable [] right, String text) {
+    int[] key =
+        edit.keys.createKey(
+            left,
+            right,
+            PackedIds.getCounter(edit.createIds(text.length())),
+            text.length(),
+            test ->
+                family.text.hasRecentId(edit.keys::isOwnSite, KeyFactory.RECENT_KEY_COUNT, test));
+    edit.insertText(family.id, key, text, Run.ORIGINAL);
+    return new Run(key, text.length(), Run.ORIGINAL_ONLY);
+  }
+
+  /** Inserts a new copy of the characters of {@code text}, under their keys. */
+  void restoreCharacters(long family, Text text) {
+    text.forEachRun(
+        (run, characters) -> edit.insertText(family, run.key(), characters, edit.createId()));
+  }
+
+  /** Removes those characters of {@code text} that {@code family} has. */
+  void removeCharacters(Node family, Text text) {
+    for (Text part : TextDifference.findCommonParts(family.text, text, edit.sites)) {
+      int generation = Tombstones.getNextGeneration(family);
+      part.forEachRun(
+          (run, characters) -> {
+            for (long copy : run.copies()) {
+              edit.removeText(family.id, run.getSiteIndex(), run.getOffset(), run.length(), copy);
+              edit.insertEntry(
+                  family.id,
+                  new Entry.Tombstone(edit.createId(), generation, run.key(), characters, copy));
+            }
+          });
+    }
+  }
+
+  /** Records what the author of the join {@code markerId} of {@code member} has seen. */
+  void insertJoinContext(Node member, long markerId) {
+    TextContext context = new TextContext();
+    Joins.listConnectedFamilies(edit.nodes, member).forEach(context::addFamily);
+    long[] ids = context.toIds();
+    Arrays.setAll(ids, index -> edit.isOwnSite(ids[index]) ? markerId - 1 : ids[index]);
+    long[] seen = Arrays.stream(ids).filter(id -> PackedIds.getCounter(id) > 0).toArray();
+    edit.insertEntry(member.textFamily, new Entry.JoinContext(edit.createId(), markerId, seen));
+  }
+
+  /** Records the end of the boundary or join {@code id}. */
+  void insertBreakTombstone(Node family, int[] key, long id) {
+    int generation = Tombstones.getNextGeneration(family);
+    edit.insertEntry(family.id, new Entry.Tombstone(edit.createId(), generation, key, "", id));
+  }
+
+  /** Writes one head for each group of connected families that has been opened. */
+  void finish() {
+    formerJoins.forEach((member, joins) -> recordSeparation(edit.nodes.getNode(member), joins));
+    LongSet finished = new LongOpenHashSet(formerHeads.size());
+    for (long id : formerHeads.keySet()) {
+      if (finished.contains(id)) {
+        continue;
+      }
+      List<Node> families = Joins.listConnectedFamilies(edit.nodes, edit.nodes.getNode(id));
+      TextContext context = new TextContext();
+      for (Node family : families) {
+        finished.add(family.id);
+        Tombstones.prune(edit, family);
+        List<Entry.TextHead> heads = listFormerHeads(family.id);
+        if (families.size() == 1 && heads.size() == 1 && edit.isOwnSite(heads.getFirst().id())) {
+          context.addIds(heads.getFirst().context()); // Typing on need not read the whole text.
+        } else {
+          context.addFamily(family);
+        }
+      }
+      long headId = edit.createHeadId();
+      edit.insertEntry(
+          id, new Entry.TextHead(headId, edit.timestamp, context.toIdsWithoutSiteOf(headId)));
+    }
+  }
+
+  private void recordSeparation(Node member, List<Entry.Join> former) {
+    Node family = edit.nodes.getTextFamily(member);
+    List<Entry.Join> current = Joins.listJoins(edit.nodes, member);
+    for (Entry.Join join : former) {
+      if (!current.contains(join)) {
+        insertBreakTombstone(family, TextRange.MIN_KEY, join.markerId());
+      }
+    }
+    for (Entry.Tombstone tombstone : family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE)) {
+      if (current.stream().anyMatch(join -> join.markerId() == tombstone.copy())) {
+        edit.removeEntry(family.id, tombstone.id());
+      }
+    }
+  }
+
+  private void insertProvisional(Node family, Text text) {
+    int[] key = text.getKey(0);
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites);
+    TextCursor cursor =
+        new TextCursor(
+            member, TextSlice.of(family, member, edit.sites), family.text.getRank(key, edit.sites));
+    insertCharacters(family, cursor.getLeftKey(), cursor.getRightKey(), text.getCharacters());
+  }
+
+  /** Inserts a side or a mark under a new id. */
+  private void insertCopy(long family, Entry entry) {
+    long id = edit.createId();
+    edit.insertEntry(
+        family,
+        entry instanceof Entry.TextSide side
+            ? side.copy(id, side.text())
+            : ((Entry.Markup) entry).copy(id));
+  }
+}

@@ -1,0 +1,136 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import keel.core.NodeState;
+import keel.core.state.Entry;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.state.Text;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import keel.core.tree.TextDifference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Undoes changes of text. It leaves alone a range that someone has changed since, together with the
+ * adjoining keystrokes that the same edit undoes, and reports that.
+ */
+final class TextReverter {
+  /** A step of this undo, which put {@code restored} instead of {@code replaced}. */
+  private record Reverted(SplicedRange range, Text replaced, Text restored) {}
+
+  private final EditContext edit;
+  private final TextOperations texts;
+  private final MarkOperations marks;
+  private final List<Reverted> reverted = new ArrayList<>();
+  private @Nullable SplicedRange lastSkipped;
+
+  TextReverter(EditContext edit, TextOperations texts, MarkOperations marks) {
+    this.edit = edit;
+    this.texts = texts;
+    this.marks = marks;
+  }
+
+  void revertSplice(Node family, Inverse.RevertSplice splice) {
+    edit.texts.openText(family);
+    SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
+    Text current = family.text.slice(range.getStart(), range.getEnd());
+    if (isUnchanged(range, current, splice)) {
+      replaceText(family, current, splice.removed());
+      reverted.add(new Reverted(range, current, splice.removed()));
+      return;
+    }
+    edit.reportSkipped(range.locateStart(edit.nodes).text().node());
+    for (SplicedRange last = range;
+        !reverted.isEmpty() && reverted.getLast().range.adjoins(last, edit.nodes); ) {
+      Reverted step = reverted.removeLast();
+      replaceText(step.range.family(), step.restored, step.replaced);
+      last = step.range;
+    }
+    lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
+  }
+
+  /** A mark whose text was not restored would cover what others have written there. */
+  void revertMark(Node family, Entry.Markup markup, boolean wasInserted) {
+    SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), edit.sites);
+    if (wasInserted || !adjoinsSkipped(range)) {
+      marks.revertMark(family, markup, wasInserted);
+    }
+  }
+
+  /**
+   * Runs {@code change}, a split or a join, and makes its undo depend on the words at the break.
+   */
+  void changeBreak(Runnable change) {
+    int start = edit.inverses.size();
+    change.run();
+    List<Inverse> added = edit.inverses.subList(start, edit.inverses.size());
+    if (!added.isEmpty() && added.stream().noneMatch(Inverse.Skipped.class::isInstance)) {
+      List<Inverse> steps = List.copyOf(added);
+      added.clear();
+      Node member = edit.nodes.getNode(steps.getLast().node());
+      Surroundings words = findSurroundingsOfStart(member);
+      edit.inverses.add(new Inverse.RevertBreak(member.id, words.before(), words.after(), steps));
+    }
+  }
+
+  void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
+    Surroundings words = findSurroundingsOfStart(member);
+    Surroundings earlier = new Surroundings(change.before(), change.after());
+    if (words.keepsWordOf(earlier)
+        && (member.state != NodeState.LIVE || words.keepsQuantityOf(earlier))) {
+      changeBreak(() -> change.steps().reversed().forEach(applier));
+    } else {
+      edit.reportSkipped(Joins.findHost(edit.nodes, member));
+    }
+  }
+
+  private Surroundings findSurroundingsOfStart(Node member) {
+    edit.texts.openText(member);
+    Node previous = null;
+    if (member.state == NodeState.LIVE) {
+      previous = new ChildKeys(edit).findPreviousSibling(member);
+      previous = previous == null ? edit.nodes.getParent(member) : previous;
+    }
+    Surroundings own = TextLocation.ofStart(edit.nodes, member).getSurroundings();
+    if (previous == null) {
+      return own;
+    }
+    Revision text = Revision.of(NodeText.of(edit.nodes, previous));
+    return new Surroundings(
+        new TextLocation(text, text.length()).getSurroundings().before(), own.after());
+  }
+
+  private boolean isUnchanged(SplicedRange range, Text current, Inverse.RevertSplice splice) {
+    if (!TextDifference.compute(current, splice.inserted(), edit.sites).isEmpty()
+        || !range.isContiguous(edit.nodes)
+        || adjoinsSkipped(range)) {
+      return false;
+    }
+    if (splice.before() == null || splice.after() == null) {
+      return true;
+    }
+    Surroundings earlier = new Surroundings(splice.before(), splice.after());
+    Surroundings words = range.findSurroundings(edit.nodes);
+    // After a skipped step, changed words may be the replacement of the text that was skipped.
+    return lastSkipped != null
+        ? words.equals(earlier)
+        : words.allowsReplacement(
+            current.getCharacters(), splice.removed().getCharacters(), earlier);
+  }
+
+  private boolean adjoinsSkipped(SplicedRange range) {
+    return lastSkipped != null && lastSkipped.adjoins(range, edit.nodes);
+  }
+
+  private void replaceText(Node family, Text current, Text replacement) {
+    Text before = family.text;
+    for (TextDifference splice : TextDifference.compute(current, replacement, edit.sites)) {
+      edit.texts.removeCharacters(family, splice.getRemoved(current));
+      edit.texts.restoreCharacters(family.id, splice.getInserted(replacement));
+    }
+    texts.finishChange(family, before);
+  }
+}

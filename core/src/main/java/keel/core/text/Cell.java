@@ -1,0 +1,146 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import keel.core.state.OrderKeys;
+import keel.core.state.Run;
+import keel.core.state.Text;
+
+/** A piece of a text that each version has either whole or not at all. Compared by identity. */
+final class Cell {
+  enum Kind {
+    WORD,
+    SPACE,
+    /** A paragraph break. */
+    BREAK,
+    /** Unknown characters, whose tombstones were pruned. */
+    GAP,
+    /** The middle of a long text that all versions have. */
+    ELIDED
+  }
+
+  final Kind kind;
+  final TextRange range;
+
+  /** Empty unless the kind is a word or a space. */
+  final Text text;
+
+  /** Whether the stored state has this cell. */
+  final boolean isStored;
+
+  /** The removals of the gaps in whose key range this cell lies. */
+  final List<Change> gaps = new ArrayList<>(0);
+
+  private final List<Lifetime> copies;
+
+  /** Each hides a break while it exists. */
+  private final List<Lifetime> joins;
+
+  // The result of the merge.
+  boolean isShown;
+  boolean needsSpaceBefore;
+
+  Cell(
+      Kind kind,
+      TextRange range,
+      Text text,
+      boolean isStored,
+      List<Lifetime> copies,
+      List<Lifetime> joins) {
+    this.kind = kind;
+    this.range = range;
+    this.text = text;
+    this.isStored = isStored;
+    this.copies = copies;
+    this.joins = joins;
+  }
+
+  /** Returns the characters of those {@code cells} that {@code branch} has. */
+  static String renderView(List<Cell> cells, Branch branch) {
+    StringBuilder characters = new StringBuilder();
+    for (Cell cell : cells) {
+      if (cell.isIn(branch)) {
+        characters.append(cell.render());
+      }
+    }
+    return characters.toString();
+  }
+
+  String render() {
+    return switch (kind) {
+      case BREAK -> String.valueOf(Words.PARAGRAPH_BREAK);
+      case GAP -> Words.UNKNOWN_TEXT;
+      default -> text.getCharacters();
+    };
+  }
+
+  boolean isIn(Branch branch) {
+    return exists(change -> change.isSeenBy(branch.head()));
+  }
+
+  /** Returns whether the changes that both branches have seen give this cell. */
+  boolean isInBase(Branch first, Branch second) {
+    return exists(change -> first.hasSeen(change) && second.hasSeen(change));
+  }
+
+  /** Returns whether {@code branch} has this cell, or had it until an author removed it. */
+  boolean wasIn(Branch branch) {
+    return copies.stream().anyMatch(copy -> copy.insertion().isSeenBy(branch.head()))
+        && (isIn(branch)
+            || listChanges().stream()
+                .allMatch(each -> each.isAuthored() || !each.isSeenBy(branch.head())));
+  }
+
+  int countHolders(List<Branch> branches) {
+    int count = 0;
+    for (Branch branch : branches) {
+      count += isIn(branch) ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean isWordPart() {
+    return kind == Kind.WORD || kind == Kind.GAP;
+  }
+
+  /** Returns the changes of this cell that some head has not seen. */
+  List<Change> listChanges() {
+    List<Change> changes = new ArrayList<>(2);
+    for (List<Lifetime> lifetimes : List.of(copies, joins)) {
+      for (Lifetime lifetime : lifetimes) {
+        changes.add(lifetime.insertion());
+        if (lifetime.removal() != null) {
+          changes.add(lifetime.removal());
+        }
+      }
+    }
+    changes.removeIf(Change::isCommon);
+    return changes;
+  }
+
+  int[] getFirstKey() {
+    return text.getKey(0);
+  }
+
+  int[] getLastKey() {
+    return text.getKey(text.length() - 1);
+  }
+
+  /** Returns the index of the site that typed the last character. */
+  int getSiteIndex() {
+    return OrderKeys.getSiteIndex(getLastKey());
+  }
+
+  long getFirstId() {
+    return Run.getNewestId(getFirstKey(), 1);
+  }
+
+  long getLastId() {
+    return Run.getNewestId(getLastKey(), 1);
+  }
+
+  private boolean exists(Predicate<Change> isSeen) {
+    return Lifetime.hasCopy(copies, isSeen) && !Lifetime.hasCopy(joins, isSeen);
+  }
+}

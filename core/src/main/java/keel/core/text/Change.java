@@ -1,0 +1,34 @@
+package keel.core.text;
+
+import java.util.BitSet;
+import java.util.Objects;
+import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One insertion or removal in a text.
+ *
+ * @param seenBy the indexes of the heads that have seen it, or null if all have
+ * @param isAuthored false if it only stored the result of a merge
+ */
+public record Change(long id, @Nullable BitSet seenBy, boolean isAuthored) {
+  /** Stands for any change that all heads have seen. */
+  public static final Change COMMON = new Change(PackedIds.NONE, null, true);
+
+  public boolean isCommon() {
+    return seenBy == null;
+  }
+
+  /** Returns whether the merge treats the two changes alike. */
+  public boolean isEquivalentTo(Change other) {
+    return isAuthored == other.isAuthored && Objects.equals(seenBy, other.seenBy);
+  }
+
+  boolean isSeenByAny(BitSet heads) {
+    return seenBy == null || seenBy.intersects(heads);
+  }
+
+  boolean isSeenBy(int head) {
+    return seenBy == null || seenBy.get(head);
+  }
+}

@@ -1,0 +1,158 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the ranges of cells in which versions differ. A range ends at white space that all versions
+ * have, but a number and the word beside it are in one range, as are the groups of {@code 1 500}.
+ */
+final class HunkFinder {
+  /** The cells from {@code from} to before {@code to}. */
+  record Range(int from, int to) {}
+
+  /** In cells; keeps the search linear in a long text that one author added. */
+  private static final int MAX_MERGE_DISTANCE = 32;
+
+  private final List<Cell> cells;
+  private final List<Branch> branches;
+  private final List<Range> hunks = new ArrayList<>();
+
+  // What precedes the next block, in some version.
+  private boolean followsHunk;
+  private boolean followsNumber;
+  private boolean continuesSentence;
+
+  HunkFinder(List<Cell> cells, List<Branch> branches) {
+    this.cells = cells;
+    this.branches = branches;
+  }
+
+  List<Range> findHunks(int from, int to) {
+    if (branches.size() == 1) {
+      return hunks;
+    }
+    addLastWords(branches.stream().map(branch -> findWordBefore(from, branch)).toList());
+    int start = from;
+    for (int index = from; index < to; index++) {
+      Cell cell = cells.get(index);
+      if (cell.kind == Cell.Kind.BREAK ? liesBetweenWords(index) : isCommonSpace(cell)) {
+        cell.isShown =
+            true; // The words on both sides stay apart, whichever versions they are from.
+        addBlock(start, index);
+        start = index + 1;
+        if (cell.kind != Cell.Kind.SPACE) {
+          followsHunk = false;
+          followsNumber = false;
+          continuesSentence = false;
+        }
+      }
+    }
+    addBlock(start, to);
+    return hunks;
+  }
+
+  /**
+   * Returns whether no version has a word across the stored break at {@code index}, and no stored
+   * merge has moved the end of a word across it.
+   */
+  private boolean liesBetweenWords(int index) {
+    Cell cell = cells.get(index);
+    List<Cell> before = cells.subList(0, index).reversed();
+    List<Cell> after = cells.subList(index, cells.size());
+    return cell.isStored
+        && !(startsWithMerge(before) && startsWithMerge(after))
+        && branches.stream()
+            .noneMatch(branch -> startsWithWord(before, branch) && startsWithWord(after, branch));
+  }
+
+  private boolean startsWithMerge(List<Cell> sequence) {
+    return sequence.stream()
+        .takeWhile(cell -> cell.kind == Cell.Kind.BREAK || !isCommonSpace(cell))
+        .limit(MAX_MERGE_DISTANCE)
+        .flatMap(cell -> cell.listChanges().stream())
+        .anyMatch(change -> !change.isAuthored());
+  }
+
+  private static boolean startsWithWord(List<Cell> sequence, Branch branch) {
+    for (Cell cell : sequence) {
+      if (cell.isIn(branch)) {
+        return cell.isWordPart();
+      }
+    }
+    return false;
+  }
+
+  private boolean isCommonSpace(Cell cell) {
+    return !cell.isWordPart()
+        && cell.countHolders(branches) == branches.size()
+        && cell.gaps.stream()
+            .allMatch(gap -> branches.stream().allMatch(branch -> gap.isSeenBy(branch.head())));
+  }
+
+  private void addBlock(int from, int to) {
+    List<Cell> block = cells.subList(from, to);
+    if (block.stream().anyMatch(cell -> cell.countHolders(branches) % branches.size() != 0)) {
+      addChangedBlock(from, to);
+      return;
+    }
+    String word = Cell.renderView(block, branches.getFirst());
+    if (!word.isEmpty()) {
+      followsHunk &= followsNumber && Words.isDigitGroup(word);
+      addLastWords(List.of(word));
+    }
+  }
+
+  private void addChangedBlock(int from, int to) {
+    List<String> firstWords = new ArrayList<>();
+    List<String> lastWords = new ArrayList<>();
+    for (Branch branch : branches) {
+      List<String> words = Words.split(Cell.renderView(cells.subList(from, to), branch));
+      firstWords.add(words.isEmpty() ? "" : words.getFirst());
+      lastWords.add(words.isEmpty() ? "" : words.getLast());
+    }
+    boolean extendsHunk =
+        followsHunk
+            && (followsNumber
+                || (continuesSentence && firstWords.stream().anyMatch(Words::hasDigit)))
+            && mayChangeQuantity(firstWords);
+    hunks.add(new Range(extendsHunk ? hunks.removeLast().from() : from, to));
+    followsHunk = mayChangeQuantity(lastWords);
+    addLastWords(lastWords);
+  }
+
+  /** Returns the last word of {@code branch} before {@code index} in its paragraph, if any. */
+  private String findWordBefore(int index, Branch branch) {
+    StringBuilder word = new StringBuilder();
+    for (Cell cell : cells.subList(0, index).reversed()) {
+      if (cell.kind == Cell.Kind.BREAK ? !cell.isStored && word.isEmpty() : !cell.isIn(branch)) {
+        continue;
+      }
+      if (cell.isWordPart()) {
+        word.insert(0, cell.render());
+      } else if (cell.kind != Cell.Kind.SPACE || !word.isEmpty()) {
+        break;
+      }
+    }
+    return word.toString();
+  }
+
+  /** An empty word stands for a version that has none in the block. */
+  private void addLastWords(List<String> lastWords) {
+    followsNumber &= lastWords.contains("");
+    continuesSentence &= lastWords.contains("");
+    for (String word : lastWords) {
+      boolean isInSentence = !word.isEmpty() && !Words.endsSentence(word);
+      continuesSentence |= isInSentence;
+      followsNumber |= isInSentence && Words.hasDigit(word);
+    }
+  }
+
+  /**
+   * Returns false if the versions agree on the word at one edge of a block, and it ends a number.
+   */
+  private static boolean mayChangeQuantity(List<String> edgeWords) {
+    String word = edgeWords.getFirst();
+    return word.isEmpty() || Words.isDigitGroup(word) || !edgeWords.stream().allMatch(word::equals);
+  }
+}

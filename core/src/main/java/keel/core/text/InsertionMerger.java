@@ -1,0 +1,258 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the changes of several branches to one hunk, if they only add to its words, and the
+ * result has no word and no quantity that nobody wrote. Spaces and paragraph breaks may change too.
+ */
+final class InsertionMerger {
+  /** Authors whose latest edits are at most this far apart are typing at the same time. */
+  private static final long MAX_LIVE_DISTANCE_MICROS = 10_000_000;
+
+  /** Up to this many equal characters are the starts of two texts, not one change made twice. */
+  private static final int MAX_FIRST_KEYSTROKE_COUNT = 3;
+
+  private final List<Cell> cells;
+  private final HunkFinder.Range range;
+  private final List<Cell> hunk;
+  private final List<Branch> branches;
+  private final boolean isLive;
+
+  InsertionMerger(List<Cell> cells, HunkFinder.Range range, List<Branch> branches) {
+    this.cells = cells;
+    this.range = range;
+    this.branches = branches;
+    hunk = cells.subList(range.from(), range.to());
+    LongSummaryStatistics times =
+        branches.stream().mapToLong(Branch::timestamp).summaryStatistics();
+    isLive = times.getMax() - times.getMin() <= MAX_LIVE_DISTANCE_MICROS;
+  }
+
+  /** Returns whether each author has just started to type. Hiding one would move their cursor. */
+  boolean areFirstKeystrokes() {
+    List<Cell> disputed = hunk.stream().filter(cell -> !isCommon(cell)).toList();
+    return isLive
+        && disputed.stream().allMatch(cell -> isKept(cell) || cell.countHolders(branches) == 0)
+        && branches.stream()
+            .map(branch -> Cell.renderView(disputed, branch))
+            .allMatch(text -> text.length() <= MAX_FIRST_KEYSTROKE_COUNT && text.matches(" ?\\S*"));
+  }
+
+  /** Shows all changes and returns true, or changes nothing. */
+  boolean tryMerge() {
+    if (hasCompetingRemoval() || hasCompetingNumbers()) {
+      return false;
+    }
+    Set<Cell> kept = hunk.stream().filter(this::isKept).collect(Collectors.toSet());
+    Set<Cell> junctions = findJunctions(kept);
+    if (!areAuthored(splitWords(kept::contains, junctions))) {
+      return false;
+    }
+    for (Cell cell : hunk) {
+      cell.isShown = kept.contains(cell);
+      cell.needsSpaceBefore = junctions.contains(cell);
+    }
+    return true;
+  }
+
+  /** Returns whether a branch has {@code cell}, and no other has removed it. */
+  private boolean isKept(Cell cell) {
+    for (Branch holder : branches) {
+      if (cell.isIn(holder)
+          && branches.stream().allMatch(each -> cell.isIn(each) || !cell.isInBase(holder, each))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isCommon(Cell cell) {
+    return cell.countHolders(branches) == branches.size();
+  }
+
+  /** Returns whether one author removed from a word while another changed a word. */
+  private boolean hasCompetingRemoval() {
+    for (Branch remover : branches) {
+      for (Branch other : branches) {
+        boolean hasRemoved = false;
+        boolean hasOtherChange = false;
+        for (Cell cell : remover.head() == other.head() ? List.<Cell>of() : hunk) {
+          if (cell.isWordPart() && !isMergedAlike(cell, remover, other)) {
+            boolean isInBase = cell.isInBase(remover, other);
+            hasRemoved =
+                hasRemoved || (isInBase && !cell.isIn(remover) && !isBackspace(cell, remover));
+            hasOtherChange |= isInBase != cell.isIn(other);
+          }
+        }
+        if (hasRemoved && hasOtherChange) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether two branches agree on {@code cell}, and changed it at most by storing a merge.
+   */
+  private static boolean isMergedAlike(Cell cell, Branch first, Branch second) {
+    return cell.isIn(first) == cell.isIn(second)
+        && cell.listChanges().stream()
+            .noneMatch(each -> each.isAuthored() && first.hasSeen(each) != second.hasSeen(each));
+  }
+
+  /** Returns whether only the author of {@code cell} removed it, as the last that they typed. */
+  private boolean isBackspace(Cell cell, Branch remover) {
+    if (!isLive || cell.kind != Cell.Kind.WORD) {
+      return false;
+    }
+    int site = cell.getSiteIndex();
+    return cell.listChanges().stream().allMatch(each -> PackedIds.getSiteIndex(each.id()) == site)
+        && hunk.stream()
+            .filter(other -> other.kind == Cell.Kind.WORD && other.isIn(remover))
+            .noneMatch(
+                other -> other.getSiteIndex() == site && other.getLastId() > cell.getLastId());
+  }
+
+  /** Returns whether two insertions at one point of a sentence each start with a number. */
+  private boolean hasCompetingNumbers() {
+    for (int start = range.from(); start < range.to(); start++) {
+      int end = start;
+      while (end < range.to() && !isCommon(cells.get(end))) {
+        end++;
+      }
+      List<Cell> inserted = cells.subList(start, end).stream().filter(this::isKept).toList();
+      Set<Cell> numbers = new HashSet<>();
+      for (Branch branch : branches) {
+        List<String> words = Words.split(Cell.renderView(inserted, branch));
+        if (!words.isEmpty() && Words.hasDigit(words.getFirst())) {
+          inserted.stream()
+              .filter(cell -> cell.isWordPart() && cell.isIn(branch))
+              .findFirst()
+              .ifPresent(numbers::add);
+        }
+      }
+      if (numbers.size() > 1 && !areSeparateTexts(findCommonCellBefore(start))) {
+        return true;
+      }
+      start = end;
+    }
+    return false;
+  }
+
+  /** They are if they start a sentence, or follow a word that may have just been typed. */
+  private boolean areSeparateTexts(@Nullable Cell previousWord) {
+    return previousWord != null
+        && (Words.endsSentence(previousWord.render())
+            || (isLive && hasOneTypist(List.of(previousWord))));
+  }
+
+  /** Returns the last word part before {@code index} in its paragraph that all branches have. */
+  private @Nullable Cell findCommonCellBefore(int index) {
+    for (Cell cell : cells.subList(0, index).reversed()) {
+      if (cell.kind != Cell.Kind.SPACE && isCommon(cell)) {
+        return cell.kind == Cell.Kind.WORD ? cell : null;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the cells that would fuse with another author's word before them. */
+  private Set<Cell> findJunctions(Set<Cell> kept) {
+    Set<Cell> junctions = new HashSet<>();
+    boolean hasNumber = kept.stream().anyMatch(cell -> Words.hasDigit(cell.render()));
+    Cell previous = null;
+    List<Branch> adjoining = new ArrayList<>(); // Those with `previous`, and no break after it.
+    for (Cell cell : hunk) {
+      if (kept.contains(cell)) {
+        if (previous != null && cell.isWordPart() && cell.countHolders(adjoining) == 0) {
+          junctions.add(cell);
+        }
+        previous = cell.isWordPart() ? cell : null;
+        adjoining = new ArrayList<>(branches);
+        adjoining.removeIf(branch -> !cell.isIn(branch));
+      } else if (cell.kind == Cell.Kind.BREAK && !hasNumber) {
+        adjoining.removeIf(cell::isIn);
+      }
+    }
+    return junctions;
+  }
+
+  /** Returns whether each of {@code words}, and each quantity among them, is some author's. */
+  private boolean areAuthored(List<List<Cell>> words) {
+    Map<List<Cell>, Branch> authors = new HashMap<>();
+    Set<List<List<Cell>>> pairs = new HashSet<>();
+    for (Branch branch : branches) {
+      List<List<Cell>> own = splitWords(cell -> cell.isIn(branch), Set.of());
+      for (int index = 0; index < own.size(); index++) {
+        authors.putIfAbsent(own.get(index), branch);
+        pairs.add(own.subList(Math.max(0, index - 1), index + 1));
+      }
+    }
+    Branch previousAuthor = null;
+    for (int index = 0; index < words.size(); index++) {
+      List<Cell> word = words.get(index);
+      Branch author = authors.get(word);
+      if (author == null
+          || word.stream().anyMatch(cell -> cell.kind == Cell.Kind.GAP)
+          || (previousAuthor != null
+              && !pairs.contains(words.subList(index - 1, index + 1))
+              && !mayAdjoin(words.get(index - 1), previousAuthor, word, author))) {
+        return false;
+      }
+      previousAuthor = author;
+    }
+    return true;
+  }
+
+  /** Returns whether two words that nobody saw side by side may be shown so. */
+  private boolean mayAdjoin(
+      List<Cell> left, Branch leftAuthor, List<Cell> right, Branch rightAuthor) {
+    String leftWord = Cell.renderView(left, leftAuthor);
+    boolean isLeftNumber = Words.hasDigit(leftWord);
+    boolean isRightNumber = Words.hasDigit(Cell.renderView(right, rightAuthor));
+    if (Words.endsSentence(leftWord) || !(isLeftNumber || isRightNumber)) {
+      return true;
+    }
+    boolean areNew =
+        left.stream().noneMatch(cell -> cell.isIn(rightAuthor))
+            && right.stream().noneMatch(cell -> cell.isIn(leftAuthor));
+    return (areNew && !(isLeftNumber && isRightNumber))
+        || (isLive && hasOneTypist(left) && hasOneTypist(right));
+  }
+
+  private static boolean hasOneTypist(List<Cell> word) {
+    int site = word.getFirst().getSiteIndex();
+    return site != SiteTable.INITIAL_SITE
+        && word.stream().allMatch(cell -> cell.getSiteIndex() == site);
+  }
+
+  private List<List<Cell>> splitWords(Predicate<Cell> isPresent, Set<Cell> junctions) {
+    List<List<Cell>> words = new ArrayList<>();
+    boolean isInWord = false;
+    for (Cell cell : hunk) {
+      if (isPresent.test(cell)) {
+        if (cell.isWordPart()) {
+          if (!isInWord || junctions.contains(cell)) {
+            words.add(new ArrayList<>(1));
+          }
+          words.getLast().add(cell);
+        }
+        isInWord = cell.isWordPart();
+      }
+    }
+    return words;
+  }
+}

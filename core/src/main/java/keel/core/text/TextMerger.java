@@ -1,0 +1,179 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import keel.core.state.OrderKeys;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/**
+ * Merges the versions of a sequence of paragraphs. The caller adds their key ranges and the breaks
+ * between those, in reading order. The cost is linear in what the versions disagree on.
+ */
+public final class TextMerger {
+  /** The words and spaces that the rules read beside a change: up to three groups of a number. */
+  private static final int CONTEXT_TOKEN_COUNT = 8;
+
+  private final Heads heads;
+  private final SiteTable sites;
+  private final List<Cell> cells = new ArrayList<>();
+
+  public TextMerger(Heads heads, SiteTable sites) {
+    this.heads = heads;
+    this.sites = sites;
+  }
+
+  /**
+   * Adds the start of {@code range}, where a version has a paragraph break if it has one of {@code
+   * boundaries} and none of {@code joins}.
+   */
+  public void addBreak(
+      TextRange range, boolean isStored, List<Lifetime> boundaries, List<Lifetime> joins) {
+    cells.add(new Cell(Cell.Kind.BREAK, range, Text.EMPTY, isStored, boundaries, joins));
+  }
+
+  /**
+   * Adds the bound {@code key} of {@code range}, whose other side is not added next to it. A
+   * version that has none of {@code boundaries} may have a word across it, and is then incomplete
+   * here.
+   */
+  public void addCut(TextRange range, int[] key, List<Lifetime> boundaries) {
+    Text stored = range.family().text;
+    int index = stored.getRank(key, sites);
+    String neighbors =
+        stored.substring(Math.max(0, index - 1), Math.min(stored.length(), index + 1));
+    if (Words.findEnd(neighbors, 0) == neighbors.length()) {
+      cells.add(
+          new Cell(Cell.Kind.GAP, range, Text.EMPTY, false, List.of(Lifetime.COMMON), boundaries));
+    }
+  }
+
+  /**
+   * Adds the characters of {@code range}.
+   *
+   * @param pieces in any order, and within the range; every other stored character is common
+   */
+  public void addRange(TextRange range, List<Piece> pieces, List<Gap> gaps) {
+    PriorityQueue<Piece> queue =
+        new PriorityQueue<>((a, b) -> OrderKeys.compare(a.run().key(), b.run().key(), sites));
+    queue.addAll(pieces);
+    for (Gap gap : gaps) {
+      if (overlaps(gap, range.lower(), range.upper())) {
+        int[] key =
+            range.containsKey(gap.first(), sites)
+                ? OrderKeys.getBoundAfter(gap.first())
+                : OrderKeys.getBoundAfter(range.lower());
+        Lifetime lifetime = new Lifetime(gap.removal().id(), Change.COMMON, gap.removal());
+        queue.add(new Piece(Piece.Kind.GAP, key, lifetime));
+      }
+    }
+    int firstCell = cells.size();
+    Text stored = range.family().text;
+    int index = stored.getRank(range.lower(), sites);
+    while (!queue.isEmpty()) {
+      int rank = stored.getRank(queue.element().run().key(), sites);
+      addCommonText(range, index, rank);
+      index = rank + addFirstPiece(range, queue, rank);
+    }
+    addCommonText(range, index, stored.getRank(range.upper(), sites));
+    gaps.forEach(gap -> markSpaces(gap, cells.subList(firstCell, cells.size())));
+  }
+
+  /** Returns what makes the stored state show the merged text. */
+  public Patch merge() {
+    List<Branch> branches = new ArrayList<>();
+    for (int head = 0; head < heads.size(); head++) {
+      branches.add(Branch.ofHead(head, heads.getTimestamp(head)));
+    }
+    return new PatchBuilder(cells, heads, sites).build(new HunkMerger(cells).merge(branches));
+  }
+
+  /**
+   * Adds the characters with the least keys of {@code queue}, as far as they have the same copies
+   * and nothing lies between them. Returns how many of them are stored, from {@code rank} on.
+   */
+  private int addFirstPiece(TextRange range, PriorityQueue<Piece> queue, int rank) {
+    Piece first = queue.element();
+    int[] key = first.run().key();
+    List<Piece> group = new ArrayList<>(1);
+    int length = first.run().length();
+    while (!queue.isEmpty() && OrderKeys.compare(queue.element().run().key(), key, sites) == 0) {
+      group.add(queue.remove());
+      length = Math.min(length, group.getLast().run().length());
+    }
+    if (!queue.isEmpty()) {
+      length = Math.min(length, first.countKeysBelow(queue.element().run().key(), sites));
+    }
+    Text stored = range.family().text;
+    boolean isStored = stored.getRankAfter(key, sites) > rank;
+    if (isStored) {
+      length = stored.slice(rank, Math.min(rank + length, stored.length())).getRuns()[0].length();
+    } else if (rank < stored.length()) {
+      length = Math.min(length, first.countKeysBelow(stored.getKey(rank), sites));
+    }
+    List<Lifetime> copies = new ArrayList<>(1);
+    List<Lifetime> joins = new ArrayList<>(0);
+    for (Piece piece : group) {
+      (piece.kind() == Piece.Kind.JOIN ? joins : copies).add(piece.lifetime());
+      if (length < piece.run().length()) {
+        queue.add(piece.slice(length, piece.run().length()));
+      }
+    }
+    if (isStored && copies.stream().allMatch(copy -> copy.removal() != null)) {
+      copies.add(Lifetime.COMMON);
+    }
+    if (first.kind() == Piece.Kind.TEXT) {
+      Piece piece = first.slice(0, length);
+      addTokens(
+          range, Text.fromRuns(piece.characters(), new Run[] {piece.run()}), isStored, copies);
+    } else {
+      Cell.Kind kind = first.kind() == Piece.Kind.GAP ? Cell.Kind.GAP : Cell.Kind.BREAK;
+      cells.add(new Cell(kind, range, Text.EMPTY, false, copies, joins));
+    }
+    return isStored ? length : 0;
+  }
+
+  private void addCommonText(TextRange range, int from, int to) {
+    Text stored = range.family().text;
+    int headEnd = from;
+    int tailStart = to;
+    for (int count = 0; count < CONTEXT_TOKEN_COUNT && headEnd < tailStart; count++) {
+      headEnd = Words.findTokenEnd(stored, headEnd, tailStart);
+      tailStart = Words.findTokenStart(stored, tailStart, headEnd);
+    }
+    List<Lifetime> copies = List.of(Lifetime.COMMON);
+    if (from < headEnd) {
+      addTokens(range, stored.slice(from, headEnd), true, copies);
+    }
+    if (headEnd < tailStart) {
+      cells.add(new Cell(Cell.Kind.ELIDED, range, Text.EMPTY, true, copies, List.of()));
+    }
+    if (tailStart < to) {
+      addTokens(range, stored.slice(tailStart, to), true, copies);
+    }
+  }
+
+  private void addTokens(TextRange range, Text text, boolean isStored, List<Lifetime> copies) {
+    for (int start = 0; start < text.length(); ) {
+      int end = Words.findTokenEnd(text, start, text.length());
+      Cell.Kind kind = Words.isSeparator(text.charAt(start)) ? Cell.Kind.SPACE : Cell.Kind.WORD;
+      cells.add(new Cell(kind, range, text.slice(start, end), isStored, copies, List.of()));
+      start = end;
+    }
+  }
+
+  private void markSpaces(Gap gap, List<Cell> rangeCells) {
+    for (Cell cell : rangeCells) {
+      if (cell.kind == Cell.Kind.SPACE && overlaps(gap, cell.getFirstKey(), cell.getLastKey())) {
+        cell.gaps.add(gap.removal());
+      }
+    }
+  }
+
+  private boolean overlaps(Gap gap, int[] first, int[] last) {
+    return OrderKeys.compare(gap.first(), last, sites) <= 0
+        && OrderKeys.compare(first, gap.last(), sites) <= 0;
+  }
+}

@@ -1,0 +1,96 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.state.Text;
+
+/** Finds words and numbers. Peers must agree on them, so it uses no Unicode table of the JDK. */
+public final class Words {
+  /** U+2029, which stands for a paragraph break in the side of a conflict. */
+  public static final char PARAGRAPH_BREAK = '\u2029';
+
+  /** Stands for the characters of a side that are no longer known. */
+  static final String UNKNOWN_TEXT = "[…]";
+
+  private static final int DIGIT_GROUP_LENGTH = 3;
+
+  private Words() {}
+
+  /** Returns true for ASCII white space, and for the ideographic space, comma and full stop. */
+  public static boolean isSeparator(char character) {
+    return character <= ' ' || (character >= '\u3000' && character <= '\u3002');
+  }
+
+  /** Returns the start of the word that ends at or contains {@code offset}. */
+  public static int findStart(CharSequence text, int offset) {
+    int start = offset;
+    while (start > 0 && !isSeparator(text.charAt(start - 1))) {
+      start--;
+    }
+    return start;
+  }
+
+  /** Returns the end of the word that starts at or contains {@code offset}. */
+  public static int findEnd(CharSequence text, int offset) {
+    int end = offset;
+    while (end < text.length() && !isSeparator(text.charAt(end))) {
+      end++;
+    }
+    return end;
+  }
+
+  public static List<String> split(String text) {
+    String line = text.replace(PARAGRAPH_BREAK, ' ');
+    List<String> words = new ArrayList<>();
+    for (int start = 0; start < line.length(); start++) {
+      int end = findEnd(line, start);
+      if (start < end) {
+        words.add(line.substring(start, end));
+      }
+      start = end;
+    }
+    return words;
+  }
+
+  /** Also counts full-width digits and fractions such as {@code ½}. */
+  public static boolean hasDigit(String word) {
+    return word.chars().anyMatch(Words::isDigit);
+  }
+
+  public static boolean endsSentence(String word) {
+    return word.endsWith(".") || word.endsWith("!") || word.endsWith("?");
+  }
+
+  /** Returns whether {@code word} can continue a number such as {@code 1 500}. */
+  static boolean isDigitGroup(String word) {
+    return word.length() == DIGIT_GROUP_LENGTH && word.chars().allMatch(Words::isDigit);
+  }
+
+  /** Returns the end of the word or the white space at {@code start}, at most {@code limit}. */
+  static int findTokenEnd(Text text, int start, int limit) {
+    int end = start;
+    while (end < limit && isSeparator(text.charAt(end)) == isSeparator(text.charAt(start))) {
+      end++;
+    }
+    return end;
+  }
+
+  /**
+   * Returns the start of the word or the white space before {@code end}, at least {@code limit}.
+   */
+  static int findTokenStart(Text text, int end, int limit) {
+    int start = end;
+    while (start > limit
+        && isSeparator(text.charAt(start - 1)) == isSeparator(text.charAt(end - 1))) {
+      start--;
+    }
+    return start;
+  }
+
+  private static boolean isDigit(int character) {
+    return (character >= '0' && character <= '9')
+        || (character >= '¼' && character <= '¾')
+        || (character >= '⅐' && character <= '⅞')
+        || (character >= '０' && character <= '９');
+  }
+}

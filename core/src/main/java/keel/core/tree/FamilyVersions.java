@@ -1,0 +1,154 @@
+package keel.core.tree;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import keel.core.state.Boundaries;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.text.Change;
+import keel.core.text.Gap;
+import keel.core.text.Heads;
+import keel.core.text.Lifetime;
+import keel.core.text.Piece;
+import keel.core.text.TextRange;
+import org.jspecify.annotations.Nullable;
+
+/** What the heads disagree on in one text family, by member. */
+final class FamilyVersions {
+  final Node family;
+  final List<Gap> gaps = new ArrayList<>();
+
+  private final Heads heads;
+  private final SiteTable sites;
+  private final Boundaries boundaries;
+  private final Long2ObjectMap<List<Piece>> piecesByMember = new Long2ObjectOpenHashMap<>(2);
+  private final Long2ObjectMap<List<Lifetime>> startsByMember = new Long2ObjectOpenHashMap<>(0);
+  private final Long2ObjectMap<List<Lifetime>> endsByJoin = new Long2ObjectOpenHashMap<>(0);
+
+  FamilyVersions(NodeSource nodes, Node family, TextHeads heads) {
+    this.family = family;
+    this.heads = heads;
+    sites = nodes.sites;
+    boundaries = family.getBoundaries(EntryKind.TEXT_BOUNDARY);
+    int start = 0;
+    for (Run run : family.text.getRuns()) {
+      for (long copy : run.copies()) {
+        if (run.copies().length > 1 || !getInsertion(run, copy).isCommon()) {
+          addRun(run, family.text.substring(start, start + run.length()), copy, null);
+        }
+      }
+      start += run.length();
+    }
+    for (Entry.Boundary boundary : family.<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY)) {
+      addElement(startsByMember, boundary.member(), createLifetime(boundary.id(), null));
+    }
+    family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE).forEach(this::addTombstone);
+    heads.overriddenJoins.forEach(
+        (markerId, end) -> addElement(endsByJoin, markerId, createLifetime(markerId, end)));
+    for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
+      if (join.family() == family.id && boundaries.findMember(join.member()) < 0) {
+        addJoinOfUndonePart(join, nodes.getNode(join.member()));
+      }
+    }
+    for (Entry.TextGap gap : family.<Entry.TextGap>getList(EntryKind.TEXT_GAP)) {
+      for (long id : gap.context()) {
+        if (!getChange(id).isCommon()) {
+          gaps.add(new Gap(gap.first(), gap.last(), getChange(id)));
+        }
+      }
+    }
+  }
+
+  List<Piece> listPieces(long member) {
+    return piecesByMember.getOrDefault(member, List.of());
+  }
+
+  /** Returns the copies of the boundary at which {@code member} starts. */
+  List<Lifetime> listStarts(long member) {
+    return startsByMember.getOrDefault(member, List.of());
+  }
+
+  /** Returns the lifetimes of {@code join} that an author has ended by separating its member. */
+  List<Lifetime> listEnds(Entry.Join join) {
+    return endsByJoin.getOrDefault(join.markerId(), List.of());
+  }
+
+  Lifetime createLifetime(long id, @Nullable Change removal) {
+    return new Lifetime(id, getChange(id), removal);
+  }
+
+  private Change getChange(long id) {
+    return heads.getChange(family, id);
+  }
+
+  private Change getInsertion(Run run, long copy) {
+    return getChange(copy == Run.ORIGINAL ? run.getNewestId() : copy);
+  }
+
+  private void addJoinOfUndonePart(Entry.Join join, Node member) {
+    if (member.textFamily == family.id && member.isPart()) {
+      int[] key = member.getBoundaryKey();
+      addPiece(new Piece(Piece.Kind.JOIN, key, createLifetime(join.markerId(), null)));
+      listEnds(join).forEach(ended -> addPiece(new Piece(Piece.Kind.JOIN, key, ended)));
+    }
+  }
+
+  private void addTombstone(Entry.Tombstone tombstone) {
+    Change removal = getChange(tombstone.id());
+    int[] key = tombstone.key();
+    String characters = tombstone.characters();
+    if (Arrays.equals(key, TextRange.MIN_KEY)) {
+      addElement(endsByJoin, tombstone.copy(), createLifetime(tombstone.copy(), removal));
+    } else if (!characters.isEmpty()) {
+      Run run = new Run(key, characters.length(), Run.ORIGINAL_ONLY);
+      addRun(run, characters, tombstone.copy(), removal);
+    } else {
+      Lifetime lifetime = createLifetime(tombstone.copy(), removal);
+      int index = boundaries.countBefore(key, sites);
+      if (index < boundaries.size() && Arrays.equals(boundaries.get(index).key(), key)) {
+        addElement(startsByMember, boundaries.get(index).member(), lifetime);
+      } else {
+        addPiece(new Piece(Piece.Kind.BOUNDARY, key, lifetime));
+      }
+    }
+  }
+
+  /** Divides {@code run} where a head has seen only a part of it. */
+  private void addRun(Run run, String characters, long copy, @Nullable Change removal) {
+    Change insertion = getInsertion(run, copy);
+    if (copy != Run.ORIGINAL
+        || insertion.isCommon()
+        || insertion.isEquivalentTo(getChange(run.getNewestId() - run.length() + 1))) {
+      addPiece(new Piece(run.key(), characters, new Lifetime(copy, insertion, removal)));
+    } else {
+      int half = run.length() / 2;
+      addRun(run.slice(0, half), characters.substring(0, half), copy, removal);
+      addRun(run.slice(half, run.length()), characters.substring(half), copy, removal);
+    }
+  }
+
+  /** Divides {@code whole} at the boundaries. */
+  private void addPiece(Piece whole) {
+    for (int start = 0; start < whole.run().length(); ) {
+      Piece rest = whole.slice(start, whole.run().length());
+      int index = boundaries.countBefore(rest.run().key(), sites);
+      int length =
+          index < boundaries.size()
+              ? rest.countKeysBelow(boundaries.get(index).key(), sites)
+              : rest.run().length();
+      addElement(piecesByMember, boundaries.getMember(index), rest.slice(0, length));
+      start += length;
+    }
+  }
+
+  private static <T> void addElement(Long2ObjectMap<List<T>> lists, long key, T element) {
+    lists.computeIfAbsent(key, _ -> new ArrayList<>()).add(element);
+  }
+}

@@ -1,0 +1,156 @@
+package keel.core.tree;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
+import keel.core.text.Lifetime;
+import keel.core.text.Patch;
+import keel.core.text.TextMerger;
+import keel.core.text.TextRange;
+
+/**
+ * Passes the paragraphs of connected text families to a {@link TextMerger}. Two paragraphs follow
+ * each other if a head may have them as one, because it lacks their split or their separation.
+ */
+final class TextLayout {
+  private final NodeSource nodes;
+  private final Joins joins;
+  private final TextMerger merger;
+  private final Long2ObjectMap<FamilyVersions> familiesByMember =
+      new Long2ObjectLinkedOpenHashMap<>(2);
+
+  /** The members whose text each host shows. A paragraph is removed once it is in the sequence. */
+  private final Long2ObjectMap<long[]> paragraphs = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  private final LongArrayList sequence = new LongArrayList();
+
+  TextLayout(NodeSource nodes, Joins joins, List<Node> families, TextHeads heads) {
+    this.nodes = nodes;
+    this.joins = joins;
+    merger = new TextMerger(heads, nodes.sites);
+    for (Node family : families) {
+      FamilyVersions versions = new FamilyVersions(nodes, family, heads);
+      TextSlice.listMembers(family).forEach(member -> familiesByMember.put(member, versions));
+    }
+  }
+
+  Patch merge() {
+    findParagraphs();
+    LongSet continuations = new LongOpenHashSet();
+    paragraphs.values().forEach(members -> continuations.add(findContinuation(members)));
+    long[] hosts = paragraphs.keySet().toLongArray();
+    for (long host : hosts) {
+      if (!continuations.contains(host)) {
+        addParagraphsFrom(host);
+      }
+    }
+    for (long host : hosts) { // The rest continue each other in a cycle.
+      addParagraphsFrom(host);
+    }
+    LongSet hostIds = new LongOpenHashSet(hosts);
+    sequence.add(PackedIds.NONE);
+    for (int index = 0; index < sequence.size() - 1; index++) {
+      long previous = index == 0 ? PackedIds.NONE : sequence.getLong(index - 1);
+      long member = sequence.getLong(index);
+      addMember(previous, member, sequence.getLong(index + 1), hostIds.contains(member));
+    }
+    return merger.merge();
+  }
+
+  private void findParagraphs() {
+    LongSet joined = new LongOpenHashSet();
+    familiesByMember.keySet().forEach(member -> joined.addAll(listJoinedTo(member)));
+    for (long host : familiesByMember.keySet()) {
+      if (!joined.contains(host)) {
+        LongArrayList members = new LongArrayList(1);
+        for (LongArrayList stack = LongArrayList.of(host); !stack.isEmpty(); ) {
+          members.add(stack.topLong());
+          stack.addAll(listJoinedTo(stack.popLong()).reversed());
+        }
+        paragraphs.put(host, members.toLongArray());
+      }
+    }
+  }
+
+  private LongArrayList listJoinedTo(long member) {
+    Node family = familiesByMember.get(member).family;
+    LongArrayList ids = new LongArrayList(0);
+    if (family.hasKind(EntryKind.JOIN)) {
+      joins.listJoinedTo(family.id, member).forEach(node -> ids.add(node.id));
+    }
+    return ids;
+  }
+
+  /** Returns the host of the paragraph that some head may have as a part of this one, or none. */
+  private long findContinuation(long[] members) {
+    long last = members[members.length - 1];
+    Node family = familiesByMember.get(last).family;
+    if (family.hasKind(EntryKind.JOIN)) {
+      for (Entry.Join join : joins.getIndex(family.id).listJoinsTo(last)) {
+        FamilyVersions other = familiesByMember.get(join.member());
+        if (other != null && other.listEnds(join).stream().anyMatch(Lifetime::hasDisputedRemoval)) {
+          return join.member();
+        }
+      }
+    }
+    return Joins.findNextMember(family, last);
+  }
+
+  private void addParagraphsFrom(long host) {
+    for (long[] members = paragraphs.remove(host);
+        members != null;
+        members = paragraphs.remove(findContinuation(members))) {
+      sequence.addElements(sequence.size(), members);
+    }
+  }
+
+  private void addMember(long previous, long member, long next, boolean isHost) {
+    FamilyVersions versions = familiesByMember.get(member);
+    Node family = versions.family;
+    TextRange range =
+        TextRange.of(family, KeyRange.ofMember(family, EntryKind.TEXT_BOUNDARY, member));
+    boolean followsItsHead =
+        previous != PackedIds.NONE && Joins.findNextMember(family, previous) == member;
+    if (previous != PackedIds.NONE) {
+      merger.addBreak(
+          range,
+          isHost,
+          followsItsHead ? versions.listStarts(member) : List.of(Lifetime.COMMON),
+          family.hasKind(EntryKind.JOIN) ? listJoinLifetimes(previous, member, isHost) : List.of());
+    }
+    if (member != family.id && !followsItsHead) {
+      merger.addCut(range, range.lower(), versions.listStarts(member));
+    }
+    merger.addRange(range, versions.listPieces(member), versions.gaps);
+    long tail = Joins.findNextMember(family, member);
+    if (tail != PackedIds.NONE && tail != next) {
+      merger.addCut(range, range.upper(), versions.listStarts(tail));
+    }
+  }
+
+  private List<Lifetime> listJoinLifetimes(long previous, long member, boolean isHost) {
+    FamilyVersions versions = familiesByMember.get(member);
+    List<Lifetime> lifetimes = new ArrayList<>();
+    for (Entry.Join join : joins.getIndex(versions.family.id).listJoinsOf(member)) {
+      if (joins.getIndex(join.family()).getTarget(join) == previous) {
+        lifetimes.addAll(versions.listEnds(join));
+      }
+    }
+    if (!isHost) {
+      for (Entry.Join join : joins.listCandidates(nodes.getNode(member))) {
+        lifetimes.add(versions.createLifetime(join.markerId(), null));
+      }
+    }
+    return lifetimes;
+  }
+}

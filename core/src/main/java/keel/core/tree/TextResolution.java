@@ -1,0 +1,79 @@
+package keel.core.tree;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
+import java.util.List;
+import keel.core.state.Entry;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.Text;
+import keel.core.text.Patch;
+
+/**
+ * The merged text of the families that joins connect. It is a function of their entries. With one
+ * head it is the stored text; with more, the next local edit stores it. Valid until the next change
+ * of the state.
+ */
+public final class TextResolution {
+  final Joins joins;
+
+  private final Patch patch;
+  private final LongSet overriddenJoins;
+
+  /** The stored families, or copies with the patch. */
+  private final Long2ObjectMap<Node> families = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  private TextResolution(NodeSource nodes, Node family) {
+    List<Node> stored = Joins.listConnectedFamilies(nodes, family);
+    stored.sort((first, second) -> nodes.sites.compareIds(first.id, second.id));
+    joins = new Joins(nodes);
+    stored.forEach(joins::addFamily);
+    TextHeads heads = new TextHeads(nodes, joins, stored);
+    overriddenJoins = heads.overriddenJoins.keySet();
+    patch = heads.size() > 1 ? new TextLayout(nodes, joins, stored, heads).merge() : Patch.EMPTY;
+    stored.forEach(each -> families.put(each.id, patch.isEmpty() ? each : each.copy()));
+    for (Patch.Item<Text> item : patch.removedText()) {
+      Node copy = getFamily(item.family());
+      int index = copy.text.getRank(item.content().getKey(0), nodes.sites);
+      copy.text = copy.text.replace(index, item.content().length(), null, "");
+    }
+    for (Patch.Item<Text> item : patch.insertedText()) {
+      Node copy = getFamily(item.family());
+      Text run = item.content();
+      int index = copy.text.getRank(run.getKey(0), nodes.sites);
+      copy.text = copy.text.replace(index, 0, run.getRuns()[0], run.getCharacters());
+    }
+    for (Patch.Item<Entry> item : patch.removedEntries()) {
+      Node copy = getFamily(item.family());
+      copy.removeEntry(copy.findEntry(item.content().id()));
+    }
+    for (Patch.Item<Entry> item : patch.insertedEntries()) {
+      Node copy = getFamily(item.family());
+      copy.insertEntry(copy.getEnd(item.content().kind()), item.content());
+    }
+  }
+
+  public static TextResolution of(NodeSource nodes, Node family) {
+    return new TextResolution(nodes, family);
+  }
+
+  /** Returns whether the merge ends {@code join}, which a concurrent edit has overridden. */
+  public boolean endsJoin(Entry.JoinContext join) {
+    return overriddenJoins.contains(join.markerId());
+  }
+
+  public Patch getPatch() {
+    return patch;
+  }
+
+  /** Returns the family {@code id} as it will be once the merge is stored. */
+  Node getFamily(long id) {
+    return families.get(id);
+  }
+
+  public Collection<Node> listFamilies() {
+    return families.values();
+  }
+}

@@ -1,0 +1,361 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import keel.core.Conflict;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.document.NodeSearch;
+import keel.core.history.NodeHistory;
+import keel.core.history.NodeVersion;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A conflict shows one author's whole text, and has each author's whole text as a side. */
+class TextConflictTest {
+  private static final String TREE = "P(p'Set it to 50 Nm now')";
+
+  /** Each author replaces the first occurrence of a target, at once and key by key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          to 50 Nm          | 0       | 5        | 5     | 6          | 55    | 60
+          to 50 Nm          | 50      | 55       | 50    | 60         | 55    | 60
+          to 50 Nm          | '50 '   | '55 '    | '50 ' | '65 '      | 55 Nm | 65 Nm
+          to 50 Nm          | 50 Nm   | 55 Nm    | 50 Nm | 65 Nm      | 55 Nm | 65 Nm
+          to 50 Nm          | 50      | 65       | Nm    | lbf·ft     | 65 Nm | 50 lbf·ft
+          to 50 Nm          | 50      | 60 to 65 | 50    | 55         | 55    | 60 to 65
+          to 150 Nm         | 1       | ''       | 0     | ''         | 50    | 15
+          to 1 500 Nm       | 1       | 2        | 5     | 2          | 2 500 | 1 200
+          Set to 50.        | Set to 50. | ''    | 50    | 65         | ''    | Set to 65.
+          """)
+  void concurrentReplacementsGiveOneConflictOfWholeTexts(
+      String base,
+      String firstTarget,
+      String firstText,
+      String secondTarget,
+      String secondText,
+      String firstSide,
+      String secondSide) {
+    for (boolean isKeyByKey : new boolean[] {false, true}) {
+      assertConflict(
+          base,
+          createSplice(base.indexOf(firstTarget), firstTarget.length(), firstText, isKeyByKey),
+          createSplice(base.indexOf(secondTarget), secondTarget.length(), secondText, isKeyByKey),
+          firstSide,
+          secondSide);
+    }
+  }
+
+  @Test
+  void insertionBesideADeletionIsAConflict() {
+    assertConflict(
+        "Use 4 12 mm bolts",
+        createSplice(4, 2, "", true),
+        createSplice(5, 0, " or 6", true),
+        "12",
+        "4 or 6 12");
+  }
+
+  @Test
+  void numbersInsertedAtOnePointAreAConflict() {
+    assertConflict("", createSplice(0, 0, "55", true), createSplice(0, 0, "65", true), "55", "65");
+    assertConflict(
+        "to Nm",
+        createSplice(3, 0, "55 ", true),
+        createSplice(3, 0, "65 ", true),
+        "55 Nm",
+        "65 Nm");
+  }
+
+  @Test
+  void additionsToANumberAndItsUnitAreAConflict() {
+    assertConflict(
+        "to 5 m", createSplice(4, 0, "0", true), createSplice(6, 0, "m", true), "50 m", "5 mm");
+  }
+
+  @Test
+  void equalReplacementsShowOnce() {
+    Consumer<Peer> script = createSplice(10, 2, "65", true);
+    Scenario.parseTree(TREE)
+        .editOffline(script)
+        .editOffline(script)
+        .assertConvergesTo("P(p'Set it to 65 Nm now')")
+        .assertConflicts();
+  }
+
+  @Test
+  void threeAuthorsAreThreeSides() {
+    Scenario.parseTree(TREE)
+        .editOffline(peer -> peer.replaceText("p", "50", "55"))
+        .editOffline(peer -> peer.replaceText("p", "50", "60"))
+        .editOffline(peer -> peer.replaceText("p", "Nm", "lbf"))
+        .forEachOutcome(
+            peers ->
+                assertThat(listSides(peers.getFirst()))
+                    .containsExactlyInAnyOrder("55 Nm", "60 Nm", "50 lbf"));
+  }
+
+  @Test
+  void splitAfterANumberThatAnotherAuthorExtendsIsAConflict() {
+    Scenario.parseTree("P(p'12 bar')")
+        .editOffline(peer -> peer.splitText("p", " bar", "q"))
+        .editOffline(peer -> peer.spliceText("p", 2, 0, "0"))
+        .assertConvergesTo("P(p'12' q' bar')")
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              assertThat(listSides(peer)).containsExactly("12", "120");
+              chooseSide(peer, "120");
+              assertThat(peer.renderTree()).isEqualTo("P(p'120' q' bar')");
+            });
+  }
+
+  @Test
+  void twoSplitsInOneNumberShowOneAuthorsParts() {
+    Scenario.parseTree("P(p'1234 Nm')")
+        .editOffline(peer -> peer.splitText("p", "234", "q"))
+        .editOffline(peer -> peer.splitText("p", "4", "r"))
+        .assertConvergesTo("P(p'1' q'234' r' Nm')", "P(p'123' q r'4 Nm')");
+  }
+
+  @Test
+  void joinDoesNotFuseANumberThatAnotherAuthorChanged() {
+    Scenario.parseTree("P(p'at 12' q'0 bar')")
+        .editOffline(peer -> peer.joinText("q", "p"))
+        .editOffline(peer -> peer.replaceText("p", "2", "5"))
+        .assertConvergesTo("P(p'at 120 bar')")
+        .assertConflicts("concurrent_text:p");
+  }
+
+  @Test
+  void sentencesTypedLiveAtOnePointStayWhole() {
+    List<Peer> peers = Scenario.createPeers("P(p'Done. ')", 2);
+    List<String> sentences = List.of("Set 55 Nm.", "Use 12 bolts.");
+    for (int index = 0; index < sentences.getLast().length(); index++) {
+      for (int author = 0; author < 2; author++) {
+        String sentence = sentences.get(author);
+        if (index < sentence.length()) {
+          Peer peer = peers.get(author);
+          int offset = peer.getText("p").indexOf(sentence.substring(0, index), 6) + index;
+          peer.spliceText("p", offset, 0, sentence.substring(index, index + 1));
+        }
+      }
+      Peer.synchronize(peers);
+      assertThat(peers.getFirst().describeConflicts()).isEmpty();
+    }
+    assertThat(peers.getFirst().getText("p")).isEqualTo("Done. Set 55 Nm. Use 12 bolts.");
+  }
+
+  @Test
+  void choiceHoldsAgainstAConcurrentEditOfAnotherWord() {
+    for (String value : List.of("55", "60")) {
+      List<Peer> peers = createConflict();
+      chooseSide(peers.getFirst(), value);
+      peers.getLast().replaceText("p", "Set", "Turn");
+      Peer.synchronize(peers);
+      assertThat(peers.getLast().getText("p")).isEqualTo("Turn it to " + value + " Nm now");
+      assertThat(peers.getLast().describeConflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void conflictKeepsItsIdAndAuthorsWhenAnotherWordChanges() {
+    List<Peer> peers = createConflict();
+    Peer peer = peers.getLast();
+    Conflict before = getOnlyConflict(peer);
+    assertThat(before.sides())
+        .extracting(side -> side.entry().site())
+        .containsExactly(peers.get(1).log.get(1).site(), peers.get(0).log.get(1).site());
+    peer.replaceText("p", "Set", "Put");
+    assertThat(getOnlyConflict(peer)).isEqualTo(before);
+  }
+
+  @Test
+  void partlyTypedSideIsReplacedByTheFinishedOne() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    peers.getFirst().replaceText("p", "50", "6");
+    peers.getLast().replaceText("p", "50", "55");
+    peers.getLast().receiveEdits(peers.getFirst().log);
+    peers.getLast().replaceText("p", "Set", "Put");
+    peers.getFirst().typeText("p", 11, "0 to 65");
+    Peer.synchronize(peers);
+    assertThat(listSides(peers.getFirst())).containsExactlyInAnyOrder("55", "60 to 65");
+  }
+
+  @Test
+  void marksReturnWithTheirSide() {
+    new Scenario(
+            peer -> {
+              peer.insertNode(null, 0, TREE);
+              peer.addMark("p", "Set", "b");
+            })
+        .editOffline(peer -> peer.spliceText("p", 0, 19, ""))
+        .editOffline(peer -> peer.replaceText("p", "50", "65"))
+        .forEachOutcome(
+            peers -> {
+              chooseSide(peers.getFirst(), "Set it to 65 Nm now");
+              assertThat(peers.getFirst().describeMarks("p")).containsExactly("b:Set");
+            });
+  }
+
+  @Test
+  void searchAndHistoryHaveOnlyTheAuthorsValues() {
+    Peer peer = createConflict().getLast();
+    for (String term : List.of("60", "55", "65")) {
+      assertThat(NodeSearch.findNodes(peer.document.createSnapshot(), List.of(term), 10))
+          .extracting(NodeView::text)
+          .isEqualTo(term.equals("60") ? List.of("Set it to 60 Nm now") : List.of());
+    }
+    NodeHistory history = peer.document.createSnapshot().startHistory(peer.getId("p"));
+    List<String> versions = new ArrayList<>();
+    for (Edit edit : peer.log) {
+      NodeVersion version = history.applyEdit(edit);
+      versions.add(version.author() + ": " + version.text().substring(10, 15));
+    }
+    assertThat(versions).containsExactly("peer0: 50 Nm", "peer1: 55 Nm", "peer2: 60 Nm");
+  }
+
+  @Test
+  void choiceOfAClosedConflictOrAnUnknownSideIsRefused() {
+    Peer peer = createConflict().getFirst();
+    String id = getOnlyConflict(peer).id();
+    assertThatThrownBy(() -> peer.apply(new Operation.Resolve(id, 2)))
+        .isInstanceOf(InvalidOperationException.class)
+        .hasMessageContaining("side=2");
+    peer.apply(new Operation.Dismiss(id));
+    assertThatThrownBy(() -> peer.apply(new Operation.Resolve(id, 1)))
+        .isInstanceOf(InvalidOperationException.class)
+        .hasMessageContaining("closed");
+  }
+
+  @Test
+  void sideWhoseBaseWasPrunedIsFlaggedAndNeverShown() {
+    List<Peer> peers = Scenario.createPeers("P(p'Set it to 150 Nm and then wait')", 2);
+    Peer pruner = peers.getFirst();
+    pruner.replaceText("p", "1", "");
+    for (int count = 0; count < 100; count++) {
+      pruner.undoEdit(pruner.spliceText("p", 10, 0, "x"));
+      peers.getLast().undoEdit(peers.getLast().relabelNode("P", "Q")); // Advances its clock.
+    }
+    peers.getLast().replaceText("p", "0", "5");
+    peers.getLast().replaceText("p", "wait", "stop");
+    Peer.synchronize(peers);
+    assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm and then stop");
+    assertThat(listSides(pruner)).containsExactly("50", "[…]55");
+  }
+
+  @Test
+  void stateStaysBoundedWhileAWordIsRewritten() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    for (int count = 0; count < 5000; count++) {
+      peer.spliceText("p", 10, 2, Integer.toString(10 + count % 90));
+    }
+    peer.document
+        .createSnapshot()
+        .encodeChangedRecords()
+        .forEachRemaining(record -> assertThat(record.bytes().length).isLessThan(3000));
+  }
+
+  @Test
+  void titleThatTheClientHasNotSeenStaysAsASide() {
+    List<Peer> peers = Scenario.createPeers("P", 2);
+    Id node = peers.getFirst().getId("P");
+    List<String> titles = List.of("Pump", "Pipe");
+    for (int length = 2; length <= 4; length++) {
+      for (int author = 0; author < 2; author++) {
+        String title = titles.get(author);
+        peers
+            .get(author)
+            .apply(
+                new Operation.Relabel(
+                    node, title.substring(0, length), title.substring(0, length - 1)));
+        Peer.synchronize(peers);
+      }
+    }
+    Peer peer = peers.getFirst();
+    assertThat(listSides(peer)).containsExactly("Pipe", "Pump");
+    Id choice = chooseSide(peer, "Pump");
+    assertThat(peer.renderTree()).isEqualTo("Pump");
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.undoEdit(choice);
+    assertThat(listSides(peer)).containsExactly("Pipe", "Pump");
+  }
+
+  /** Returns three synchronized peers, of which the first wrote 55 and the second, later, 60. */
+  private static List<Peer> createConflict() {
+    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    peers.get(0).replaceText("p", "0", "5");
+    peers.get(1).replaceText("p", "5", "6");
+    Peer.synchronize(peers);
+    return peers;
+  }
+
+  private static Consumer<Peer> createSplice(
+      int offset, int deleteCount, String insert, boolean isKeyByKey) {
+    if (!isKeyByKey) {
+      return peer -> peer.spliceText("p", offset, deleteCount, insert);
+    }
+    return peer -> {
+      for (int index = deleteCount - 1; index >= 0; index--) {
+        peer.spliceText("p", offset + index, 1, "");
+      }
+      peer.typeText("p", offset, insert);
+    };
+  }
+
+  /** Also asserts that each side gives exactly its author's text, and that the undo reopens it. */
+  private static void assertConflict(
+      String base, Consumer<Peer> first, Consumer<Peer> second, String... sides) {
+    for (List<Consumer<Peer>> scripts : List.of(List.of(first, second), List.of(second, first))) {
+      List<Peer> peers = Scenario.createPeers("P(p'" + base + "')", 2);
+      scripts.getFirst().accept(peers.getFirst());
+      scripts.getLast().accept(peers.getLast());
+      List<String> authored = peers.stream().map(peer -> peer.getText("p")).toList();
+      Peer.synchronize(peers);
+      Peer peer = peers.getFirst();
+      String shown = peer.getText("p");
+      Conflict conflict = getOnlyConflict(peer);
+      assertThat(shown).isIn(authored);
+      assertThat(listSides(peer))
+          .containsExactlyInAnyOrder(sides)
+          .startsWith(shown.substring(conflict.from(), conflict.to()));
+      List<String> chosen = new ArrayList<>();
+      for (String side : sides) {
+        Id choice = chooseSide(peer, side);
+        Peer.synchronize(peers);
+        assertThat(peers.getLast().describeConflicts()).isEmpty();
+        chosen.add(peers.getLast().getText("p"));
+        peer.undoEdit(choice);
+        Peer.synchronize(peers);
+        assertThat(peers.getLast().getText("p")).isEqualTo(shown);
+        assertThat(getOnlyConflict(peers.getLast())).isEqualTo(conflict);
+      }
+      assertThat(chosen).containsExactlyInAnyOrderElementsOf(authored);
+    }
+  }
+
+  private static Conflict getOnlyConflict(Peer peer) {
+    assertThat(peer.document.listConflicts()).hasSize(1);
+    return peer.document.listConflicts().getFirst();
+  }
+
+  private static List<String> listSides(Peer peer) {
+    return getOnlyConflict(peer).sides().stream().map(Conflict.Side::value).toList();
+  }
+
+  private static Id chooseSide(Peer peer, String value) {
+    return peer.apply(
+        new Operation.Resolve(getOnlyConflict(peer).id(), listSides(peer).indexOf(value)));
+  }
+}

@@ -1,0 +1,98 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An undo leaves alone the text that someone has changed since, and reports that. */
+class TextUndoTest {
+  private final List<Peer> peers = Scenario.createPeers("P(p'Set it to 50 Nm')", 2);
+  private final Peer author = peers.getFirst();
+  private final Peer colleague = peers.getLast();
+
+  @ParameterizedTest
+  @CsvSource({"10, 2, 55", "10, 1, 5", "11, 1, ''", "12, 0, 0", "10, 0, 1", "13, 2, lbf"})
+  void changedQuantityStays(int offset, int deleteCount, String insert) {
+    author.spliceText("p", 11, 1, "");
+    author.spliceText("p", 10, 1, "");
+    author.typeText("p", 10, "65");
+    Operation[] undos = createUndos();
+    Peer.synchronize(peers);
+    colleague.spliceText("p", offset, deleteCount, insert);
+    assertSkipped(undos);
+  }
+
+  @Test
+  void changeOfAnotherWordDoesNotPreventTheUndo() {
+    Id edit = author.replaceText("p", "50", "65");
+    Peer.synchronize(peers);
+    colleague.replaceText("p", "Set", "Turn");
+    Peer.synchronize(peers);
+    assertThat(author.document.listSkippedNodes(author.undoEdit(edit))).isEmpty();
+    assertThat(author.getText("p")).isEqualTo("Turn it to 50 Nm");
+  }
+
+  @Test
+  void typedPhraseStaysWholeIfItsFirstWordHasChanged() {
+    author.typeText("p", 3, " the main valve and");
+    Operation[] undos = createUndos();
+    Peer.synchronize(peers);
+    colleague.replaceText("p", "the", "one");
+    assertSkipped(undos);
+  }
+
+  @Test
+  void otherRangesOfTheEditAreUndone() {
+    Id node = author.getId("p");
+    Id edit =
+        author.apply(
+            new Operation.Splice(node, 0, 3, "Put", null),
+            new Operation.Splice(node, 10, 2, "65", null));
+    Peer.synchronize(peers);
+    colleague.replaceText("p", "65", "55");
+    Peer.synchronize(peers);
+    assertThat(author.document.listSkippedNodes(author.undoEdit(edit))).containsExactly(node);
+    assertThat(author.getText("p")).isEqualTo("Set it to 55 Nm");
+  }
+
+  @Test
+  void undoOfASplitFusesNoNewNumber() {
+    author.splitText("p", "0", "q");
+    Operation[] undos = createUndos();
+    Peer.synchronize(peers);
+    colleague.replaceText("q", "0", "7");
+    assertSkipped(undos);
+  }
+
+  @Test
+  void undoOfAJoinCutsNoChangedNumber() {
+    colleague.splitText("p", "0", "q");
+    Peer.synchronize(peers);
+    Id join = author.joinText("q", "p");
+    Peer.synchronize(peers);
+    colleague.spliceText("p", 12, 0, "0");
+    assertSkipped(new Operation.Undo(join));
+  }
+
+  /** Returns what the editor sends for one step: an undo of each edit, the latest first. */
+  private Operation[] createUndos() {
+    return author.log.subList(1, author.log.size()).reversed().stream()
+        .map(Edit::getId)
+        .map(Operation.Undo::new)
+        .toArray(Operation[]::new);
+  }
+
+  private void assertSkipped(Operation... undos) {
+    Peer.synchronize(peers);
+    Id undo = author.apply(undos);
+    assertThat(author.renderTree()).isEqualTo(colleague.renderTree());
+    assertThat(author.document.listSkippedNodes(undo)).hasSize(1);
+    assertThat(author.describeConflicts()).isEmpty();
+  }
+}
