@@ -33,7 +33,7 @@ final class BackupCommands {
 
     @Override
     public Integer call() {
-      OldGenerationCollector.startThreadForBulkWork();
+      OldGenerationCollector.startThread();
       return copyManual(data.directory, backupDirectory);
     }
   }
@@ -58,7 +58,7 @@ final class BackupCommands {
 
     @Override
     public Integer call() {
-      OldGenerationCollector.startThreadForBulkWork();
+      OldGenerationCollector.startThread();
       return copyManual(backupDirectory, data.directory);
     }
   }

@@ -3,7 +3,6 @@ package keel.cli;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 
 /**
  * Keeps the heap proportional to the live data. Java 25's serial collector grows the old generation
@@ -12,26 +11,22 @@ import java.util.function.BooleanSupplier;
  */
 final class OldGenerationCollector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final long HEADROOM_BYTES = 32L << 20;
   private static final String SERIAL_POOL_NAME = "Tenured Gen";
 
   private OldGenerationCollector() {}
 
-  static void startThread(BooleanSupplier isCatchingUp) {
-    Thread.ofPlatform().name("keel-heap").daemon().start(() -> watchHeap(isCatchingUp));
+  static void startThread() {
+    Thread.ofPlatform().name("keel-heap").daemon().start(OldGenerationCollector::watchHeap);
   }
 
-  /** For a command that reads the whole history; it collects as rarely as during a catch-up. */
-  static void startThreadForBulkWork() {
-    startThread(() -> true);
-  }
-
-  private static void watchHeap(BooleanSupplier isCatchingUp) {
+  private static void watchHeap() {
     try {
       // The management classes load after the start of the peer, and not at all in a short command.
       Thread.sleep(POLL_INTERVAL.multipliedBy(2));
       for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
         if (pool.getName().equals(SERIAL_POOL_NAME)) {
-          watchPool(pool, isCatchingUp);
+          watchPool(pool);
         }
       }
     } catch (InterruptedException e) {
@@ -39,13 +34,13 @@ final class OldGenerationCollector {
     }
   }
 
-  private static void watchPool(MemoryPoolMXBean pool, BooleanSupplier isCatchingUp)
-      throws InterruptedException {
-    CollectionSchedule schedule = new CollectionSchedule();
+  /** The factor keeps the total cost of collections linear while the live data grows. */
+  private static void watchPool(MemoryPoolMXBean pool) throws InterruptedException {
+    long liveBytes = 0;
     while (true) {
-      if (schedule.pollDue(pool.getUsage().getUsed(), isCatchingUp.getAsBoolean())) {
+      if (pool.getUsage().getUsed() > 2 * liveBytes + HEADROOM_BYTES) {
         System.gc();
-        schedule.recordCollection(pool.getUsage().getUsed());
+        liveBytes = pool.getUsage().getUsed();
       }
       Thread.sleep(POLL_INTERVAL);
     }

@@ -77,9 +77,6 @@ final class ServeCommand implements Callable<Integer> {
   @Option(names = SUPERVISED_OPTION, hidden = true)
   boolean isSupervised;
 
-  /** Null while the peer starts or joins. */
-  private volatile @Nullable Peer runningPeer;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     System.setOut(NonBlockingOutput.wrapStream(System.out));
@@ -87,7 +84,7 @@ final class ServeCommand implements Callable<Integer> {
     if (isSupervised) {
       Thread.ofPlatform().name("keel-stdin").daemon().start(ServeCommand::exitOnStdinClose);
     }
-    OldGenerationCollector.startThread(this::isCatchingUp);
+    OldGenerationCollector.startThread();
     Invitation invitation = join.readInvitation();
     PeerOptions options =
         new PeerOptions(
@@ -116,17 +113,10 @@ final class ServeCommand implements Callable<Integer> {
   private void runPeer(PeerOptions options) throws IOException, InterruptedException {
     try (Peer peer = startPeer(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peer::close, "keel-shutdown"));
-      runningPeer = peer;
+
       printEndpoint(peer.getEndpoint());
       peer.awaitTermination();
-    } finally {
-      runningPeer = null;
     }
-  }
-
-  private boolean isCatchingUp() {
-    Peer peer = runningPeer;
-    return peer == null || peer.isCatchingUp();
   }
 
   /** Without a manual or an invitation, asks for the invitation on a page. */

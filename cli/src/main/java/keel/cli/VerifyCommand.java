@@ -19,7 +19,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    OldGenerationCollector.startThreadForBulkWork();
+    OldGenerationCollector.startThread();
     VerificationReport report = new DataDirectory(data.directory).verify();
     if (!report.problems().isEmpty()) {
       report.problems().forEach(System.err::println);

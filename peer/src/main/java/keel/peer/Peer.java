@@ -57,7 +57,6 @@ public final class Peer implements AutoCloseable {
   private volatile @Nullable Endpoint endpoint;
   private volatile @Nullable Throwable failure;
   private volatile boolean isClosing;
-  private volatile boolean isCatchingUp = true;
 
   private Peer(PeerOptions options, DataDirectory directory) {
     this.options = options;
@@ -92,11 +91,6 @@ public final class Peer implements AutoCloseable {
 
   public Endpoint getEndpoint() {
     return Objects.requireNonNull(endpoint);
-  }
-
-  /** Returns whether the peer was fetching a backlog or a checkpoint within the last second. */
-  public boolean isCatchingUp() {
-    return isCatchingUp;
   }
 
   /** Returns {@link Router#listRoutes}, which the tests compare with the OpenAPI file. */
@@ -302,7 +296,7 @@ public final class Peer implements AutoCloseable {
             scheduleMaintenance(opened);
             opened.runMaintenance();
             PeerNetwork links = Objects.requireNonNull(network);
-            isCatchingUp = links.getStatus().isCatchingUp();
+
             links.notifyListeners(NetworkControl.Listener::onMaintenance);
           }
         },
@@ -364,7 +358,7 @@ public final class Peer implements AutoCloseable {
 
     @Override
     public void onBulkMerge() {
-      isCatchingUp = true; // A short catch-up can end before the next maintenance.
+
       EventStream stream = events;
       if (stream != null) {
         stream.suspendEvents();

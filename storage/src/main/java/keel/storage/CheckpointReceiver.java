@@ -15,10 +15,7 @@ public interface CheckpointReceiver extends AutoCloseable {
    */
   CompletableFuture<Boolean> acceptChunk(byte[] chunk);
 
-  /**
-   * Makes a join commit once, after the last chunk. Call it before the last live chunk, unless a
-   * peer other than the source could supply the memory area.
-   */
+  /** Makes a join commit once, after the last chunk. Call it before the last live chunk. */
   void deferCommit();
 
   /**

@@ -85,15 +85,6 @@ public interface Replica {
   boolean canReadEdits(Version from, Version to);
 
   /**
-   * Returns the approximate uncompressed size of edits that create {@code idCount} ids, without
-   * I/O.
-   */
-  long estimateEditBytes(long idCount);
-
-  /** Returns the size of the checkpoint's node tables, without I/O. */
-  long getCheckpointBytes();
-
-  /**
    * Returns the sendable edits that are in {@code to} and not in {@code from}. Both versions are
    * copied now, so with {@code to = getSendableVersion()} the cursor ends exactly where later calls
    * of {@link ReplicaListener#onEditsSendable} begin. The cursor fails with {@code
@@ -110,13 +101,10 @@ public interface Replica {
   /** Returns whether the edit archive and the log hold every edit of the document. */
   boolean hasHistory();
 
-  /** Returns a range of edits that the edit archive lacks, or null if it has them all. */
-  @Nullable EditRange getHistoryGap();
-
   /**
-   * Archives a causally ordered prefix of {@link #getHistoryGap}, as another peer's {@link
-   * #readEdits} returns it, and skips other edits. Each call writes a file: pass about 1 MB or
-   * more.
+   * Archives a causally ordered prefix of one of the {@link #listHistoryGaps}, as another peer's
+   * {@link #readEdits} returns it, and skips other edits. Each call writes a file: pass about 1 MB
+   * or more.
    */
   CompletableFuture<Void> appendHistory(List<Edit> edits);
 
@@ -136,19 +124,9 @@ public interface Replica {
   CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId);
 
   /**
-   * As {@link #openCheckpointSource}, for a peer that holds the manual already. The chunks are
-   * larger, and take far less CPU time on both peers.
-   *
-   * @param mayOmitEdits whether the checkpoint may lack some megabytes of the latest edits, which
-   *     are still readable as edits; that saves writing one first
-   */
-  CompletableFuture<CheckpointSource> openCatchUpSource(long resumedId, boolean mayOmitEdits);
-
-  /**
    * Starts to replace the stored state by another peer's checkpoint plus the edits that it lacks.
-   * Local edits continue meanwhile. If the checkpoint lacks edits of a {@link EditRange}, the two
-   * states are merged; without {@link #hasMemoryArea}, that fails with {@code HISTORY_UNAVAILABLE}.
-   * Closes any earlier receiver of this replica.
+   * Local edits continue meanwhile. It fails with {@code HISTORY_UNAVAILABLE} unless the checkpoint
+   * holds {@link #getRequiredVersion}. Closes any earlier receiver of this replica.
    */
   CheckpointReceiver receiveCheckpoint();
 

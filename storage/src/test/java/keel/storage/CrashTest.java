@@ -111,7 +111,7 @@ class CrashTest {
             sendChunks(runtime, chunks, replica.receiveCheckpoint());
           }
           runtime.await(replica.appendHistory(history));
-          assertThat(replica.getHistoryGap()).isNull();
+          assertThat(replica.listHistoryGaps()).isEmpty();
           assertThat(replica.getDocument().getChildren(deleted)).hasSize(5);
           runtime.await(replica.close());
           checkAcknowledged(runtime, disk);

@@ -24,7 +24,7 @@ public final class Compression {
 
   private static final Queue<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedQueue<>();
 
-  /** Does the work of {@link #compressFast} for many small frames, with one context. */
+  /** Compresses many small frames quickly, with one context. */
   public static final class FastCompressor implements AutoCloseable {
     private static final int MIN_HASH_LOG = 6;
     private static final int LONGEST_MIN_MATCH = 7;
@@ -66,10 +66,6 @@ public final class Compression {
     } finally {
       IDLE_COMPRESSORS.add(context);
     }
-  }
-
-  public static byte[] compressFast(byte[] content) {
-    return Zstd.compress(content, FAST_LEVEL);
   }
 
   public static int getMaxFrameLength(int contentLength) {

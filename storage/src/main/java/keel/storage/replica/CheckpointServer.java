@@ -28,7 +28,7 @@ final class CheckpointServer {
 
   private static final long IMAGE_LIFETIME_MILLIS = 600_000;
 
-  /** Half of the least difference for which replication advises a checkpoint again. */
+  /** A joiner gets at most this much of the log as a catch-up after its checkpoint. */
   private static final long MAX_OMITTED_BYTES = 16 << 20;
 
   private record OpenedImage(TransferImage image, long openedMillis) {}
@@ -50,15 +50,10 @@ final class CheckpointServer {
 
   /** Implements {@link Replica#openCheckpointSource}. */
   CompletableFuture<CheckpointSource> openJoinSource(long resumedId) {
-    return findImage(resumedId).orElseGet(this::openTranscodedImage);
+    return findImage(resumedId).orElseGet(this::openImage);
   }
 
-  /** Implements {@link Replica#openCatchUpSource}. */
-  CompletableFuture<CheckpointSource> openCatchUpSource(long resumedId, boolean mayOmitEdits) {
-    return findImage(resumedId).orElseGet(() -> openCopiedImage(mayOmitEdits));
-  }
-
-  private CompletableFuture<CheckpointSource> openTranscodedImage() {
+  private CompletableFuture<CheckpointSource> openImage() {
     if (checkpointer.isLongMergeRunning() && canOmitLog()) {
       TableStore store = getStore(); // The merge may end before the sampling does.
       return getDictionary().thenApply(dictionary -> createImage(store, dictionary));
@@ -70,12 +65,6 @@ final class CheckpointServer {
               .thenCompose(_ -> getDictionary())
               .thenApply(dictionary -> createImage(getStore(), dictionary));
         });
-  }
-
-  private CompletableFuture<CheckpointSource> openCopiedImage(boolean mayOmitEdits) {
-    return mayOmitEdits && canOmitLog()
-        ? CompletableFuture.completedFuture(createImage(getStore(), null))
-        : enqueueImageJob(() -> writeCheckpoint().thenApply(_ -> createImage(getStore(), null)));
   }
 
   private boolean canOmitLog() {
@@ -135,7 +124,7 @@ final class CheckpointServer {
     return sampledTable.dictionary();
   }
 
-  private CheckpointSource createImage(TableStore store, @Nullable TokenDictionary dictionary) {
+  private CheckpointSource createImage(TableStore store, TokenDictionary dictionary) {
     return keepImage(new TransferImage(environment, manifest, store, dictionary));
   }
 

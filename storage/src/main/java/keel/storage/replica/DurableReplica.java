@@ -82,8 +82,6 @@ public final class DurableReplica implements Replica {
   private @Nullable StorageException failure;
   private @Nullable CompletableFuture<Void> closed;
 
-  private long gapRequestCount;
-
   /** Takes ownership of {@code lock} if it returns normally. */
   public DurableReplica(
       MonitoredDisk disk,
@@ -226,18 +224,6 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public long estimateEditBytes(long idCount) {
-    return appender.estimateBytes(idCount);
-  }
-
-  @Override
-  public long getCheckpointBytes() {
-    return checkpointer.getCheckpoint().store().listTables().stream()
-        .mapToLong(RecordTable::getSize)
-        .sum();
-  }
-
-  @Override
   public EditCursor readEdits(Version from, Version to) {
     HistoryReader reader = createReader(selectSendable(from, to));
     return maxBytes -> Tasks.callOnWorker(environment, () -> reader.readBatch(maxBytes));
@@ -279,16 +265,6 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public @Nullable EditRange getHistoryGap() {
-    List<Checkpoint.Gap> gaps = history.listGaps();
-    // The gaps take turns, so that one which no peer can fill does not block the others.
-    return gaps.isEmpty()
-        ? null
-        : SiteRanges.decode(gaps.get((int) (gapRequestCount++ % gaps.size())).ranges())
-            .toEditRange();
-  }
-
-  @Override
   public CompletableFuture<Void> appendHistory(List<Edit> edits) {
     List<Edit> copy = List.copyOf(edits);
     return checkpointer.enqueueJob(() -> checkpointer.fillGap(copy));
@@ -302,12 +278,6 @@ public final class DurableReplica implements Replica {
   @Override
   public CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId) {
     return server.openJoinSource(resumedId);
-  }
-
-  @Override
-  public CompletableFuture<CheckpointSource> openCatchUpSource(
-      long resumedId, boolean mayOmitEdits) {
-    return server.openCatchUpSource(resumedId, mayOmitEdits);
   }
 
   @Override

@@ -49,10 +49,6 @@ final class EditAppender {
   /** By idempotency key, the large edits that are still being built. */
   private final Map<String, CompletableFuture<EditReceipt>> unbuiltEdits = new HashMap<>();
 
-  // The observed size of a counter, starting from a guess.
-  private long observedBytes = 40_000;
-  private long observedCounters = 1_000;
-
   EditAppender(
       DurableReplica replica,
       StorageEnvironment environment,
@@ -66,11 +62,6 @@ final class EditAppender {
     this.replies = replies;
     this.commits = commits;
     this.checkpointer = checkpointer;
-  }
-
-  /** Returns the approximate size of edits with {@code counterCount} counters. */
-  long estimateBytes(long counterCount) {
-    return (long) Math.ceil(counterCount * (observedBytes / (double) observedCounters));
   }
 
   /** Refuses remote edits until {@link #endInstall}. */
@@ -279,9 +270,8 @@ final class EditAppender {
     for (Edit edit : edits) {
       dependencies.addEdit(edit);
       byteCount += edit.bytes().length;
-      observedCounters += edit.lastCounter() - edit.firstCounter() + 1;
     }
-    observedBytes += byteCount;
+
     checkpointer.addLogBytes(byteCount);
   }
 

@@ -91,10 +91,9 @@ final class ChunkDecoder implements AutoCloseable {
         buffers.release();
       }
       case DELETED_RECORDS -> deletedWriter.addRecords(CompressedRecords.decode(chunk.body()));
-      case LIVE_TABLE_BYTES -> copyBytes(FileNames.Kind.LIVE, chunk);
-      case LIVE_TABLE_END -> liveTables.add(finishCopy(FileNames.Kind.LIVE, chunk));
-      case SEGMENT_BYTES -> copyBytes(FileNames.Kind.MEMORY, chunk);
-      case SEGMENT_END -> memorySegments.add(finishCopy(FileNames.Kind.MEMORY, chunk));
+
+      case SEGMENT_BYTES -> copyBytes(chunk);
+      case SEGMENT_END -> memorySegments.add(finishCopy(chunk));
     }
     if (nextIndex == liveChunkCount) {
       liveTables.addAll(liveWriter.finish());
@@ -112,8 +111,7 @@ final class ChunkDecoder implements AutoCloseable {
     return switch (kind) {
       case DESCRIPTOR -> nextIndex == 0;
       case LIVE_RECORDS -> nextIndex > 0 && nextIndex < liveChunkCount && copier == null;
-      case LIVE_TABLE_BYTES -> nextIndex > 0 && nextIndex < liveChunkCount - 1;
-      case LIVE_TABLE_END -> nextIndex > 0 && nextIndex < liveChunkCount;
+
       case DELETED_RECORDS ->
           nextIndex >= liveChunkCount && nextIndex < chunkCount && copier == null;
       case SEGMENT_BYTES -> nextIndex >= liveChunkCount && nextIndex < chunkCount - 1;
@@ -121,16 +119,16 @@ final class ChunkDecoder implements AutoCloseable {
     };
   }
 
-  private TableCopier copyBytes(FileNames.Kind kind, TransferChunk chunk) throws IOException {
+  private TableCopier copyBytes(TransferChunk chunk) throws IOException {
     if (copier == null) {
-      copier = new TableCopier(disk, kind, fileNumbers.incrementAndGet());
+      copier = new TableCopier(disk, FileNames.Kind.MEMORY, fileNumbers.incrementAndGet());
     }
     copier.appendBytes(chunk.body());
     return copier;
   }
 
-  private RecordTable finishCopy(FileNames.Kind kind, TransferChunk chunk) throws IOException {
-    RecordTable table = copyBytes(kind, chunk).finish();
+  private RecordTable finishCopy(TransferChunk chunk) throws IOException {
+    RecordTable table = copyBytes(chunk).finish();
     copier = null;
     return table;
   }

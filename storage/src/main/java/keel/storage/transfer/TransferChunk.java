@@ -62,9 +62,7 @@ record TransferChunk(
     if (imageId != first.imageId) {
       throw new MalformedDataException("it belongs to another transfer");
     }
-    if (kind == Kind.LIVE_TABLE_BYTES || kind == Kind.LIVE_TABLE_END) {
-      body = Compression.decompress(body);
-    }
+
     if (kind != Kind.LIVE_RECORDS) {
       return new TransferChunk(imageId, index, kind, body, null, first.descriptor);
     }

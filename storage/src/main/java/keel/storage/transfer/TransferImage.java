@@ -21,18 +21,14 @@ import keel.storage.file.Encodings;
 import keel.storage.file.FileFormat;
 import keel.storage.table.CompressedRecords;
 import keel.storage.table.LiveTable;
-import keel.storage.table.MemorySegmentTable;
 import keel.storage.table.MergingScan;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import keel.storage.task.Tasks;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a checkpoint into chunks, each of which is made from the mapped tables when it is read.
- * Sending therefore starts at once, writes nothing, and can resume at any chunk. The live part is
- * either transcoded, which takes the fewest bytes, or copied, which takes the least CPU time.
- * Immutable.
+ * Sending therefore starts at once, writes nothing, and can resume at any chunk. Immutable.
  *
  * <p>A chunk is a {@link FileFormat} envelope of the image's id (8 bytes), the chunk's index, its
  * {@link Kind}, and a length-prefixed body. The kinds come in the order of their declaration.
@@ -49,13 +45,6 @@ public final class TransferImage implements CheckpointSource {
      * {@link LiveChunks} of the records that are not archivable; keys ascend through these chunks.
      */
     LIVE_RECORDS,
-    /**
-     * Instead of those, a Zstandard frame of the next bytes of the file of a live table. The newest
-     * table comes first.
-     */
-    LIVE_TABLE_BYTES,
-    /** The same for the last bytes of such a file. */
-    LIVE_TABLE_END,
     /** {@link CompressedRecords} of the archivable records that no memory-area segment has yet. */
     DELETED_RECORDS,
     /** The next bytes of the file of a memory-area segment. The newest segment comes first. */
@@ -68,7 +57,7 @@ public final class TransferImage implements CheckpointSource {
   private static final int LIVE_CHUNK_BLOCK_COUNT = (1 << 20) / LiveTable.BLOCK_BYTES;
 
   private static final int DELETED_CHUNK_BLOCK_COUNT = (256 << 10) / LiveTable.BLOCK_BYTES;
-  private static final int LIVE_TABLE_CHUNK_BYTES = 384 << 10;
+
   private static final int SEGMENT_CHUNK_BYTES = 128 << 10;
 
   private record ChunkPlan(Kind kind, Supplier<byte[]> body) {}
@@ -79,35 +68,27 @@ public final class TransferImage implements CheckpointSource {
   private final List<ChunkPlan> chunks = new ArrayList<>();
   private final int liveChunkCount;
 
-  /**
-   * @param dictionary for the transcoded live part, or null to copy the live tables. It must depend
-   *     only on {@code store}, as the id of the image does.
-   */
+  /** {@code dictionary} must depend only on {@code store}, as the id of the image does. */
   public TransferImage(
       StorageEnvironment environment,
       Manifest manifest,
       TableStore store,
-      @Nullable TokenDictionary dictionary) {
-    this.dictionary = dictionary != null ? dictionary : TokenDictionary.fromSample(new byte[0], 1);
+      TokenDictionary dictionary) {
+    this.dictionary = dictionary;
     this.environment = environment;
     long hash = Hashes.combine(manifest.deviceId(), Arrays.hashCode(store.header()));
     for (RecordTable table : store.listTables()) {
       hash = Hashes.combine(hash, table.file.getChecksum());
     }
     List<RecordTable> tables = store.liveTables();
-    boolean isCopied = dictionary == null && !tables.isEmpty();
-    id = Math.max(1, Hashes.combine(hash, isCopied ? 1 : 0) >>> 1);
+    id = Math.max(1, hash >>> 1);
     chunks.add(new ChunkPlan(Kind.DESCRIPTOR, () -> encodeDescriptor(manifest.manualId(), store)));
-    if (isCopied) {
-      tables.forEach(this::planFile);
-    } else {
-      planRecords(Kind.LIVE_RECORDS, tables, LIVE_CHUNK_BLOCK_COUNT);
-    }
+    planRecords(Kind.LIVE_RECORDS, tables, LIVE_CHUNK_BLOCK_COUNT);
     liveChunkCount = chunks.size();
     // The oldest live table has no archivable record.
     planRecords(
         Kind.DELETED_RECORDS,
-        isCopied ? List.of() : tables.subList(0, Math.max(0, tables.size() - 1)),
+        tables.subList(0, Math.max(0, tables.size() - 1)),
         DELETED_CHUNK_BLOCK_COUNT);
     store.memorySegments().forEach(this::planFile);
   }
@@ -178,11 +159,11 @@ public final class TransferImage implements CheckpointSource {
 
   private void planFile(RecordTable table) {
     BlockFile file = table.file;
-    int chunkBytes = table instanceof LiveTable ? LIVE_TABLE_CHUNK_BYTES : SEGMENT_CHUNK_BYTES;
+
     for (int start = 0, end; start < file.getBlockCount(); start = end) {
       end = start + 1;
       while (end < file.getBlockCount()
-          && file.getOffset(end) - file.getOffset(start) < chunkBytes) {
+          && file.getOffset(end) - file.getOffset(start) < SEGMENT_CHUNK_BYTES) {
         end++;
       }
       chunks.add(planFileRange(table, start, end));
@@ -191,13 +172,9 @@ public final class TransferImage implements CheckpointSource {
 
   private static ChunkPlan planFileRange(RecordTable table, int firstBlock, int endBlock) {
     boolean isEnd = endBlock == table.file.getBlockCount();
-    if (table instanceof MemorySegmentTable) {
-      return new ChunkPlan(
-          isEnd ? Kind.SEGMENT_END : Kind.SEGMENT_BYTES,
-          () -> table.copyFileRange(firstBlock, endBlock));
-    }
+
     return new ChunkPlan(
-        isEnd ? Kind.LIVE_TABLE_END : Kind.LIVE_TABLE_BYTES,
-        () -> Compression.compressFast(table.copyFileRange(firstBlock, endBlock)));
+        isEnd ? Kind.SEGMENT_END : Kind.SEGMENT_BYTES,
+        () -> table.copyFileRange(firstBlock, endBlock));
   }
 }

@@ -147,17 +147,17 @@ class HistoryTest {
     assertFails(
         Code.HISTORY_UNAVAILABLE, "lacks", () -> readMissing(runtime, joined, FixedVersion.EMPTY));
 
-    EditRange gap = joined.getHistoryGap();
+    EditRange gap = joined.listHistoryGaps().getFirst();
     runtime.await(
         joined.appendHistory(
             readAll(runtime, replica.readEdits(gap.from(), gap.to())).subList(0, 3)));
     Replica reopened = open(runtime, joinedDisk.copyAfterKill());
-    gap = reopened.getHistoryGap();
+    gap = reopened.listHistoryGaps().getFirst();
     List<Edit> rest = readAll(runtime, replica.readEdits(gap.from(), gap.to()));
     assertThat(rest).hasSize(4);
     runtime.await(reopened.appendHistory(rest));
 
-    assertThat(reopened.getHistoryGap()).isNull();
+    assertThat(reopened.listHistoryGaps()).isEmpty();
     sendEdits(runtime, reopened, replica);
     assertThat(readMissing(runtime, reopened, FixedVersion.EMPTY))
         .hasSize(9)

@@ -117,7 +117,7 @@ class RepairTest {
       }
       RepairRequest.create(damaged);
       Replica repaired = openOrRepair(damaged);
-      EditRange gap = repaired.getHistoryGap();
+      EditRange gap = repaired.listHistoryGaps().getFirst();
       runtime.await(
           repaired.appendHistory(readAll(runtime, replica.readEdits(gap.from(), gap.to()))));
       assertThat(repaired.hasHistory()).isTrue();

@@ -51,46 +51,6 @@ class TransferTest {
   }
 
   @Test
-  void recentCheckpointOmitsTheLoggedEditsWhichFollowAsEdits() {
-    MemoryDisk laptopDisk = new MemoryDisk();
-    Replica laptop = Fixtures.join(runtime, origin, laptopDisk);
-    saveInserts(runtime, laptop, 3);
-    saveInserts(runtime, origin, 5);
-    runtime.await(origin.writeCheckpoint());
-    saveInserts(runtime, origin, 2);
-
-    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, true));
-    runtime.await(origin.writeCheckpoint()); // The image outlives its checkpoint.
-    installCheckpoint(source, laptop);
-
-    assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).hasSize(2);
-    sendEdits(runtime, origin, laptop);
-    sendEdits(runtime, laptop, origin);
-    runtime.await(laptop.close());
-    assertVerifies(laptopDisk);
-    assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
-  }
-
-  @Test
-  void catchUpCopiesEveryTableAndResumesItsOwnImage() {
-    MemoryDisk laptopDisk = new MemoryDisk();
-    Replica laptop = Fixtures.join(runtime, origin, laptopDisk);
-    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
-    runtime.await(origin.writeCheckpoint());
-    saveInserts(runtime, origin, 2);
-
-    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
-    assertThat(runtime.await(origin.openCheckpointSource(0)).getId()).isNotEqualTo(source.getId());
-    assertThat(runtime.await(origin.openCatchUpSource(source.getId(), false))).isSameAs(source);
-    installCheckpoint(source, laptop);
-
-    assertThat(Fixtures.readMissing(runtime, origin, laptop.getSendableVersion())).isEmpty();
-    runtime.await(laptop.close());
-    assertVerifies(laptopDisk);
-    assertThat(dump(open(runtime, laptopDisk).getDocument())).isEqualTo(dump(origin.getDocument()));
-  }
-
-  @Test
   void editsBeforeMemoryAreaArrivesAndRestoresAfter() {
     Id chapter = getChapter(origin, 3);
     Id paragraph = origin.getDocument().getChildren(chapter).get(700);
@@ -139,27 +99,11 @@ class TransferTest {
     assertThat(origin.getDocument().getNode(paragraph).text()).startsWith("offline ");
     assertThat(dump(laptop.getDocument())).isEqualTo(dump(origin.getDocument()));
     for (int gapCount = 2; gapCount > 0; gapCount--) {
-      EditRange gap = laptop.getHistoryGap();
+      EditRange gap = laptop.listHistoryGaps().getFirst();
       runtime.await(laptop.appendHistory(readAll(runtime, origin.readEdits(gap.from(), gap.to()))));
     }
-    assertThat(laptop.getHistoryGap()).isNull();
+    assertThat(laptop.listHistoryGaps()).isEmpty();
     assertVerifies(laptopDisk);
-  }
-
-  @Test
-  void installationLeavesTheMergeOfTablesToTheNextCheckpoint() {
-    MemoryDisk laptopDisk = new MemoryDisk();
-    Replica laptop = join(runtime, origin, laptopDisk);
-    saveInserts(runtime, laptop, 1);
-    saveInserts(runtime, origin, 1);
-    CheckpointSource source = runtime.await(origin.openCatchUpSource(0, false));
-
-    installCheckpoint(source, laptop);
-    assertThat(laptopDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(3);
-
-    saveInserts(runtime, laptop, 1);
-    runtime.await(laptop.writeCheckpoint());
-    assertThat(laptopDisk.listFiles()).filteredOn(name -> name.endsWith(".live")).hasSize(2);
   }
 
   @Test
@@ -227,7 +171,7 @@ class TransferTest {
     for (Replica replica : List.of(first, second)) {
       assertThat(dump(replica.getDocument())).isEqualTo(dump(origin.getDocument()));
       assertThat(replica.getDocument().getTreeHash()).isEqualTo(origin.getDocument().getTreeHash());
-      for (EditRange gap = replica.getHistoryGap(); gap != null; gap = replica.getHistoryGap()) {
+      for (EditRange gap : replica.listHistoryGaps()) {
         runtime.await(
             replica.appendHistory(readAll(runtime, origin.readEdits(gap.from(), gap.to()))));
       }
@@ -320,13 +264,5 @@ class TransferTest {
     }
     assertThat(dump(join(runtime, origin, joinedDisk).getDocument()))
         .isEqualTo(dump(origin.getDocument()));
-  }
-
-  private void installCheckpoint(CheckpointSource source, Replica laptop) {
-    try (CheckpointReceiver receiver = laptop.receiveCheckpoint()) {
-      for (int index = 0; index < source.getChunkCount(); index++) {
-        runtime.await(receiver.acceptChunk(runtime.await(source.readChunk(index))));
-      }
-    }
   }
 }

@@ -347,7 +347,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       simulation.countBranch(Branch.SALVAGED_EDIT_WAITED);
     }
     boolean hadHistoryGap = hasHistoryGap;
-    hasHistoryGap = replica.getHistoryGap() != null;
+    hasHistoryGap = !replica.hasHistory();
     if (hadHistoryGap && !hasHistoryGap) {
       simulation.countBranch(Branch.HISTORY_GAP_FILLED);
     }
