@@ -78,6 +78,14 @@ theorem Within.congr (h : Within parents n a)
   | self => exact .self
   | step hp _ ih => exact .step (by rw [same _ .self, hp]) (ih fun k hk => same k (.step hp hk))
 
+theorem Within.of_congr (h : Within others n a)
+    (same : ∀ k, Within parents n k → others k = parents k) : Within parents n a := by
+  induction h with
+  | self => exact .self
+  | step hp _ ih =>
+    rw [same _ .self] at hp
+    exact .step hp (ih fun k hk => same k (.step hp hk))
+
 theorem Within.mono (h : Within parents n a) (sub : ∀ k p, parents k = some p → others k = some p) :
     Within others n a := by
   induction h with

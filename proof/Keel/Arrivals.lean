@@ -70,7 +70,8 @@ theorem filter_insertIdx_findIndex {before after current : List Id} {node : Id}
     · exact skipped _ mem settled
   have insert (l : List Id) (h : predecessor ∉ l) :
       (l ++ predecessor :: right).insertIdx
-        ((l ++ predecessor :: right).idxOf predecessor + 1) node = l ++ predecessor :: node :: right := by
+        ((l ++ predecessor :: right).idxOf predecessor + 1) node =
+            l ++ predecessor :: node :: right := by
     induction l <;> grind
   simp only [List.concat_eq_append, List.getLast?_concat]
   refine ⟨List.idxOf_lt_length_of_mem (by simp), ?_⟩

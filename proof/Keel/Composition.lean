@@ -1,12 +1,12 @@
+import Keel.Causality
 import Keel.PairwiseTransform
-import Keel.StateMerger
 
 /-!
 # Composed operations
 
 A composition is the net effect of a set of edits: an insertion and its removal cancel. The receiver
-reads only the composition, its own state and its own version, and may already hold any of the edits.
-Nothing here depends on what the entries mean.
+reads only the composition, its own state and its own version, and may already hold any of the
+edits. Nothing here depends on what the entries mean.
 -/
 
 namespace Keel
@@ -22,9 +22,6 @@ structure Composition where
   nodes : List Id := []
   insertions : List Entry := []
   removals : List Entry := []
-
-def listRemovals (changes : List Change) : List Entry :=
-  (changes.filter (!·.isInsert)).map (·.entry)
 
 namespace Composition
 
@@ -74,14 +71,6 @@ end Composition
 variable {history edits log both base concurrent : List Edit} {a : Edit} {c : Composition}
   {x : Entry} {changes : List Change}
 
-theorem mem_listRemovals :
-    x ∈ listRemovals changes ↔ ∃ c ∈ changes, c.isInsert = false ∧ c.entry = x := by
-  simp [listRemovals, and_assoc]
-
-def Inserts (edits : List Edit) (x : Entry) : Prop := ∃ a ∈ edits, x ∈ listInsertions a.changes
-
-def Removes (edits : List Edit) (x : Entry) : Prop := ∃ a ∈ edits, x ∈ listRemovals a.changes
-
 /-- What a composition says about its edits. If two of them remove one entry, one removal may
 outlast the cancellation, which is harmless. -/
 structure Composition.Represents (c : Composition) (history edits : List Edit) : Prop where
@@ -96,24 +85,6 @@ namespace WellFormed
 variable (wf : WellFormed history)
 include wf
 
-theorem mem_replayLog_iff (h : IsLog history log) :
-    x ∈ replayLog log ↔ Inserts log x ∧ ¬Removes log x := by
-  simp only [wf.mem_replayLog h, Inserts, Removes, mem_listRemovals]; grind
-
-theorem inserts_iff (sub : ∀ b ∈ edits, b ∈ history) (ha : a ∈ history)
-    (hx : x ∈ listInsertions a.changes) : Inserts edits x ↔ a ∈ edits :=
-  ⟨fun ⟨b, hb, again⟩ => wf.inserter_unique ha (sub b hb) hx again ▸ hb, fun mem => ⟨a, mem, hx⟩⟩
-
-/-- A log that has the removal of an entry has its insertion. -/
-theorem inserts_of_removes (h : IsLog history log) (removes : Removes log x) : Inserts log x := by
-  obtain ⟨b, hb, hx⟩ := removes
-  obtain ⟨c, hc, -, rfl⟩ := mem_listRemovals.1 hx
-  obtain ⟨view, hview, eq, seen⟩ := wf.authored b (h.subset b hb)
-  refine (seen c hc).elim (fun old => ?_) fun new => ⟨b, hb, new⟩
-  obtain ⟨a, ha, hx⟩ := mem_insertions_log.1 (inserted_of_mem_replayLog old)
-  exact ⟨a, wf.mem_log h (hview.subset a ha)
-    (h.seen_subset hb _ (by rw [eq]; exact mem_getVersion.2 ⟨a, ha, rfl⟩)), hx⟩
-
 theorem containsId_ofEdit {edit : Edit} (mem : edit ∈ history) (ha : a ∈ history)
     (hx : x ∈ listInsertions a.changes) : (Composition.ofEdit edit).containsId x.id ↔ a = edit := by
   obtain ⟨view, hview, eq, -⟩ := wf.authored edit mem
@@ -121,7 +92,8 @@ theorem containsId_ofEdit {edit : Edit} (mem : edit ∈ history) (ha : a ∈ his
   have seen : covers edit.seen x.id ↔ a.id ∈ edit.seen := by
     rw [version, wf.covers_iff hview ha hx]
     exact ⟨fun h => mem_getVersion.2 ⟨a, h, rfl⟩, wf.mem_log hview ha⟩
-  have last : covers [edit.id] x.id ↔ edit.id.site = x.id.site ∧ x.id.counter ≤ edit.id.counter := by
+  have last : covers [edit.id] x.id ↔ edit.id.site = x.id.site ∧
+      x.id.counter ≤ edit.id.counter := by
     simp [covers]
   have := wf.seen_of_covers ha mem hx
   have := wf.spent a ha x hx
@@ -238,7 +210,8 @@ theorem WellFormed.composed_branch (wf : WellFormed history) (composed : c.IsOf 
   have sub (a) (ha : a ∈ edits) := left.subset a (List.mem_append_right base ha)
   have represents := wf.represents composed sub
   refine ⟨_, fun change mem => ?_, fun concurrent right disjoint =>
-    wf.listChanges_of_disjoint composed sub right (by have := left.nodup; grind [List.nodup_append])⟩
+    wf.listChanges_of_disjoint composed sub right
+      (by have := left.nodup; grind [List.nodup_append])⟩
   simp only [createChanges, List.mem_append, List.mem_map] at mem
   rcases mem with ⟨x, hx, rfl⟩ | ⟨x, hx, rfl⟩
   · obtain ⟨a, ha, hx⟩ := represents.removals_sound x hx

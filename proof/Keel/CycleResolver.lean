@@ -15,10 +15,10 @@ structure Forest where
   /-- The parent that a placement gives. -/
   findOwner : Entry → Option Id
 
-/-- The time of the move that first chose the placement. The node never decides between two moves
-with distinct ids; it saves assuming that here. -/
-def Entry.priority (e : Entry) : List Nat :=
-  [e.moveTimestamp, e.moveId.site, e.moveId.counter, e.node.site, e.node.counter]
+/-- The time of the move that chose the placement; between two parts that share it, the key. The
+node never decides between distinct placements; it saves assuming that here. -/
+def Entry.priority (e : Entry) : List (List Int) :=
+  [(e.moveTimestamp : Int) :: e.moveId.encode, e.key, e.node.encode]
 
 namespace Forest
 
@@ -169,8 +169,8 @@ theorem acyclic_of_no_loser (level : Id → Nat) (none : ∀ e, ¬IsLoser f e)
     have le := greatest x ((mem_moves x).2 ⟨⟨m, within.trans hm, hx⟩, kind⟩)
     refine (List.le_iff_lt_or_eq.1 le).symm.imp_left fun eq => ?_
     have : x.node = e.node := by
-      simp only [Entry.priority] at eq
-      cases hx : x.node; cases he : e.node; simp_all
+      simp [Entry.priority] at eq
+      exact eq.2.2
     have := findPlacement_some hx
     grind
 

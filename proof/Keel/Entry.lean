@@ -17,11 +17,19 @@ abbrev Key := List Int
 
 inductive EntryKind
   | target | origin | initial | label | attribute | delete | skip | split | dismissal
-  | childBoundary | textBoundary | mark | join | joinMarker | wordChange | character
+  | childBoundary | textBoundary | mark | join | joinMarker | wordChange
+  | textHead | tombstone | textGap | textSide | undo | nextSibling | textMerge | joinContext
+  | markTombstone | character
   deriving DecidableEq, Inhabited
 
 def EntryKind.isPlacement (kind : EntryKind) : Bool :=
   kind = .target || kind = .origin || kind = .initial
+
+/-- The kinds that decide the parent of a node, or whether it is deleted. -/
+def EntryKind.isRanged (kind : EntryKind) : Bool :=
+  kind.isPlacement || kind = .delete || kind = .skip || kind = .undo
+
+def EntryKind.isBoundary (kind : EntryKind) : Bool := kind = .childBoundary || kind = .textBoundary
 
 /-- The union of the Java entry records, with the node that holds the entry. -/
 structure Entry where
@@ -34,7 +42,7 @@ structure Entry where
   /-- The family that a placement names, or `none` for the root. For a join, the next member. -/
   family : Option Id := none
   /-- The child family of an initial placement's node, the member of a boundary or join, the
-  placement that a skip marker retires, or the copy of a character. -/
+  placement that a skip marker retires, the node of an undo marker, or the copy of a character. -/
   reference : Id := default
   /-- The text family of an initial placement's node, or of a join's target. -/
   textFamily : Id := default
@@ -44,8 +52,14 @@ structure Entry where
   /-- The name of an attribute, or the last key of a mark. -/
   name : List Int := []
   value : List Int := []
-  /-- The context of a delete marker. -/
+  /-- What the author of a delete marker, a target or a text head had seen. For a tombstone, the id
+  of each character. -/
   context : List Id := []
+  /-- The descendants that a delete marker names. -/
+  descendants : List Id := []
+  /-- With `textEnd`, the extent: where the node ended for the author. Empty means unbounded. -/
+  childEnd : Key := []
+  textEnd : Key := []
   deriving DecidableEq, Inhabited
 
 def Id.encode (id : Id) : List Int := [id.site, id.counter]
@@ -77,7 +91,8 @@ def positionKey (e : Entry) : List (List Int) :=
 def fieldsKey (e : Entry) : List (List Int) :=
   e.node.encode :: e.id.encode :: [(e.timestamp : Int), (e.moveTimestamp : Int)] :: e.key ::
     (e.family.map Id.encode).getD [] :: e.reference.encode :: e.textFamily.encode ::
-    e.moveId.encode :: e.name :: e.value :: e.context.map Id.encode
+    e.moveId.encode :: e.name :: e.value :: e.childEnd :: e.textEnd ::
+    e.descendants.flatMap Id.encode :: e.context.map Id.encode
 
 def sortKey (e : Entry) : List (List Int) :=
   [(e.kind.ctorIdx : Int)] :: (e.positionKey ++ e.fieldsKey)
@@ -99,7 +114,15 @@ theorem sortKey_inj {a b : Entry} (h : a.sortKey = b.sortKey) : a = b := by
   have family (x y : Option Id) :
       (x.map Id.encode).getD [] = (y.map Id.encode).getD [] ↔ x = y := by
     cases x <;> cases y <;> simp <;> simp [Id.encode]
-  simp [fieldsKey, family, List.map_inj_right fun _ _ => Id.encode_inj.1, Int.natCast_inj] at fields
+  have ids (x y : List Id) : x.flatMap Id.encode = y.flatMap Id.encode ↔ x = y := by
+    induction x generalizing y with
+    | nil => cases y <;> simp [Id.encode]
+    | cons a x ih =>
+      rcases y with _ | ⟨b, y⟩
+      · simp [Id.encode]
+      · cases a; cases b; simp [Id.encode, ← ih, Int.natCast_inj, and_assoc]
+  simp [fieldsKey, family, ids, List.map_inj_right fun _ _ => Id.encode_inj.1, Int.natCast_inj]
+    at fields
   cases a; cases b; simp_all
 
 theorem lt_irrefl (a : Entry) : ¬a < a := List.lt_irrefl (a.listKey :: a.sortKey)

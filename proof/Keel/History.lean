@@ -104,6 +104,15 @@ theorem IsLog.extend (h : IsLog history log) (more : List Edit) : IsLog (history
   | empty => exact .empty
   | deliver _ mem new ready ih => exact ih.deliver (by simp [mem]) new ready
 
+/-- The order in which the edits were made is a causal one. -/
+theorem IsHistory.isLog (h : IsHistory history) : IsLog history history := by
+  induction h with
+  | empty => exact .empty
+  | add _ hview ids _ ih =>
+    refine (ih.extend _).deliver (by simp) (fun used => ?_) (List.map_subset _ hview.subset)
+    obtain ⟨old, mem, rfl⟩ := mem_getVersion.1 (createEdit_id ▸ used)
+    exact Nat.lt_irrefl _ (ids.2.2.1 old mem rfl).2.1
+
 theorem IsLog.seen_subset (h : IsLog history log) (mem : edit ∈ log) :
     ∀ id ∈ edit.seen, id ∈ getVersion log := by
   induction h <;> grind [getVersion]
@@ -257,6 +266,14 @@ theorem WellFormed.identities_distinct (wf : WellFormed history) (h : IsLog hist
     · obtain ⟨a, ha, hx⟩ := mem_insertions_log.1 hx
       have := wf.inserter_unique (h.subset a ha) mem hx hy (congrArg Prod.fst same)
       exact new (mem_getVersion.2 ⟨a, ha, this ▸ rfl⟩)
+
+/-- So a removal need only send the identity of its entry. -/
+theorem WellFormed.eq_of_identity (wf : WellFormed history) (h : IsLog history log) :
+    ∀ ⦃x⦄, x ∈ listInsertions (listChanges log) → ∀ ⦃y⦄, y ∈ listInsertions (listChanges log) →
+      x.identity = y.identity → x = y :=
+  have distinct := wf.identities_distinct h
+  List.Pairwise.forall_of_forall_of_flip (fun _ _ _ => rfl) (distinct.imp (by grind))
+    (distinct.imp (by grind [flip]))
 
 theorem InsertsFirst.mem_iff {s : State} (h : InsertsFirst changes) (hs : Sorted s) :
     x ∈ applyChanges s changes ↔

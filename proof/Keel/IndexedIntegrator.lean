@@ -18,6 +18,21 @@ theorem Sorted.nil : Sorted [] := List.Pairwise.nil
 theorem Sorted.ext {s t : State} (hs : Sorted s) (ht : Sorted t) (same : ∀ x, x ∈ s ↔ x ∈ t) :
     s = t := sorted_ext Entry.lt_asymm hs ht same
 
+theorem Sorted.find?_eq_some {s : State} (hs : Sorted s) {test : Entry → Bool} {x : Entry} :
+    s.find? test = some x ↔ x ∈ s ∧ test x ∧ ∀ y ∈ s, test y → ¬y < x := by
+  induction s with
+  | nil => simp
+  | cons a s ih =>
+    obtain ⟨head, tail⟩ := List.pairwise_cons.1 hs
+    have := ih tail
+    have := @Entry.lt_asymm
+    grind
+
+theorem Sorted.head?_eq_some {s : State} (hs : Sorted s) {x : Entry} :
+    s.head? = some x ↔ x ∈ s ∧ ∀ y ∈ s, ¬y < x := by
+  have : s.head? = s.find? fun _ => true := by cases s <;> rfl
+  simp only [this, hs.find?_eq_some, true_and, forall_const]
+
 /-- A step without its index, as `StepSink` receives it. -/
 structure Change where
   edit : Id
@@ -216,5 +231,58 @@ theorem mem_applyChanges_of_not_removed (hs : Sorted s) (h : x ∈ s ∨ x ∈ l
     refine ih (hs.applyChange a) ?_ (by grind)
     simp only [mem_applyChange hs, mem_listInsertions] at *
     grind
+
+def listRemovals (changes : List Change) : List Entry :=
+  (changes.filter (!·.isInsert)).map (·.entry)
+
+theorem mem_listRemovals :
+    x ∈ listRemovals as ↔ ∃ c ∈ as, c.isInsert = false ∧ c.entry = x := by
+  simp [listRemovals, and_assoc]
+
+/-- Removes `removals`, then inserts `insertions`. -/
+def createChanges (edit : Id) (removals insertions : List Entry) : List Change :=
+  removals.map (⟨edit, false, ·⟩) ++ insertions.map (⟨edit, true, ·⟩)
+
+variable {edit : Id} {removals insertions : List Entry}
+
+theorem mem_applyChanges_map (hs : Sorted s) (isInsert : Bool) (entries : List Entry) :
+    x ∈ applyChanges s (entries.map (⟨edit, isInsert, ·⟩)) ↔
+      if x ∈ entries then isInsert = true else x ∈ s := by
+  induction entries generalizing s with
+  | nil => simp
+  | cons e rest ih =>
+    rw [List.map_cons, applyChanges_cons, ih (hs.applyChange _), mem_applyChange hs]
+    grind
+
+theorem mem_applyChanges_createChanges (hs : Sorted s) :
+    x ∈ applyChanges s (createChanges edit removals insertions) ↔
+      x ∈ insertions ∨ x ∈ s ∧ x ∉ removals := by
+  rw [createChanges, applyChanges_append, mem_applyChanges_map (hs.applyChanges _),
+    mem_applyChanges_map hs]
+  grind
+
+/-- If no entry is both removed and inserted, the order of the changes does not matter. -/
+theorem mem_applyChanges_of_perm {changes : List Change} (hs : Sorted s)
+    (reordered : changes.Perm (createChanges edit removals insertions))
+    (disjoint : ∀ e ∈ removals, e ∉ insertions) :
+    x ∈ applyChanges s changes ↔ x ∈ insertions ∨ x ∈ s ∧ x ∉ removals := by
+  have mem (c : Change) : c ∈ changes ↔
+      c.edit = edit ∧ c.entry ∈ if c.isInsert then insertions else removals := by
+    obtain ⟨_, _ | _, _⟩ := c <;> simp [reordered.mem_iff, createChanges] <;> grind
+  have general (changes : List Change) (s : State) (hs : Sorted s)
+      (independent : AllIndependent changes changes) : x ∈ applyChanges s changes ↔
+      (∃ c ∈ changes, c.entry = x ∧ c.isInsert) ∨ x ∈ s ∧ ∀ c ∈ changes, c.entry ≠ x := by
+    clear mem reordered disjoint
+    induction changes generalizing s with
+    | nil => simp
+    | cons c rest ih =>
+      rw [applyChanges_cons, ih _ (hs.applyChange c) (by grind [AllIndependent]),
+        mem_applyChange hs]
+      have := independent c (by simp)
+      grind [Independent]
+  rw [general changes s hs (by intro c hc d hd; grind [Independent])]
+  have := mem ⟨edit, true, x⟩
+  have := mem ⟨edit, false, x⟩
+  grind
 
 end Keel

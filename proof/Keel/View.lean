@@ -1,11 +1,12 @@
 import Keel.ContentDifference
 import Keel.Deletions
+import Keel.Paragraphs
 
 /-!
 # What a user sees
 
-Mirrors `keel.core.tree.NodeViews`, `NodeText`, `Joins` and `TextSlice`. These are definitions only:
-what the theorems need is that the view is a function of the state.
+Mirrors `keel.core.tree.NodeViews`, `NodeText`, `Joins` and `TextSlice`. The view is a function of
+the state and of a `policy`, which proposes a text for each paragraph (see `Keel.TextMerger`).
 -/
 
 namespace Keel
@@ -20,55 +21,54 @@ def listMarks (marks : List Entry) (text : List (Key × Int)) : List (Nat × Nat
   let shown := ranges.filter fun (range, site) => range.1 < range.2.1 ∧ ranges.lookup range = site
   (shown.map (·.1)).mergeSort fun a b => a.1 < b.1 ∨ a.1 = b.1 ∧ b.2.1 ≤ a.2.1
 
-def getTextFamily (s : State) (node : Id) : Id :=
-  ((s.find? fun e => e.node = node ∧ e.kind = .initial).map (·.textFamily)).getD node
-
 def listTextMembers (s : State) (family : Id) : List Id :=
-  family :: (s.filter fun e => e.node = family ∧ e.kind = .textBoundary).map (·.reference)
+  family ::
+    ((s.filter fun e => e.node = family ∧ e.kind = .textBoundary).map (·.reference)).eraseReps
 
 def findNextMember (s : State) (member : Id) : Option Id :=
   ((listTextMembers s (getTextFamily s member)).dropWhile (· ≠ member))[1]?
 
 /-- The join in effect: the last one, if the member is deleted by joins alone. -/
-def findJoin (s : State) (forest : Forest) (visibleNodes : List Id) (member : Id) : Option Entry :=
+def findJoin (s entries : State) (forest : Forest) (visibleNodes : List Id) (member : Id) :
+    Option Entry :=
   let family := getTextFamily s member
-  let markers := s.filter fun e => e.kind = .delete ∧ e.node = member
+  let own := selectNode entries member
+  let markers := listMarkers own
   let joins := s.filter fun e =>
     e.kind = .join ∧ e.node = family ∧ e.reference = member ∧ markers.any (·.id = e.moveId)
   if member ∉ visibleNodes ∧ markers.all (fun marker => joins.any (·.moveId = marker.id)) ∧
-    isObserved s forest markers member then joins.getLast? else none
+    isObserved own markers (forest.findPlacement member) then joins.getLast? else none
 
 /-- The joins in effect, in the order of their members' positions. -/
 def listJoins (s : State) (tree : Tree) : List Entry :=
   let forest := resolveForest s
   let getKey (join : Entry) := (forest.findPlacement join.reference).elim [] (·.key)
   (((listKind s .join).map (·.reference)).eraseDups.filterMap
-    (findJoin s forest tree.nodes)).mergeSort fun a b => getKey a ≤ getKey b
+    (findJoin s (listEffective s) forest tree.nodes)).mergeSort fun a b => getKey a ≤ getKey b
 
 /-- `member`, and then in preorder the nodes that are joined to it, other than `host`. -/
 def listSegments (s : State) (joins : List Entry) (host : Id) : (depth : Nat) → Id → List Id
   | 0, member => [member]
   | depth + 1, member =>
     member :: (joins.filter fun join => join.reference ≠ host ∧
-      join.textFamily = getTextFamily s member ∧ join.family = findNextMember s member).flatMap
+      join.textFamily = getTextFamily s member ∧ join.family = findNextMember s member ∧
+      member ∈ listTextMembers s join.textFamily).flatMap
         (listSegments s joins host depth ·.reference)
 
 /-- The text and marks of adjacent members of one family. The keys get the prefix `index`. -/
-def getSlice (s : State) (members : List Id) (index : Nat) :
-    List (Key × Int) × List (Nat × Nat × List Int) :=
+def getSlice (policy : Id → Text) (s : State) (members : List Id) (index : Nat) :
+    Text × List (Nat × Nat × List Int) :=
   let family := getTextFamily s (members.headD default)
   let entries := s.filter (·.node = family)
-  let boundaries := listKind entries .textBoundary
-  -- A key is shown once, however many copies it has.
-  let text := (((listKind entries .character).filter
-    (findOwner boundaries family ·.key ∈ members)).map fun e => (e.key, e.value.headD 0)).eraseReps
+  let text := members.flatMap fun member => resolveText s member (policy member)
   (text.map fun (key, value) => ((index : Int) :: family.encode ++ key, value),
     listMarks (listKind entries .mark) text)
 
-def getContent (s : State) (liveNodes : List Id) (joins : List Entry) (node : Id) : NodeContent :=
+def getContent (policy : Id → Text) (s : State) (liveNodes : List Id) (joins : List Entry)
+    (node : Id) : NodeContent :=
   let entries := s.filter (·.node = node)
   let groups := (listSegments s joins node joins.length node).splitBy (findNextMember s · = some ·)
-  let (text, marks) := (groups.mapIdx fun index members => getSlice s members index).foldl
+  let (text, marks) := (groups.mapIdx fun index members => getSlice policy s members index).foldl
     (fun (text, marks) (moreText, moreMarks) => (text ++ moreText, marks ++ moreMarks.map
       fun (start, stop, value) => (text.length + start, text.length + stop, value)))
     (([], []) : List (Key × Int) × List (Nat × Nat × List Int))
@@ -79,9 +79,38 @@ def getContent (s : State) (liveNodes : List Id) (joins : List Entry) (node : Id
       (listKind entries .attribute).map fun e => (.attribute e.name, e.value) }
 
 /-- The manual, with its sibling order and content. -/
-def resolveView (s : State) : View :=
+def resolveView (policy : Id → Text) (s : State) : View :=
   let liveNodes := listLiveNodes s
   let joins := listJoins s (resolveVisibleTree s)
-  { resolveVisibleTree s with getContent := getContent s liveNodes joins }
+  { resolveVisibleTree s with getContent := getContent policy s liveNodes joins }
+
+def View.getText (view : View) (node : Id) : List Int := (view.getContent node).toClient.text
+
+/-- A node that nothing is joined to shows its own paragraph. -/
+theorem getText_resolveView {policy : Id → Text} {s : State} {node : Id}
+    (unjoined : ∀ join ∈ listKind s .join, join.textFamily ≠ getTextFamily s node) :
+    (resolveView policy s).getText node = (resolveText s node (policy node)).map (·.2) := by
+  have segments (depth) : listSegments s (listJoins s (resolveVisibleTree s)) node depth node =
+      [node] := by
+    cases depth
+    · rfl
+    rw [listSegments, List.filter_eq_nil_iff.2, List.flatMap_nil]
+    intro join mem
+    obtain ⟨_, -, found⟩ := List.mem_filterMap.1 (List.mem_mergeSort.1 mem)
+    have := List.mem_of_getLast? (Option.ite_none_right_eq_some.1 found).2
+    have := unjoined join
+    simp_all
+  simp [View.getText, resolveView, getContent, segments, NodeContent.toClient, List.splitBy,
+    List.splitBy.loop, getSlice]
+
+/-- The paragraphs whose merge `Keel.Paragraphs` models. -/
+abbrev IsPlainParagraph (s : State) (node : Id) : Prop :=
+  isPlainText s node ∧ ∀ join ∈ listKind s .join, join.textFamily ≠ getTextFamily s node
+
+theorem getText_of_concurrent {policy : Id → Text} {s : State} {node : Id}
+    (plain : IsPlainParagraph s node) (several : 1 < (listHeads s node).length) :
+    (resolveView policy s).getText node =
+      (mergeCells (listHeads s node) (listCells s node (policy node))).map (·.value) := by
+  simp [getText_resolveView plain.2, resolveText, plain.1, Nat.not_le.2 several]
 
 end Keel

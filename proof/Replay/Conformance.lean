@@ -1,60 +1,87 @@
-import Keel.Operations
+import Keel.UndoneSplit
 import Replay.Format
 
 /-!
-# Checks that a Java edit meets the hypotheses of the theorems
+# Checks that Java's edits meet the hypotheses of the theorems
 
-It reads the operations, with their keys and contexts, off the edit's changes. `checkEdit` then
-decides the premises of `IsManualHistory.add`, so a wrong guess here can only make the check fail.
+A check returns the names of the situations that it has met, which the Java test counts.
 -/
 
 namespace Keel.Replay
 
-def findInsertion (changes : List Change) (kind : EntryKind) : Option Entry :=
-  (listInsertions changes).find? (·.kind = kind)
-
-/-- The operation that emitted the first of `changes`. -/
-def guessOperation (s : State) (changes : List Change) : Option Operation := do
-  let ⟨_, isInsert, first⟩ ← changes.head?
-  if first.kind.isContent then
-    return if isInsert then .editContent [] [first] else .editContent [first] []
-  match isInsert, first.kind with
-  | true, .delete => return .delete first.id first.node first.context
-  | true, .skip =>
-    let skips := changes.takeWhile fun c => c.isInsert ∧ c.entry.kind = .skip
-    return .skipRejected first.id (skips.map (·.entry.node)).eraseDups
-  | true, .initial =>
-    let isBoundary (c : Change) := c.entry.kind ∈ [.childBoundary, .textBoundary]
-    let some ⟨_, _, boundary⟩ := changes[1]?.filter (isBoundary ·)
-      | return .create first.id first.family first.key
-    let node := (← findInsertion changes .split).node
-    return .split first.id (← (listKind s .initial).find? (·.node = node))
-      (← (resolveForest s).findPlacement node) (boundary.kind = .childBoundary)
-        boundary.node first.key boundary.key
-      (← findInsertion changes .target).key
-  | _, _ =>
-    let target ← findInsertion changes .target
-    return .place target.id target.node (← target.family) target.key
-
-partial def guessOperations (edit : EditContext) (s : State) (changes : List Change) :
-    Except String (List Operation) := do
-  let first :: _ := changes | return []
-  let failure := s!"no operation emits {describeChange first.isInsert first.entry}"
-  let some operation := guessOperation s changes | throw failure
-  let emitted := operation.emitChanges edit s
-  if emitted.isEmpty || !emitted.isPrefixOf changes then throw failure
-  if operation matches .place .. | .delete .. | .split .. then
-    unless (listRejected s).isEmpty do throw "a rejected candidate has no skip marker"
-  return operation :: (← guessOperations edit (applyChanges s emitted)
-    (changes.drop emitted.length))
-
-def checkEdit (edit : EditContext) (history view : List Edit) (changes : List Change) :
+/-- Decides the premises of `IsManualHistory.add`. -/
+def checkEdit (root id : Id) (history view : List Edit) (s : State) (changes : List Change) :
     Except String Unit := do
-  let s := replayLog view
-  let operations ← guessOperations edit s changes
-  unless areAllowed edit s operations do
-    throw s!"edit {edit.id} has an operation that is not allowed"
-  unless changes = emitChanges edit s operations do throw s!"edit {edit.id} has other changes"
-  unless UsesNewIds history view edit.id changes do throw s!"edit {edit.id} does not use new ids"
+  unless IsAllowed root (id :: getVersion view) s changes do throw s!"edit {id} is not allowed"
+  unless UsesNewIds history view id changes do throw s!"edit {id} does not use new ids"
+
+/-- In its author's state `s`, a delete meets the hypotheses of `uncontended_delete` for the nodes
+that were `visible` before it, and leaves no cycle, as `deleter_saw_it_inside` assumes. -/
+def checkDelete (s : State) (visible : List Id) (edit : Edit) : Except String (List String) := do
+  let entries := listEffective s
+  let forest := resolveForest s
+  (listKind (listInsertions edit.changes) .delete).mapM fun marker => do
+    unless forest.candidates = (createForest s).candidates do
+      throw s!"delete {edit.id} leaves a rejected candidate without a skip marker"
+    unless marker ∈ listMarkers (selectNode entries marker.node) do
+      throw s!"delete {edit.id} is superseded at once"
+    for e in entries do
+      if e.kind ∈ [.target, .origin, .skip, .undo] ∧ e.node ∈ visible ∧
+          marker.node ∈ forest.listPath e.node ∧ !covers marker.context e.id then
+        throw s!"the context of delete {edit.id} lacks {describeChange true e}"
+    return "checked delete"
+
+/-- A split and its undo meet the hypothesis of `split_and_undo_are_invisible`, unless the split
+also had to retire a rejected move or to give its node a new key, or divided text that has been
+joined. -/
+def checkUndoneSplit (history : List Edit) (split undo : Edit) :
+    Except String (List String) := do
+  let c := Composition.ofEdits [split, undo]
+  if ∃ initial ∈ c.insertions, c.IsUndoneSplit initial then return ["invisible undone split"]
+  if (listInsertions split.changes).any (·.kind ∈ [.skip, .target]) then
+    return ["undone split with a move or skip marker"]
+  let joins := listKind (listInsertions (listChanges (history.filter (·.id ∈ split.seen)))) .join
+  if joins.any fun join => split.changes.any (·.entry.node = join.node) then
+    return ["undone split of joined text"]
+  throw s!"split {split.id} and its undo leave {(c.insertions.filter (·.kind.isStructural)).map
+    (describeChange true) ++ (c.removals.filter (·.kind.isStructural)).map (describeChange false)}"
+
+/-- Each head of each plain text in `s` meets the hypothesis of `version_is_authors_text`. -/
+def checkVersions (log : List Edit) (s : State) : Except String Unit := do
+  for head in (listKind s .textHead).filter (isPlainText s ·.node) do
+    let some author :=
+      log.find? (head ∈ listInsertions ·.changes) | throw s!"no edit wrote {head.id}"
+    let view := log.filter (·.id ∈ author.id :: author.seen)
+    unless IsRebuildable view log s head do
+      throw s!"the state does not give the text of the author of head {head.id}"
+
+/-- The last case of `moved_section_stays`, an undone split above the node, never occurs alone. -/
+def checkUndoneParts (s : State) : Except String Unit := do
+  let undone := listUndoneParts s
+  let entries := listEffective s
+  let forest := resolveForest s
+  for target in listKind entries .target do
+    let path := forest.listPath target.node
+    let causes := path.filter (isReached entries forest path)
+    if causes ≠ [] ∧ target.node ∉ causes ∧ causes ⊆ undone then
+      throw s!"the undone splits {causes} delete the moved node {target.node}"
+
+/-- The text rule allows the `proposal` that Java shows for the paragraph `node`. -/
+def checkText (s : State) (node : Id) (proposal : Text) : Except String (List String) := do
+  let heads := listHeads s node
+  if heads.length ≤ 1 then return []
+  unless isPlainText s node do return ["concurrent text outside the model"]
+  (listRegions heads (listCells s node proposal)).flatMapM fun region => do
+    let cells := region.flatten
+    unless (mergeRegion heads region).map (·.key) = (cells.filter (·.isProposed)).map (·.key) do
+      let quote isShown := (String.ofList ((renderCells cells isShown).map (.ofNat ·.toNat))).quote
+      let bases := heads.map fun first => heads.map fun second => quote (·.isInBase first second)
+      throw s!"{node} shows {quote (·.isProposed)}, but its pairs of heads have the bases {bases}"
+    let isChanged (cell : Cell) := heads.any cell.isIn && !heads.all cell.isIn
+    let hasSoleAuthor := heads.any (isSoleAuthor heads cells)
+    return (region.filter (·.any isChanged)).map fun block =>
+      if hasSoleAuthor then "block with one author"
+      else if isIndivisible heads block then "indivisible block"
+      else "divisible block"
 
 end Keel.Replay

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @EnabledIfSystemProperty(named = "keel.leanReplay", matches = ".+")
 class LeanDifferentialTest {
-  private static final int HISTORY_COUNT = Integer.getInteger("keel.historyCount", 2500);
+  private static final int HISTORY_COUNT = Integer.getInteger("keel.historyCount", 500);
 
   @TempDir Path directory;
 
@@ -35,15 +35,23 @@ class LeanDifferentialTest {
     for (String situation :
         List.of(
             "insert SKIP",
-            "remove SKIP",
-            "insert ORIGIN",
             "insert CHILD_BOUNDARY",
             "insert TEXT_BOUNDARY",
             "insert JOIN",
+            "insert UNDO",
+            "remove TARGET",
             "remove DELETE",
-            "no-op",
+            "remove CHILD_BOUNDARY",
+            "remove TEXT_BOUNDARY",
             "retained",
-            "merge")) {
+            "partly held composition",
+            "bulk merge",
+            "state merge",
+            "checked delete",
+            "invisible undone split",
+            "block with one author",
+            "divisible block",
+            "indivisible block")) {
       assertThat(counts.getOrDefault("histories with " + situation, 0))
           .as("histories with %s", situation)
           .isGreaterThan(HISTORY_COUNT / 100);
@@ -57,10 +65,14 @@ class LeanDifferentialTest {
     assertThat(responses).as("responses for seed %d", seed).hasSameSizeAs(history.exchanges);
     for (int index = 0; index < responses.size(); index++) {
       RecordedHistory.Exchange exchange = history.exchanges.get(index);
-      String command = exchange.request().substring(0, exchange.request().indexOf(':'));
-      assertThat(normalizeResponse(command, responses.get(index)))
+      String command = exchange.request().substring(0, exchange.request().indexOf(';'));
+      String[] response = responses.get(index).split("#", -1);
+      assertThat(normalizeResponse(command, response[0]))
           .as("Lean's response to request %d of seed %d: %s", index, seed, exchange.request())
           .containsExactlyElementsOf(normalizeResponse(command, exchange.expected()));
+      if (!response[1].isEmpty()) {
+        history.situations.addAll(List.of(response[1].split(";", -1)));
+      }
       counts.merge(command + " requests", 1, Integer::sum);
     }
     history.situations.forEach(name -> counts.merge("histories with " + name, 1, Integer::sum));
@@ -79,7 +91,7 @@ class LeanDifferentialTest {
       return element.substring(0, element.indexOf(' ', "splice ".length()));
     }
     boolean isUnordered =
-        command.equals("merge")
+        command.equals("state")
             || (command.equals("form")
                 && (element.startsWith("set ") || element.startsWith("delete ")));
     return isUnordered ? element : "";

@@ -1,0 +1,124 @@
+import Keel.Parts
+import Keel.TextMerger
+
+/-!
+# The text of a paragraph
+
+Mirrors `keel.core.tree.TextResolution` for one member of a text family. The merge is modelled
+within a paragraph. Across a join, a paragraph break that not all heads have, or pruned tombstones,
+the proposal is shown as it is, and no theorem says what it contains.
+-/
+
+namespace Keel
+
+abbrev Text := List (Key × Int)
+
+def getTextFamily (s : State) (node : Id) : Id :=
+  ((s.find? fun e => e.node = node ∧ e.kind = .initial).map (·.textFamily)).getD node
+
+/-- The entries of the text family of `member`. -/
+def listFamilyEntries (s : State) (member : Id) : List Entry :=
+  let family := getTextFamily s member
+  s.filter (·.node = family)
+
+def selectParagraph (s : State) (member : Id) (characters : List Entry) : List Entry :=
+  let boundaries := listKind s .textBoundary
+  characters.filter fun e => findOwner boundaries e.node e.key = member
+
+def listStoredCharacters (s : State) (member : Id) : List Entry :=
+  selectParagraph s member (listKind (listFamilyEntries s member) .character)
+
+def Entry.toCharacter (e : Entry) : Key × Int := (e.key, e.value.headD 0)
+
+/-- A key is shown once, however many copies it has. -/
+def getStoredText (s : State) (member : Id) : Text :=
+  ((listStoredCharacters s member).map (·.toCharacter)).eraseDups
+
+def listHeads (s : State) (member : Id) : List Entry :=
+  listKind (listFamilyEntries s member) .textHead
+
+/-- The family has no join and no pruned tombstone, and its heads agree on its paragraph breaks. -/
+def isPlainText (s : State) (member : Id) : Bool :=
+  let heads := listHeads s member
+  (listFamilyEntries s member).all fun e => e.kind ≠ .join && e.kind ≠ .textGap &&
+    (e.kind = .textBoundary ∨ e.kind = .tombstone ∧ e.value = [] →
+      heads.all (·.hasSeen e.id) ∨ !heads.any (·.hasSeen e.id) : Bool)
+
+/-- Each stored or removed copy of a character, with the ids of the tombstones that remove it. -/
+def listLifetimes (entries : List Entry) : List (Entry × List Id) :=
+  let removals := (listKind entries .tombstone).map fun e => (e.id, e.listCharacters)
+  (listKind entries .character ++ removals.flatMap (·.2)).map fun copy =>
+    (copy, (removals.filter (copy ∈ ·.2)).map (·.1))
+
+def listCells (s : State) (member : Id) (proposal : Text) : List Cell :=
+  let lifetimes := listLifetimes (listFamilyEntries s member)
+  let own := selectParagraph s member (lifetimes.map (·.1))
+  ((own.map (·.toCharacter) ++ proposal).eraseDups.mergeSort (·.1 ≤ ·.1)).map fun character =>
+    let copies := lifetimes.filter (·.1.toCharacter = character)
+    { key := character.1, value := character.2, isProposed := character ∈ proposal
+      isInBase := fun first second =>
+        let isSeen id := first.hasSeen id && second.hasSeen id
+        copies.any fun (copy, removals) => isSeen copy.id && !removals.any isSeen
+      isCorrection := copies.any fun (copy, removals) => removals.any (·.site = copy.id.site) }
+
+def resolveText (s : State) (member : Id) (proposal : Text) : Text :=
+  let heads := listHeads s member
+  if !isPlainText s member then proposal
+  else if heads.length ≤ 1 then getStoredText s member
+  else (mergeCells heads (listCells s member proposal)).map fun cell => (cell.key, cell.value)
+
+variable {s : State} {member : Id} {proposal : Text} {cell : Cell}
+
+theorem isInBase_comm (mem : cell ∈ listCells s member proposal) (first second : Entry) :
+    cell.isInBase first second = cell.isInBase second first := by
+  obtain ⟨_, -, rfl⟩ := List.mem_map.1 mem
+  simp only [Bool.and_comm]
+
+/-- A cell is in a head's version if that version has a copy of its character. -/
+theorem isIn_of_mem_listCells (mem : cell ∈ listCells s member proposal) {head : Entry} :
+    cell.isIn head ↔ ∃ e ∈ listSeenCharacters (listFamilyEntries s member) head.hasSeen,
+      e.toCharacter = (cell.key, cell.value) := by
+  obtain ⟨character, -, rfl⟩ := List.mem_map.1 mem
+  have seen : listSeenCharacters (listFamilyEntries s member) head.hasSeen =
+      ((listLifetimes (listFamilyEntries s member)).filter fun (copy, removals) =>
+        head.hasSeen copy.id && !removals.any head.hasSeen).map (·.1) := by
+    simp only [listSeenCharacters, listLifetimes, listKind, List.filter_map, List.map_map,
+      Function.comp_def, List.map_id', List.flatMap_map]
+    refine List.filter_congr fun copy _ => congrArg _ (Bool.eq_iff_iff.2 ?_)
+    clear mem
+    simp; grind
+  clear mem
+  simp only [seen, Cell.isIn, Bool.and_self]
+  clear seen
+  generalize listLifetimes _ = lifetimes
+  simp only [List.any_eq_true, List.mem_filter, List.mem_map, decide_eq_true_eq]
+  exact ⟨fun ⟨copy, ⟨mem, same⟩, seen⟩ => ⟨_, ⟨copy, ⟨mem, seen⟩, rfl⟩, same⟩,
+    fun ⟨_, ⟨copy, ⟨mem, seen⟩, eq⟩, same⟩ => ⟨copy, ⟨mem, eq ▸ same⟩, seen⟩⟩
+
+theorem eraseDups_of_nodup {α} [BEq α] [LawfulBEq α] {list : List α} (nodup : list.Nodup) :
+    list.eraseDups = list := by
+  induction list with
+  | nil => rfl
+  | cons first rest ih => rw [List.eraseDups_cons, List.filter_eq_self.2 (by grind), ih (by grind)]
+
+/-- If the state has exactly `characters` in a paragraph, it stores them in the order of their
+keys. -/
+theorem getStoredText_eq {characters : List Entry} (hs : Sorted s)
+    (same : ∀ e, e ∈ listStoredCharacters s member ↔ e ∈ characters)
+    (ordered : characters.Pairwise (·.key < ·.key)) :
+    getStoredText s member = characters.map (·.toCharacter) := by
+  have own {e} (mem : e ∈ characters) : e.node = getTextFamily s member ∧ e.kind = .character := by
+    have := (same e).2 mem
+    simp [listStoredCharacters, selectParagraph, listFamilyEntries] at this
+    grind
+  have eq : listStoredCharacters s member = characters :=
+    Sorted.ext (((hs.filter _).filter _).filter _) (ordered.imp_of_mem fun ha hb lt =>
+      Entry.lt_iff.2
+        (.inr (by simp [Entry.listKey, Entry.sortKey, Entry.positionKey, own ha, own hb,
+        List.cons_lt_cons_iff, lt]))) same
+  rw [getStoredText, eq]
+  exact eraseDups_of_nodup (List.pairwise_map.2 (ordered.imp fun {a b} lt
+    (same : a.toCharacter = b.toCharacter) =>
+    List.lt_irrefl b.key (by rwa [show a.key = b.key from congrArg Prod.fst same] at lt)))
+
+end Keel
