@@ -7,8 +7,11 @@ import java.util.function.Predicate;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeContent;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.Position;
+import keel.core.property.Dumps;
 import keel.core.property.ParagraphOperations;
 import keel.core.property.RandomOperations;
 
@@ -21,6 +24,8 @@ enum HistoryStyle {
           operation instanceof Operation.Split
               || operation instanceof Operation.Delete
               || operation instanceof Operation.Undo),
+  /** Moves, among which several authors delete the same node. */
+  DELETES(operation -> operation instanceof Operation.Move),
   JOINS(_ -> true),
   TYPING(_ -> true);
 
@@ -48,7 +53,7 @@ enum HistoryStyle {
     NodeContent createManual() {
       return switch (HistoryStyle.this) {
         case UNIFORM -> operations.createContent(3);
-        case MOVES, SPLITS -> operations.createContent(2);
+        case MOVES, SPLITS, DELETES -> operations.createContent(2);
         case JOINS -> paragraphs.createManual();
         case TYPING ->
             new NodeContent("para", "", "Set 4 nuts to 50 Nm now", Map.of(), List.of(), List.of());
@@ -62,11 +67,33 @@ enum HistoryStyle {
       if (HistoryStyle.this == TYPING) {
         return createTyping(document.getNode(document.getRootId()), ownEdits);
       }
+      if (HistoryStyle.this == DELETES && random.nextBoolean()) {
+        return fillOrDeleteSection(document);
+      }
       Operation operation;
       do {
         operation = operations.createOperation(document, ownEdits);
       } while (!isFavored.test(operation) && random.nextInt(5) > 0);
       return operation;
+    }
+
+    /** The section is the oldest node but the root. */
+    private Operation fillOrDeleteSection(DocumentView document) {
+      Id root = document.getRootId();
+      List<Id> nodes =
+          Dumps.listAllNodes(document).stream()
+              .map(NodeView::id)
+              .filter(id -> id.site() == root.site() && !id.equals(root))
+              .sorted()
+              .toList();
+      Id section = nodes.getFirst();
+      if (document.getNode(section).state() == NodeState.DELETED) {
+        return new Operation.Restore(section);
+      }
+      Id node = nodes.get(random.nextInt(nodes.size()));
+      return random.nextBoolean() || RandomOperations.isAncestorOrSelf(document, node, section)
+          ? new Operation.Delete(section)
+          : new Operation.Move(node, section, Position.LAST);
     }
 
     private Operation createTyping(NodeView node, List<Id> ownEdits) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @EnabledIfSystemProperty(named = "keel.leanReplay", matches = ".+")
 class LeanDifferentialTest {
-  private static final int HISTORY_COUNT = Integer.getInteger("keel.historyCount", 500);
+  private static final int HISTORY_COUNT = Integer.getInteger("keel.historyCount", 600);
 
   @TempDir Path directory;
 
