@@ -434,7 +434,7 @@ components:
     ConflictKind:
       enum:
         [concurrent_move, rejected_move, concurrent_label, concurrent_attribute, concurrent_text,
-         concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted]
+         concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted, repeated_request]
     Operation:
       description: Offsets count UTF-16 code units. A null `after` means first, and an absent one last.
       oneOf:

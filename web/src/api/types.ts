@@ -131,6 +131,7 @@ export type ConflictKind =
   | "concurrent_text"
   | "concurrent_split"
   | "concurrent_join"
+  | "repeated_request"
   | "moved_while_deleted"
   | "edited_while_deleted";
 

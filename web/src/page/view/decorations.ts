@@ -16,6 +16,7 @@ const CONFLICT_NAMES: Record<ConflictKind, string> = {
   concurrent_move: "Moved twice",
   rejected_move: "Move not applied",
   concurrent_split: "Split while rearranged",
+  repeated_request: "Saved twice",
   concurrent_join: "Joined while rearranged",
   moved_while_deleted: "Moved while deleted",
   edited_while_deleted: "Edited while deleted",

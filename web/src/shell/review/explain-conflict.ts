@@ -141,6 +141,13 @@ export function explainConflict(
           },
         ],
       };
+    case "repeated_request":
+      return {
+        headline: "One change was saved twice",
+        outcome: `Check whether the ${thing}, or something in it, appears twice.`,
+        sides: sides.map(describeDeed),
+        resolutions: [{ label: "Keep as it is", operations: [] }],
+      };
     case "moved_while_deleted":
       return {
         headline: "Moved and deleted at the same time",

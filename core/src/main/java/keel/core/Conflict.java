@@ -24,7 +24,8 @@ public record Conflict(
     CONCURRENT_SPLIT,
     MOVED_WHILE_DELETED,
     EDITED_WHILE_DELETED,
-    CONCURRENT_JOIN
+    CONCURRENT_JOIN,
+    REPEATED_REQUEST
   }
 
   /** What one party did; the lower-case name is the name in the HTTP interface. */

@@ -68,4 +68,7 @@ public sealed interface Operation {
 
   /** Closes a conflict about a text, label or attribute with the value of the side {@code side}. */
   record Resolve(String conflict, int side) implements Operation {}
+
+  /** Lists two edits that one request made as a conflict of {@code node}. Only a peer makes it. */
+  record MarkRepetition(Id node, Id firstEdit, Id secondEdit) implements Operation {}
 }

@@ -24,6 +24,9 @@ public interface ReplicaListener {
    */
   default void onRemoteEditsUnblocked() {}
 
+  /** Reports a local edit, a client's or the replica's own, that is shown but not yet durable. */
+  default void onLocalEditApplied(Edit edit) {}
+
   /** Reports that salvaged edits, which no other peer may hold, have been applied. */
   default void onEditsSalvaged() {}
 

@@ -133,6 +133,29 @@ class CompositionTest {
   }
 
   @Test
+  void localEditAfterACompositionSurvivesAnOldCopyWithoutAnotherPeer() throws IOException {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    saveInserts(runtime, laptop, 1);
+    runtime.await(laptop.close());
+    MemoryDisk old = laptopDisk.copyAfterKill();
+    laptop = Fixtures.open(runtime, laptopDisk);
+    saveInserts(runtime, origin, 20);
+    catchUp(origin, laptop);
+    saveInserts(runtime, laptop, 1);
+
+    for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
+      MemoryDisk mixed = laptopDisk.copyAfterKill();
+      for (String name : old.listFiles()) {
+        mixed.copyFileFrom(old, name);
+      }
+      assertSameState(
+          Fixtures.openDirectory(mixed).openOrRepair(runtime.createEnvironment()).replica(),
+          laptop);
+      runtime.await(laptop.writeCheckpoint());
+    }
+  }
+
+  @Test
   void invalidCompositionChangesNoFile() {
     List<String> expected = originDisk.listFiles();
 

@@ -42,7 +42,7 @@ class CorruptionTest {
     assertVerifies(disk);
     assertThat(String.join(" ", disk.listFiles()))
         .contains(".live", ".memory", ".replies", ".edits", ".wal");
-    for (String name : disk.listFiles()) {
+    for (String name : Fixtures.listUsedFiles(disk)) {
       int size = DiskFiles.readFile(disk, name).length;
       for (int offset = 0; offset < size; offset++) {
         long bitIndex = offset * 8L + runtime.random.nextInt(8);
@@ -153,7 +153,7 @@ class CorruptionTest {
   void reportsEachMissingFile() throws IOException {
     saveInserts(runtime, replica, 2);
     runtime.await(replica.writeCheckpoint());
-    for (String name : disk.listFiles()) {
+    for (String name : Fixtures.listUsedFiles(disk)) {
       MemoryDisk damaged = disk.copyAfterKill();
       damaged.deleteFile(name);
       if (name.equals("manifest")) {

@@ -131,6 +131,11 @@ public final class Fixtures {
     return lines;
   }
 
+  /** Returns the files that a peer reads: all but the copy of the checkpoint. */
+  public static List<String> listUsedFiles(MemoryDisk disk) {
+    return disk.listFiles().stream().filter(name -> !name.endsWith(".checkpoint")).toList();
+  }
+
   public static void assertVerifies(Disk disk) {
     assertThat(openDirectory(disk).verify().problems()).isEmpty();
   }

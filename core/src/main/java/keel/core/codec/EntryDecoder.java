@@ -133,6 +133,7 @@ abstract class EntryDecoder {
       case UNDO -> new Entry.UndoMarker(id, readId(), Extent.UNBOUNDED);
       case NEXT_SIBLING -> new Entry.NextSibling(id, readKey());
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
+      case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case DISMISSAL -> new Entry.Dismissal(id, input.readLong());
       case CHILD_BOUNDARY, TEXT_BOUNDARY ->
           new Entry.Boundary(id, kind, readKey(), readId(), PackedIds.NONE);

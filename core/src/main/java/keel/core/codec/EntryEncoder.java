@@ -171,6 +171,11 @@ abstract class EntryEncoder {
         writeId(marker.placementId());
         writeId(marker.sibling());
       }
+      case REPETITION -> {
+        Entry.Repetition repetition = (Entry.Repetition) entry;
+        writeId(repetition.firstEdit());
+        writeId(repetition.secondEdit());
+      }
       case DISMISSAL -> output.writeLong(((Entry.Dismissal) entry).fingerprint());
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
         Entry.Boundary boundary = (Entry.Boundary) entry;

@@ -208,7 +208,7 @@ final class NodeTranscoder {
       }
       case NEXT_SIBLING -> otherKeys.copyKey(id, 0, id);
       case SKIP, UNDO -> fields.copyId(otherIds, id);
-      case SPLIT, JOIN_MARKER -> fields.copyIds(otherIds, 2, id);
+      case SPLIT, JOIN_MARKER, REPETITION -> fields.copyIds(otherIds, 2, id);
       case JOIN -> fields.copyIds(otherIds, 4, id);
       case DISMISSAL -> {
         for (int index = 0; index < Long.BYTES; index++) {

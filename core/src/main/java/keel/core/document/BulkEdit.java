@@ -57,6 +57,11 @@ public final class BulkEdit implements PendingEdit {
   }
 
   @Override
+  public void setRequestHash(long requestHash) {
+    edit = getEdit().withRequestHash(requestHash);
+  }
+
+  @Override
   public void commit() {
     document.adoptFork(fork);
     document.getUndoHistory().addEdit(getEdit(), inverses);

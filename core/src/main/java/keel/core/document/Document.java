@@ -110,6 +110,17 @@ public final class Document extends StateView {
     return EditedNodes.list(edit);
   }
 
+  /** Returns the nodes that {@code edit} creates, as {@link PendingEdit#getCreated} did. */
+  public static List<Id> listCreatedNodes(Edit edit) {
+    return EditedNodes.listCreated(edit);
+  }
+
+  /** Returns whether {@code site} is known, and belongs to the device {@code deviceId}. */
+  public boolean isSiteOfDevice(long site, int deviceId) {
+    int index = header.sites.findIndex(site);
+    return index >= 0 && header.sites.getDeviceId(index) == deviceId;
+  }
+
   /** Returns a further site, so that one document can replay the trace of many connected peers. */
   public LocalSite createLocalSite(int deviceId, RandomGenerator random) {
     return new LocalSite(header, deviceId, random);
@@ -374,7 +385,7 @@ public final class Document extends StateView {
 
   private final class LocalEdit implements PendingEdit {
     private final EditBuilder builder;
-    private final Edit edit;
+    private Edit edit;
     private final @Nullable List<TreeChange> changes;
     private final byte[] inverses;
     private boolean isEnded;
@@ -399,6 +410,11 @@ public final class Document extends StateView {
     @Override
     public byte[] getInverses() {
       return inverses;
+    }
+
+    @Override
+    public void setRequestHash(long requestHash) {
+      edit = edit.withRequestHash(requestHash);
     }
 
     @Override

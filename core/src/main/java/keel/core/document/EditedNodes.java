@@ -16,18 +16,29 @@ final class EditedNodes implements StepSink {
   private final SiteTable sites = new SiteTable();
   private final Set<Id> ids = new LinkedHashSet<>();
 
+  private final List<Id> createdIds = new ArrayList<>();
+
   private EditedNodes() {}
 
   static List<Id> list(Edit edit) {
+    return new ArrayList<>(inspect(edit).ids);
+  }
+
+  static List<Id> listCreated(Edit edit) {
+    return inspect(edit).createdIds;
+  }
+
+  private static EditedNodes inspect(Edit edit) {
     EditedNodes nodes = new EditedNodes();
     EditDecoder.inspect(edit, nodes.sites, nodes);
-    return new ArrayList<>(nodes.ids);
+    return nodes;
   }
 
   @Override
   public void createNode(
       Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
     ids.add(sites.unpack(initial.id()));
+    createdIds.add(sites.unpack(initial.id()));
   }
 
   @Override

@@ -14,6 +14,9 @@ public interface PendingEdit {
   /** Returns what an undo of the edit needs, for an {@link keel.core.edit.UndoHistory.Store}. */
   byte[] getInverses();
 
+  /** Replaces the edit by {@link Edit#withRequestHash}. Call it at most once. */
+  void setRequestHash(long requestHash);
+
   void commit();
 
   /** Returns the document to its state before the edit. */

@@ -185,6 +185,14 @@ public sealed interface Entry {
     }
   }
 
+  /** Records that the edits {@code firstEdit} and {@code secondEdit} came from one request. */
+  record Repetition(long id, long firstEdit, long secondEdit) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.REPETITION;
+    }
+  }
+
   /** Closes the conflict with {@code fingerprint}. */
   record Dismissal(long id, long fingerprint) implements Entry {
     @Override

@@ -27,6 +27,7 @@ public enum EntryKind {
   TEXT_MERGE,
   JOIN_CONTEXT,
   MARK_TOMBSTONE,
+  REPETITION,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

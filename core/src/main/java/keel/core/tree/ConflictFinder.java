@@ -39,6 +39,9 @@ public final class ConflictFinder {
   /** Returns the conflicts of {@code node}, with the dismissed ones. */
   public static List<Conflict> findAll(NodeSource nodes, Node node) {
     ConflictFinder finder = new ConflictFinder(nodes, node);
+    if (node.hasKind(EntryKind.REPETITION)) {
+      finder.addRepetitionConflicts();
+    }
     if (node.isUndonePart()) {
       return finder.conflicts;
     }
@@ -78,6 +81,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.SPLIT)
         || node.hasDerivedText()
         || node.hasKind(EntryKind.TEXT_SIDE)
+        || node.hasKind(EntryKind.REPETITION)
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;
     }
@@ -112,6 +116,18 @@ public final class ConflictFinder {
       }
     }
     return false;
+  }
+
+  /** Two copies of one directory can each mark the same pair. */
+  private void addRepetitionConflicts() {
+    node.<Entry.Repetition>getList(EntryKind.REPETITION).stream()
+        .map(
+            pair ->
+                List.of(
+                    createEditSide(pair.firstEdit(), null),
+                    createEditSide(pair.secondEdit(), null)))
+        .distinct()
+        .forEach(sides -> addConflict(Conflict.Kind.REPEATED_REQUEST, sides));
   }
 
   private void addValueConflicts(EntryKind kind) {

@@ -2,6 +2,7 @@ package keel.storage.checkpoint;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import keel.core.ByteReader;
@@ -45,7 +46,11 @@ public record Checkpoint(
   }
 
   public static Checkpoint read(Disk disk, TableOpener opener) throws IOException {
-    String name = FileNames.CHECKPOINT;
+    return read(disk, FileNames.CHECKPOINT, opener);
+  }
+
+  /** Reads the checkpoint, or the copy of one that has {@code name}. */
+  public static Checkpoint read(Disk disk, String name, TableOpener opener) throws IOException {
     ByteReader reader = FileFormat.CHECKPOINT.decodeTwice(name, DiskFiles.readFile(disk, name));
     return Failures.decode(name, () -> decode(opener, reader));
   }
@@ -82,9 +87,29 @@ public record Checkpoint(
     }
     disk.syncDirectory();
     String temporaryName = FileNames.CHECKPOINT + FileNames.TEMPORARY_SUFFIX;
-    DiskFiles.writeFile(
-        disk, temporaryName, FileFormat.CHECKPOINT.encodeTwice(writer.toByteArray()));
+    byte[] content = FileFormat.CHECKPOINT.encodeTwice(writer.toByteArray());
+    DiskFiles.writeFile(disk, temporaryName, content);
     DiskFiles.commitRename(disk, temporaryName, FileNames.CHECKPOINT);
+    replaceCopy(disk, content);
+  }
+
+  /**
+   * Keeps the checkpoint under a name of its own too, which another copy of the directory cannot
+   * overwrite.
+   */
+  private void replaceCopy(Disk disk, byte[] content) {
+    try {
+      for (FileNames.Numbered copy : FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY)) {
+        disk.deleteFile(copy.toString());
+      }
+      long tag = Integer.toUnsignedLong(Arrays.hashCode(content));
+      DiskFiles.writeFile(
+          disk,
+          new FileNames.Numbered(FileNames.Kind.CHECKPOINT_COPY, firstLog, tag).toString(),
+          content);
+    } catch (IOException ignored) {
+      // The checkpoint is committed. Without its copy, a repair replays the archive instead.
+    }
   }
 
   private static Checkpoint decode(TableOpener opener, ByteReader reader) throws IOException {

@@ -10,6 +10,7 @@ import keel.core.Edit;
 import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
+import keel.core.document.Document;
 import keel.storage.EditReceipt;
 import keel.storage.file.Encodings;
 import keel.storage.table.LiveTable;
@@ -32,7 +33,7 @@ public final class ReplyIndex {
   private record Reply(String key, long timeMillis, EditReceipt receipt, byte[] inverses) {}
 
   /** A day, plus a margin for a wall clock that is stepped forward. */
-  private static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
+  public static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
 
   private static final int MAX_INVERSE_BYTES = 1 << 20;
   private static final byte[] NO_INVERSES = {};
@@ -81,7 +82,21 @@ public final class ReplyIndex {
 
   public @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables) {
     Reply reply = findReply(hashKey(key), tables);
-    return reply != null && reply.key().equals(key) ? reply.receipt() : null;
+    return reply != null && (reply.key().isEmpty() || reply.key().equals(key))
+        ? reply.receipt()
+        : null;
+  }
+
+  /** Returns the edit that answers the key with {@code requestHash}, or null. */
+  public @Nullable Id findEdit(long requestHash, List<RecordTable> tables) {
+    Reply reply = findReply(requestHash, tables);
+    return reply == null ? null : reply.receipt().edit();
+  }
+
+  /** Adds the reply for an edit of this device of whose key only the hash is known. */
+  public void addReplyOfEdit(Edit edit) {
+    EditReceipt receipt = new EditReceipt(edit.getId(), Document.listCreatedNodes(edit));
+    addRecord(edit.getRequestHash(), encodeReply("", receipt, NO_INVERSES, edit.wallClockMillis()));
   }
 
   /** Implements {@link keel.core.edit.UndoHistory.Store}. */
@@ -145,7 +160,8 @@ public final class ReplyIndex {
     return Math.max(1, Hashes.combine(Hashes.combine(salt, edit.site()), edit.counter()) >>> 1);
   }
 
-  private long hashKey(String key) {
+  /** Returns the {@link Edit#getRequestHash request hash} of {@code key} on this device. */
+  public long hashKey(String key) {
     long hash = salt;
     for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
       hash = Hashes.combine(hash, next);

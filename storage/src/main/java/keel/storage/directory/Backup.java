@@ -155,7 +155,9 @@ final class Backup {
 
   /** A mirror is valid for one device id only; the copy's first start writes its own. */
   private static boolean isCopiedKind(FileNames.@Nullable Numbered file) {
-    return file != null && file.kind() != FileNames.Kind.MIRROR;
+    return file != null
+        && file.kind() != FileNames.Kind.MIRROR
+        && file.kind() != FileNames.Kind.CHECKPOINT_COPY;
   }
 
   /** Returns the valid prefix of a log, with the checksums of the target's device id. */

@@ -21,6 +21,7 @@ public final class FileNames {
   public enum Kind {
     LOG("wal"),
     MIRROR("mirror"),
+    CHECKPOINT_COPY("checkpoint"),
     EDITS("edits"),
     LIVE("live"),
     MEMORY("memory"),

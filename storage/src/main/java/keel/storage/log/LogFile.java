@@ -3,6 +3,7 @@ package keel.storage.log;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import keel.storage.StorageException;
@@ -12,6 +13,7 @@ import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
 import keel.storage.file.MonitoredDisk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open log that makes sure that its name still leads to its records. Another program may
@@ -56,6 +58,14 @@ final class LogFile implements Closeable {
   synchronized void writeRecord(long offset, byte[] record) throws IOException {
     file.write(offset, record, record.length);
     writtenFrame = new Frame(offset, Arrays.copyOf(record, LogFormat.FRAME_BYTES));
+  }
+
+  synchronized byte @Nullable [] readUnlessClosed(long offset, int length) throws IOException {
+    try {
+      return file.read(offset, length);
+    } catch (ClosedChannelException e) {
+      return null;
+    }
   }
 
   /** Makes the records so far durable under the log's name, which it restores if necessary. */

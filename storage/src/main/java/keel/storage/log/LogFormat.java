@@ -8,6 +8,8 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.core.Hashes;
+import keel.core.MalformedDataException;
+import keel.storage.StorageException;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.file.Encodings;
 import keel.storage.file.Failures;
@@ -159,6 +161,16 @@ public record LogFormat(int deviceId, long sequence) {
         type == SYNC_MARKER && length == MARKER_PAYLOAD_BYTES ? buffer.getLong(start + 1) : 0;
     return new Entry(
         type, FRAME_BYTES + length, edits, dependencies, reply, durableOffset, composition);
+  }
+
+  /** Returns the size of the valid record at {@code offset}, or 0 if there is none. */
+  public int measureRecord(byte[] file, int offset) {
+    try {
+      Entry record = decodeRecord(file, offset, 0);
+      return record == null ? 0 : record.byteCount();
+    } catch (MalformedDataException | StorageException e) {
+      return 0;
+    }
   }
 
   /** Returns the highest offset that a marker at or after {@code position} reports, or 0. */

@@ -14,13 +14,20 @@ import keel.storage.file.FileFormat;
 import keel.storage.file.MonitoredDisk;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
 
 /** Divides a growing log into blocks, and knows which edits each holds. Used by one thread. */
 public final class LogIndex {
   private static final int BLOCK_BYTES = 64 << 10;
 
-  /** The edits that a log held at one moment. Block i ends at {@code endOffsets.get(i)}. */
-  public record Segment(LogFormat format, List<Long> endOffsets, List<byte[]> summaries)
+  /**
+   * The edits that a log held at one moment. Block i ends at {@code endOffsets.get(i)}.
+   *
+   * @param openFile is read while it is open, since another program may have replaced the named
+   *     file
+   */
+  public record Segment(
+      LogFormat format, List<Long> endOffsets, List<byte[]> summaries, @Nullable LogFile openFile)
       implements EditSegment, EditSegment.Blocks {
     @Override
     public Position first() {
@@ -62,11 +69,9 @@ public final class LogIndex {
     public List<Edit> readBlock(Disk disk, int index) throws IOException {
       long start = index == 0 ? FileFormat.HEADER_BYTES : endOffsets.get(index - 1);
       int length = Math.toIntExact(endOffsets.get(index) - start);
-      byte[] bytes;
-      try (DiskFile file = disk.openFile(format.getFileName(), false)) {
-        bytes =
-            MonitoredDisk.readChecked(disk, format.getFileName(), () -> file.read(start, length));
-      }
+      byte[] bytes =
+          MonitoredDisk.readChecked(
+              disk, format.getFileName(), () -> readRange(disk, start, length));
       List<Edit> edits = new ArrayList<>();
       for (int position = 0; position < length; ) {
         LogFormat.Entry entry = format.decodeRecord(bytes, position, start);
@@ -80,17 +85,32 @@ public final class LogIndex {
       }
       return edits;
     }
+
+    private byte[] readRange(Disk disk, long start, int length) throws IOException {
+      byte[] bytes = openFile == null ? null : openFile.readUnlessClosed(start, length);
+      if (bytes != null) {
+        return bytes;
+      }
+      try (DiskFile file = disk.openFile(format.getFileName(), false)) {
+        return file.read(start, length);
+      }
+    }
   }
 
   private final LogFormat format;
   private final List<Long> endOffsets = new ArrayList<>();
   private final List<byte[]> summaries = new ArrayList<>();
   private SiteRanges openBlock = new SiteRanges();
+  private @Nullable LogFile openFile;
   private long openBlockStart;
   private long openBlockEnd;
 
   LogIndex(LogFormat format) {
     this.format = format;
+  }
+
+  void setOpenFile(LogFile file) {
+    openFile = file;
   }
 
   public LogFormat getFormat() {
@@ -132,6 +152,6 @@ public final class LogIndex {
       allEndOffsets.add(openBlockEnd);
       allSummaries.add(openBlock.encode());
     }
-    return new Segment(format, allEndOffsets, allSummaries);
+    return new Segment(format, allEndOffsets, allSummaries, openFile);
   }
 }

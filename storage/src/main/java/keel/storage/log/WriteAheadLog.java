@@ -89,6 +89,7 @@ public final class WriteAheadLog {
       opened.truncate(position);
       opened.sync();
       file = new LogFile(disk, name, opened, position);
+      index.setOpenFile(file);
     } catch (IOException e) {
       mirror.close();
       DiskFiles.closeQuietly(opened);
@@ -179,6 +180,7 @@ public final class WriteAheadLog {
     sealedFiles.add(file);
     file = nextFile;
     index = new LogIndex(next);
+    index.setOpenFile(file);
     position = FileFormat.HEADER_BYTES;
     allocatedBytes = position;
     lastTicket++;

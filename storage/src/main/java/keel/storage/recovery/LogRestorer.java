@@ -2,8 +2,6 @@ package keel.storage.recovery;
 
 import java.io.IOException;
 import java.util.Arrays;
-import keel.core.MalformedDataException;
-import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -71,23 +69,13 @@ public record LogRestorer(Disk disk, int deviceId) {
       end = Math.max(end, FileFormat.HEADER_BYTES);
     }
     for (int offset = FileFormat.HEADER_BYTES; offset < mirror.length; ) {
-      int byteCount = measureRecord(format, mirror, offset);
-      if (byteCount > 0 && measureRecord(format, log, offset) == 0) {
+      int byteCount = format.measureRecord(mirror, offset);
+      if (byteCount > 0 && format.measureRecord(log, offset) == 0) {
         System.arraycopy(mirror, offset, merged, offset, byteCount);
         end = Math.max(end, offset + byteCount);
       }
       offset += Math.max(1, byteCount);
     }
     return Arrays.copyOf(merged, end);
-  }
-
-  /** Returns the size of the valid record at {@code offset}, or 0 if there is none. */
-  private static int measureRecord(LogFormat format, byte[] file, int offset) {
-    try {
-      LogFormat.Entry record = format.decodeRecord(file, offset, 0);
-      return record == null ? 0 : record.byteCount();
-    } catch (MalformedDataException | StorageException e) {
-      return 0;
-    }
   }
 }

@@ -83,7 +83,7 @@ public record Recovery(
         mirrors.add(file);
       } else if (file.kind() == FileNames.Kind.COMPOSED) {
         history.getCompositions().addFile(file);
-      } else {
+      } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
         lastFileNumber = Math.max(lastFileNumber, file.number());
         if (!tableNames.contains(name)) {
           garbage.add(name);

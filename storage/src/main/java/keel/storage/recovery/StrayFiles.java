@@ -2,6 +2,7 @@ package keel.storage.recovery;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,10 +17,12 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.FileNames.Kind;
 import keel.storage.file.FileNames.Numbered;
 import keel.storage.log.LogContent;
+import keel.storage.log.LogFormat;
 import keel.storage.log.LogMirror;
 import keel.storage.segment.EditSegment.Position;
 import keel.storage.segment.SiteRanges;
@@ -70,6 +73,10 @@ public final class StrayFiles {
     boolean isMixed = false;
     for (String name : disk.listFiles()) {
       Numbered file = FileNames.parse(name);
+      isMixed |=
+          file != null
+              && file.kind() == Kind.CHECKPOINT_COPY
+              && file.number() > checkpoint.firstLog();
       if (file == null || !Set.of(Kind.LOG, Kind.MIRROR, Kind.EDITS).contains(file.kind())) {
         continue;
       }
@@ -82,7 +89,8 @@ public final class StrayFiles {
           file.kind() == Kind.EDITS
               || (file.kind() == Kind.MIRROR
                   && (!mirroredLogs.add(file.number())
-                      || LogMirror.getFormat(file, deviceId).deviceId() != deviceId));
+                      || LogMirror.getFormat(file, deviceId).deviceId() != deviceId
+                      || contradictsLog(file)));
     }
     if (hasRivalFiles(covered)) {
       selectHistory(covered);
@@ -92,6 +100,25 @@ public final class StrayFiles {
     }
     stray.sort(Comparator.comparing(StrayFiles::getFirst));
     return stray;
+  }
+
+  /** Returns whether a mirror and its log have different valid records at one offset. */
+  private boolean contradictsLog(Numbered mirror) throws IOException {
+    LogFormat format = LogMirror.getFormat(mirror, deviceId);
+    byte[] mirrored = DiskFiles.readFileIfPresent(disk, mirror.toString());
+    byte[] logged = DiskFiles.readFileIfPresent(disk, format.getFileName());
+    if (mirrored == null || logged == null) {
+      return false;
+    }
+    int mismatch = Arrays.mismatch(mirrored, logged);
+    for (int offset = FileFormat.HEADER_BYTES; offset <= mismatch && mismatch < mirrored.length; ) {
+      int byteCount = format.measureRecord(mirrored, offset);
+      if (byteCount == 0 || offset + byteCount > mismatch) {
+        return byteCount > 0 && format.measureRecord(logged, offset) > 0;
+      }
+      offset += byteCount;
+    }
+    return false;
   }
 
   /** Returns whether two files, other than a log and its one mirror, hold the same position. */

@@ -64,8 +64,9 @@ final class LogSalvage {
           SiteRanges.decode(dependencies).toEditRange().to().forEachSite(counters::put);
         }
         if (record.composition() != null) {
-          // Like any remote edit it is fetched again, and the later edits wait for that.
-          reversed.add(new Barrier(SiteRanges.decode(record.composition().gained())));
+          reversed.add(
+              new Barrier(
+                  SiteRanges.decode(record.composition().gained()), record.composition().bytes()));
           EditRange gained = SiteRanges.decode(record.composition().gained()).toEditRange();
           Map<Long, Integer> earlier = counters;
           if (earlier != null) {

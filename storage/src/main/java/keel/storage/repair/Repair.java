@@ -105,10 +105,9 @@ public final class Repair {
 
   private void repairManual(Manifest manifest) throws IOException {
     removeCompositions();
+    restoreCopy(FileNames.CHECKPOINT, FileFormat.CHECKPOINT);
+    new StrayFileSalvage(disk, manifest).salvageFiles();
     Checkpoint checkpoint = readCheckpoint();
-    if (checkpoint != null) {
-      new StrayFileSalvage(disk, manifest, checkpoint).salvageFiles();
-    }
     Version version = checkpoint == null ? null : checkpoint.readVersion();
     long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
     new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
@@ -151,7 +150,6 @@ public final class Repair {
 
   /** Returns the checkpoint without its damaged tables, or null if the file itself is lost. */
   private @Nullable Checkpoint readCheckpoint() throws IOException {
-    restoreCopy(FileNames.CHECKPOINT, FileFormat.CHECKPOINT);
     List<Checkpoint> read = new ArrayList<>();
     String problem = Failures.findDamage(() -> read.add(Checkpoint.read(disk, this::openTable)));
     if (problem != null) {

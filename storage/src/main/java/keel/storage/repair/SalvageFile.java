@@ -20,7 +20,8 @@ import keel.storage.segment.SiteRanges;
  * The intact edits and replies that one repair took from the files that it set aside.
  *
  * <p>Layout, in two {@link FileFormat} envelopes: the manual id; the counted, length-prefixed
- * replies; then for each step a byte (0: barrier, 1: edit) and a length-prefixed field.
+ * replies; then for each step a byte (0: barrier, 1: edit, 2: barrier with a composition) and its
+ * length-prefixed fields.
  *
  * @param steps in causal order; each may be passed only after all earlier ones
  */
@@ -30,8 +31,17 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
   /** An element of the causal order. */
   public sealed interface Step {}
 
-  /** Stands for lost edits: the last counter of each range must be held before the next step. */
-  public record Barrier(SiteRanges required) implements Step {}
+  /**
+   * Stands for edits that are not stored as such: the last counter of each range must be held
+   * before the next step.
+   *
+   * @param composition supplies them; empty if another peer must
+   */
+  public record Barrier(SiteRanges required, byte[] composition) implements Step {
+    Barrier(SiteRanges required) {
+      this(required, new byte[0]);
+    }
+  }
 
   /** An intact edit. */
   public record Salvaged(Edit edit) implements Step {}
@@ -61,13 +71,17 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
     writer.writeVarint(replies.size());
     replies.forEach(reply -> Encodings.writeField(writer, reply));
     for (Step step : steps) {
-      writer.writeByte(step instanceof Salvaged ? 1 : 0);
-      Encodings.writeField(
-          writer,
-          switch (step) {
-            case Barrier barrier -> barrier.required().encode();
-            case Salvaged salvaged -> salvaged.edit().bytes();
-          });
+      switch (step) {
+        case Salvaged salvaged -> {
+          writer.writeByte(1);
+          Encodings.writeField(writer, salvaged.edit().bytes());
+        }
+        case Barrier barrier -> {
+          writer.writeByte(2);
+          Encodings.writeField(writer, barrier.required().encode());
+          Encodings.writeField(writer, barrier.composition());
+        }
+      }
     }
     List<String> names = listNames(disk);
     int number = 1;
@@ -87,9 +101,13 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
     }
     List<Step> steps = new ArrayList<>();
     while (reader.hasRemaining()) {
-      boolean isEdit = reader.readInt(1) == 1;
+      int type = reader.readInt(2);
       byte[] field = Encodings.readField(reader);
-      steps.add(isEdit ? new Salvaged(Edit.parse(field)) : new Barrier(SiteRanges.decode(field)));
+      steps.add(
+          type == 1
+              ? new Salvaged(Edit.parse(field))
+              : new Barrier(
+                  SiteRanges.decode(field), type == 2 ? Encodings.readField(reader) : new byte[0]));
     }
     return new SalvageFile(manualId, replies, steps);
   }

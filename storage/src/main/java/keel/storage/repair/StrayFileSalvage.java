@@ -3,7 +3,10 @@ package keel.storage.repair;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.Collectors;
 import keel.core.Edit;
 import keel.core.Version;
@@ -20,25 +23,38 @@ import keel.storage.log.LogMirror;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
+import keel.storage.segment.SiteRanges;
+import keel.storage.table.RecordTable;
 
 /**
- * Moves the edits of {@link StrayFiles} to salvage files, from which the replica applies them, and
- * leaves the checkpoint with its own history and an empty log.
+ * Continues a directory that has {@link StrayFiles} from its latest checkpoint, with that one's
+ * history and an empty log. All other edits move to salvage files, from which the replica applies
+ * them.
  */
-record StrayFileSalvage(Disk disk, Manifest manifest, Checkpoint checkpoint) {
+record StrayFileSalvage(Disk disk, Manifest manifest) {
   /** Names the salvaged files until all are set aside, since the rest alone may not look stray. */
   private static final String PENDING_LIST = "stray-files";
+
+  private static final Comparator<Checkpoint> PROGRESS =
+      Comparator.comparingLong(Checkpoint::firstLog)
+          .thenComparing(checkpoint -> checkpoint.store().hasMemoryArea());
 
   void salvageFiles() throws IOException {
     Quarantine quarantine = new Quarantine(disk);
     if (!disk.listFiles().contains(PENDING_LIST)) {
+      List<Checkpoint> checkpoints = new ArrayList<>();
+      if (Failures.findDamage(() -> checkpoints.add(Checkpoint.read(disk, _ -> List.of()))) != null
+          || StrayFiles.findFiles(disk, manifest.deviceId(), checkpoints.getFirst()).isEmpty()) {
+        return;
+      }
+      quarantine.addNote(StrayFiles.PROBLEM + "; the edits of both are kept");
+      Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints);
       List<FileNames.Numbered> files = StrayFiles.findFiles(disk, manifest.deviceId(), checkpoint);
       if (files.isEmpty()) {
         return;
       }
+      writeSalvageFiles(files, checkpoint.readVersion(), checkpoints);
       String names = files.stream().map(Object::toString).collect(Collectors.joining(" "));
-      quarantine.addNote(StrayFiles.PROBLEM + "; the edits of both are kept, from " + names);
-      writeSalvageFiles(files, quarantine);
       DiskFiles.replaceFile(disk, PENDING_LIST, names.getBytes(StandardCharsets.UTF_8));
       disk.syncDirectory();
     }
@@ -46,16 +62,40 @@ record StrayFileSalvage(Disk disk, Manifest manifest, Checkpoint checkpoint) {
     quarantine.moveFiles(List.of(names.split(" ")));
     DiskFiles.replaceFile(
         disk,
-        FileNames.format(FileNames.Kind.LOG, checkpoint.firstLog()),
+        FileNames.format(FileNames.Kind.LOG, Checkpoint.read(disk, _ -> List.of()).firstLog()),
         FileFormat.LOG.encodeHeader());
     disk.syncDirectory();
     disk.deleteFile(PENDING_LIST);
     disk.syncDirectory();
   }
 
-  private void writeSalvageFiles(List<FileNames.Numbered> files, Quarantine quarantine)
+  /** Adds the intact copies to {@code checkpoints}, and makes the latest of all the current one. */
+  private Checkpoint restoreLatestCheckpoint(List<Checkpoint> checkpoints) throws IOException {
+    Checkpoint latest = checkpoints.getFirst();
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY)) {
+      String name = file.toString();
+      if (Failures.findDamage(
+                  () ->
+                      checkpoints.add(
+                          Checkpoint.read(
+                              disk, name, table -> List.of(RecordTable.open(disk, table)))))
+              == null
+          && PROGRESS.compare(checkpoints.getLast(), latest) > 0) {
+        latest = checkpoints.getLast();
+        DiskFiles.replaceFile(disk, FileNames.CHECKPOINT, DiskFiles.readFile(disk, name));
+        disk.syncDirectory();
+      }
+    }
+    return latest;
+  }
+
+  private void writeSalvageFiles(
+      List<FileNames.Numbered> files, Version version, List<Checkpoint> checkpoints)
       throws IOException {
-    Version version = checkpoint.readVersion();
+    // An edit may depend on those in an earlier gap of its own copy's history.
+    Queue<Checkpoint.Gap> gaps =
+        new PriorityQueue<>(Comparator.comparingLong(Checkpoint.Gap::sequence));
+    checkpoints.forEach(checkpoint -> gaps.addAll(checkpoint.gaps()));
     SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
     Failures.IoConsumer<List<Step>> addSteps =
         steps ->
@@ -68,12 +108,17 @@ record StrayFileSalvage(Disk disk, Manifest manifest, Checkpoint checkpoint) {
                     .toList());
     List<byte[]> replies = new ArrayList<>();
     for (FileNames.Numbered file : files) {
+      while (!gaps.isEmpty() && gaps.element().sequence() < file.number()) {
+        salvage.addSteps(
+            List.of(new SalvageFile.Barrier(SiteRanges.decode(gaps.remove().ranges()))));
+      }
       if (file.kind() == FileNames.Kind.EDITS) {
         String problem =
             Failures.findDamage(
                 () -> ArchiveRepair.forEachBlock(disk, ArchiveSegment.fromName(file), addSteps));
         if (problem != null) {
-          quarantine.addNote(problem + "; its edits are lost unless another peer has them");
+          new Quarantine(disk)
+              .addNote(problem + "; its edits are lost unless another peer has them");
         }
       } else {
         LogSalvage log =

@@ -53,6 +53,13 @@ final class CompositionAppender {
         .thenCompose(composition -> mergeOnFork(composition, bytes));
   }
 
+  /** As {@link #mergeComposition}, but on this thread, so that a start shows the result at once. */
+  CompletableFuture<Void> mergeImmediately(byte[] bytes) {
+    EncodedComposition composition = CompositionCodec.decompress(bytes);
+    commit(() -> replica.getDocument().merge(composition), composition, bytes);
+    return CompletableFuture.completedFuture(null);
+  }
+
   private CompletableFuture<Void> mergeOnFork(EncodedComposition composition, byte[] bytes) {
     edits.checkAcceptsRemoteEdits();
     BulkMerge merge = replica.getDocument().startBulkMerge(composition);
@@ -75,12 +82,7 @@ final class CompositionAppender {
                       merge.resolveTree();
                       return merge;
                     }))
-        .thenRun(
-            () ->
-                commit(
-                    merge,
-                    new Difference.Composition(
-                        composition.getRange(), composition.getEditCount(), bytes)))
+        .thenRun(() -> commit(merge::commit, composition, bytes))
         .whenComplete((_, _) -> merge.abort());
   }
 
@@ -90,7 +92,9 @@ final class CompositionAppender {
         : CompletableFuture.completedFuture(stage).thenApply(Supplier::get);
   }
 
-  private void commit(BulkMerge merge, Difference.Composition composition) {
+  private void commit(Runnable merge, EncodedComposition decoded, byte[] bytes) {
+    Difference.Composition composition =
+        new Difference.Composition(decoded.getRange(), decoded.getEditCount(), bytes);
     edits.checkAcceptsRemoteEdits();
     SiteRanges gained =
         SiteRanges.subtract(composition.range().to(), replica.getDocument().getVersion());
@@ -103,7 +107,7 @@ final class CompositionAppender {
     LoggedComposition logged = new LoggedComposition(gained.encode(), composition.bytes());
     byte[] payload = LogFormat.encodeComposition(logged);
     Failures.run(() -> log.reserveSpace(List.of(), payload.length));
-    merge.commit();
+    merge.run();
     try {
       log.appendComposition(payload);
     } catch (StorageException e) {

@@ -72,6 +72,7 @@ public final class DurableReplica implements Replica {
   private final CompositionAppender compositions;
   private final ForkQueue forks = new ForkQueue();
   private final SalvageQueue salvage;
+  private final ReturnedEdits returnedEdits;
 
   /** The first scrub is early, because a laptop may never run for a whole interval. */
   private int secondsUntilScrub = SCRUB_INTERVAL_SECONDS / 12;
@@ -123,6 +124,9 @@ public final class DurableReplica implements Replica {
       appender.countEdits(content.edits());
     }
     salvage = new SalvageQueue(this, disk, environment, this::addSalvagedReply);
+    returnedEdits = new ReturnedEdits(this, environment, replies);
+    listeners.add(returnedEdits);
+    recovery.logs().forEach(content -> returnedEdits.examineEdits(content.edits()));
     var _ = disk.getDamage().thenAcceptAsync(this::reportDamage, environment.owner());
   }
 
@@ -267,7 +271,9 @@ public final class DurableReplica implements Replica {
   @Override
   public CompletableFuture<Void> appendHistory(List<Edit> edits) {
     List<Edit> copy = List.copyOf(edits);
-    return checkpointer.enqueueJob(() -> checkpointer.fillGap(copy));
+    return returnedEdits
+        .examineHistory(copy)
+        .thenCompose(_ -> checkpointer.enqueueJob(() -> checkpointer.fillGap(copy)));
   }
 
   @Override
@@ -296,6 +302,10 @@ public final class DurableReplica implements Replica {
     if (closed != null) {
       next.close();
     }
+  }
+
+  CompletableFuture<Void> mergeSalvagedComposition(byte[] bytes) {
+    return forks.enqueue(() -> compositions.mergeImmediately(bytes));
   }
 
   ForkQueue getForks() {
@@ -334,6 +344,7 @@ public final class DurableReplica implements Replica {
         secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
         var _ = scrubFiles();
       }
+      var _ = returnedEdits.saveMarks();
       log.runMaintenance();
       server.expireImages();
       checkpointer.startCheckpointIfDue();

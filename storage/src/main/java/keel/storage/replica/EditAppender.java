@@ -84,8 +84,8 @@ final class EditAppender {
     if (first == null) {
       return unbuiltEdits.get(idempotencyKey);
     }
-    // The first request may still be waiting for its fsync.
-    return commits.isEmpty() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
+    // The first edit may still be waiting for its fsync.
+    return log.isDurable() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
   }
 
   /** Implements {@link keel.core.edit.UndoHistory.Store}. */
@@ -164,6 +164,9 @@ final class EditAppender {
 
   private CompletableFuture<EditReceipt> logLocalEdit(
       PendingEdit pending, @Nullable String idempotencyKey, long nowMillis) throws IOException {
+    if (idempotencyKey != null) {
+      pending.setRequestHash(replies.hashKey(idempotencyKey));
+    }
     Edit edit = pending.getEdit();
     List<Edit> edits = List.of(edit);
     EditReceipt receipt = new EditReceipt(edit.getId(), pending.getCreated());
@@ -191,6 +194,7 @@ final class EditAppender {
     log.requestSync();
     try {
       pending.commit();
+      replica.notifyListeners(listener -> listener.onLocalEditApplied(edit));
     } catch (RuntimeException e) {
       // The edit is logged, so an ordinary refusal, which promises no change, would be false.
       replica.fail(new StorageException(Code.FAILED, "committing " + edit + " failed: " + e, e));

@@ -125,7 +125,7 @@ final class SalvageQueue {
   private boolean passSteps(List<Step> steps) {
     try {
       while (!steps.isEmpty()
-          && !(steps.getFirst() instanceof Barrier barrier && isPending(barrier))) {
+          && !(steps.getFirst() instanceof Barrier barrier && !passBarrier(barrier))) {
         List<Edit> edits = new ArrayList<>();
         while (edits.size() < steps.size() && steps.get(edits.size()) instanceof Salvaged next) {
           edits.add(next.edit());
@@ -138,6 +138,14 @@ final class SalvageQueue {
       return false;
     }
     return steps.stream().noneMatch(this::isMissingEdit);
+  }
+
+  private boolean passBarrier(Barrier barrier) {
+    if (isPending(barrier) && barrier.composition().length > 0) {
+      // If that fails or has to wait, the next call looks again.
+      var _ = replica.mergeSalvagedComposition(barrier.composition());
+    }
+    return !isPending(barrier);
   }
 
   private boolean isPending(Step step) {

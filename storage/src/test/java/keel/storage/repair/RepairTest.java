@@ -44,7 +44,7 @@ class RepairTest {
     runtime.await(submitInsert(replica, "a", "key"));
     runtime.await(replica.writeCheckpoint());
     saveInserts(runtime, replica, 2);
-    for (String name : disk.listFiles()) {
+    for (String name : Fixtures.listUsedFiles(disk)) {
       if (name.endsWith(".mirror")) {
         continue; // Each start rewrites it without a note; see LogMirrorTest.
       }
@@ -81,7 +81,7 @@ class RepairTest {
     runtime.await(submitInsert(replica, "a", "key"));
     runtime.await(replica.writeCheckpoint());
     saveInserts(runtime, replica, 20);
-    for (String name : disk.listFiles()) {
+    for (String name : Fixtures.listUsedFiles(disk)) {
       for (boolean isRunning : List.of(false, true)) {
         MemoryDisk damaged = disk.copyAfterKill();
         Replica running = isRunning && !name.endsWith(".mirror") ? openOrRepair(damaged) : null;

@@ -95,7 +95,13 @@ public final class CheckerMain {
               defaultValue = "4",
               paramLabel = "S",
               description = "The mean duration of a round's faults.")
-          double faultSeconds)
+          double faultSeconds,
+      @Option(
+              names = "--upgrade-from",
+              paramLabel = "LAUNCHER",
+              description =
+                  "Start with the bin/keel of an earlier release, and upgrade peer by peer first.")
+          @Nullable Path releasedScript)
       throws IOException, InterruptedException {
     if (peerCount < 2) {
       throw new IOException("--peers is " + peerCount + ", expected at least 2");
@@ -105,6 +111,7 @@ public final class CheckerMain {
     History history =
         new LocalRun(
                 launcher,
+                releasedScript == null ? null : Launcher.ofScript(releasedScript),
                 peerCount,
                 nodeCount,
                 roundCount,

@@ -8,8 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
 
-/** Flips one stored bit, and records which promises that may void. */
+/**
+ * Flips one stored bit or makes its sector unreadable, and records which promises that may void.
+ */
 record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
   private static final int LOG_HEADER_BYTES = 12;
   private static final int LOG_FRAME_BYTES = 8;
@@ -65,7 +68,7 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
     }
     String name = names.get(random.nextInt(names.size()));
     try (DiskFile file = machine.disk.openFile(name, false)) {
-      byte[] bytes = file.read(0, (int) file.getSize());
+      byte[] bytes = DiskFiles.readRange(file, 0, (int) file.getSize());
       int usedBytes = bytes.length;
       while (usedBytes > 0 && bytes[usedBytes - 1] == 0) {
         usedBytes--;
@@ -74,7 +77,12 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
         int offset = random.nextInt(usedBytes);
         simulation.trace(machine, "gets a flipped bit at offset " + offset + " of " + name);
         recordDamage(name, bytes, offset);
-        machine.disk.flipBit(name, offset * 8L + random.nextInt(8));
+        // A sector of a log holds several records, which the excuse for one would not cover.
+        if (name.endsWith(".wal") || random.nextInt(4) > 0) {
+          machine.disk.flipBit(name, offset * 8L + random.nextInt(8));
+        } else {
+          machine.disk.makeUnreadable(name, offset);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -25,10 +25,15 @@ final class Clients {
     final String key;
     final Operation operation;
     final Machine machine;
-    final DiskRecord disk;
+    final int deviceId;
+
+    /** The directory that got the latest attempt. */
+    DiskRecord disk;
+
     @Nullable EditReceipt receipt;
 
-    Request(String key, Operation operation, Machine machine) {
+    Request(String key, Operation operation, Machine machine, int deviceId) {
+      this.deviceId = deviceId;
       this.key = key;
       this.operation = operation;
       this.machine = machine;
@@ -119,7 +124,8 @@ final class Clients {
   }
 
   private void submitFirst(SimulatedPeer peer, Operation operation) {
-    Request request = new Request("key-" + requestCount++, operation, peer.machine);
+    Request request =
+        new Request("key-" + requestCount++, operation, peer.machine, getDeviceId(peer));
     submitRequest(peer, request, false);
     int retryMillis = random.nextBoolean() ? 1 + random.nextInt(3) : 1 + random.nextInt(4000);
     boolean isDuplicated = random.nextInt(6) == 0;
@@ -133,10 +139,19 @@ final class Clients {
   }
 
   private void retryRequest(SimulatedPeer peer, Request request) {
-    // Keys belong to a data directory.
-    if (request.disk.equals(peer.machine.diskRecord) && !request.disk.hasDamagedReplies) {
+    // Keys belong to a device, and so also to an old copy of its directory.
+    DiskRecord disk = peer.machine.diskRecord;
+    if (request.deviceId == getDeviceId(peer) && !disk.hasDamagedReplies) {
+      if (!request.disk.equals(disk)) {
+        request.disk = disk;
+        request.receipt = null;
+      }
       submitRequest(peer, request, true);
     }
+  }
+
+  private static int getDeviceId(SimulatedPeer peer) {
+    return Objects.requireNonNull(peer.replica).getManifest().deviceId();
   }
 
   private void submitRequest(SimulatedPeer peer, Request request, boolean isRetry) {
@@ -144,8 +159,10 @@ final class Clients {
     SafetyChecker.Observation before = Objects.requireNonNull(peer.observation);
     List<Edit> applied = new ArrayList<>();
     replica.getDocument().setChangeListener((edit, _) -> applied.add(edit));
+    peer.isClientSubmitting = true;
     CompletableFuture<EditReceipt> reply =
         replica.submitEdit("", List.of(request.operation), request.key);
+    peer.isClientSubmitting = false;
     // A listener, as an open editor sets it, makes the document integrate edit by edit.
     replica.getDocument().setChangeListener(peer.machine.index % 2 == 0 ? null : (_, _) -> {});
     if (!applied.isEmpty()) {
@@ -244,7 +261,9 @@ final class Clients {
   private void acceptReceipt(Request request, EditReceipt receipt) {
     EditRecord record = simulation.ledger.getRecord(receipt.edit());
     request.disk.addPromise(record);
-    request.disk.acknowledgedEdits.add(receipt.edit());
+    if (record.disk().equals(request.disk)) {
+      request.disk.acknowledgedEdits.add(receipt.edit());
+    }
     if (!record.key().equals(request.key)
         || (request.receipt != null && !request.receipt.equals(receipt))) {
       simulation.reportViolation("P1", request.key + " got " + request.receipt + " and " + receipt);

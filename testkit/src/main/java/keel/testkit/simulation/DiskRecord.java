@@ -17,9 +17,6 @@ final class DiskRecord {
   /** Its edits that were not yet promised when it was copied; the copy may spread them. */
   final BitSet copiedEarly = new BitSet();
 
-  /** Its edits that a start did not recover, and that it had not promised. */
-  final BitSet lostUnpromised = new BitSet();
-
   /** The edits that it has shown together with the memory area. */
   final BitSet shownCompletely = new BitSet();
 
@@ -46,14 +43,12 @@ final class DiskRecord {
   /** Whether a process has held the manual and its memory area in this directory. */
   boolean isComplete;
 
+  /** Whether an old copy has been copied over this directory. */
+  boolean hasMixedCopies;
+
   void addPromise(EditRecord record) {
     promised.or(record.dependencies());
     promised.set(record.index());
-  }
-
-  /** Returns whether it lost an unpromised edit, with its key, that a copy of the disk has kept. */
-  boolean hasSurvivedOnlyInCopy(EditRecord record) {
-    return lostUnpromised.get(record.index()) && copiedEarly.get(record.index());
   }
 
   /** Returns whether a log record may have been damaged without an intact second copy. */
@@ -73,6 +68,7 @@ final class DiskRecord {
     copy.logDamage = logDamage;
     copy.mayLackMirroredRecords = true;
     copy.isComplete = isComplete;
+    copy.hasMixedCopies = hasMixedCopies;
     return copy;
   }
 }

@@ -1,5 +1,7 @@
 package keel.testkit.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -88,6 +90,8 @@ final class FaultInjector {
         machine.disk.crashAfterSteps(random.nextInt(random.nextBoolean() ? 8 : 50));
       }
       case FLIPPED_BIT -> flipBit(machine);
+      case REPLACED_FILES -> copyFiles(machine.disk, machine.disk);
+      case OLD_COPY_OVER_DIRECTORY -> copyOverDirectory(machine);
       case OLD_DISK -> copyDisk(machine, machine);
       case CLONED_DISK -> copyDisk(pickMachine(), machine);
       case EMPTY_DISK -> replaceDisk(machine, new MemoryDisk(), new DiskRecord());
@@ -199,6 +203,40 @@ final class FaultInjector {
     made.set(0, simulation.ledger.getEditCount());
     source.diskRecord.copiedEarly.or(Ledger.subtract(made, record.promised));
     scheduleEnd(() -> replaceDisk(target, copy, record));
+  }
+
+  /** Copies a stopped peer's directory now, and later copies that over the stopped peer again. */
+  private void copyOverDirectory(Machine machine) {
+    machine.crashAndRestart(false);
+    MemoryDisk copy = machine.disk.copyAfterKill();
+    DiskRecord record = machine.diskRecord;
+    boolean isCopyUsable = copy.listFiles().contains("manifest");
+    scheduleEnd(
+        () -> {
+          // The copy overwrites the log, so an edit survives only in an intact mirror.
+          if (isCopyUsable
+              && record.equals(machine.diskRecord)
+              && record.flippedBitCount == 0
+              && !record.mayLackMirroredRecords
+              && !machine.hasDiskFault) {
+            machine.crashAndRestart(false);
+            simulation.trace(
+                machine, "gets " + copy.listFiles() + " over " + machine.disk.listFiles());
+            copyFiles(machine.disk, machine.disk); // The system has written its cache meanwhile.
+            copyFiles(copy, machine.disk);
+            record.hasMixedCopies = true;
+          }
+        });
+  }
+
+  private static void copyFiles(MemoryDisk source, MemoryDisk target) {
+    try {
+      for (String name : source.listFiles()) {
+        target.copyFileFrom(source, name);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void replaceDisk(Machine machine, MemoryDisk disk, DiskRecord record) {

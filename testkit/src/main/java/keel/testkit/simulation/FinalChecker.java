@@ -1,10 +1,10 @@
 package keel.testkit.simulation;
 
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -57,14 +57,9 @@ record FinalChecker(Simulation simulation) {
   /** Compares each converged peer with a document that integrates the edits in the order made. */
   void compareWithReference() {
     Document reference = Document.open(MemoryNodeStore.EMPTY, 0, new SplittableRandom(0));
-    Map<String, EditRecord> recordsByKey = new HashMap<>();
+
     for (EditRecord record : simulation.ledger.listRecords(getShownEdits())) {
       reference.integrate(List.of(record.edit()));
-      EditRecord first = recordsByKey.put(record.key(), record);
-      if (first != null && !first.disk().hasSurvivedOnlyInCopy(first)) {
-        throw new Violation(
-            "P1", record.key() + " made both edit " + first.index() + " and " + record.index());
-      }
     }
     TreeView expectedTree = TreeView.read(reference, true);
     List<Conflict> expectedConflicts = reference.listConflicts();
@@ -90,7 +85,7 @@ record FinalChecker(Simulation simulation) {
         simulation.machines.get(simulation.random.nextInt(simulation.machines.size()));
     simulation.activeMachine = machine;
     machine.stopPeer(true);
-    List<String> problems = new DataDirectory(machine.disk).verify().problems();
+    List<String> problems = new DataDirectory(machine.disk.mount()).verify().problems();
     if (!problems.isEmpty()) {
       throw new Violation("storage", String.join("; ", problems));
     }
@@ -158,7 +153,50 @@ record FinalChecker(Simulation simulation) {
         return loss;
       }
     }
+    return findUnlistedRepetition();
+  }
+
+  /**
+   * Two edits of one key must have been listed as a conflict. The directory that made the second
+   * does that, so it must still exist, with its replies and the first edit's history.
+   */
+  private @Nullable Violation findUnlistedRepetition() {
+    List<EditRecord> records = simulation.ledger.listRecords(getShownEdits());
+    Set<String> keys = new HashSet<>();
+    for (EditRecord record : records) {
+      if (!keys.add(record.key())
+          && canListRepetition(record.disk())
+          && !listMarkedKeys(records).contains(record.key())) {
+        return new Violation(
+            "P1", "edit " + record.index() + " repeats " + record.key() + " without a conflict");
+      }
+    }
     return null;
+  }
+
+  private boolean canListRepetition(DiskRecord disk) {
+    return !disk.hasDamagedReplies
+        && simulation.machines.stream().anyMatch(machine -> machine.diskRecord.equals(disk))
+        && simulation.machines.stream()
+            .anyMatch(
+                machine ->
+                    Objects.requireNonNull(Objects.requireNonNull(machine.peer).replica)
+                        .hasHistory());
+  }
+
+  /** A conflict may have been dismissed since, so this looks after each edit. */
+  private Set<String> listMarkedKeys(List<EditRecord> records) {
+    Document replay = Document.open(MemoryNodeStore.EMPTY, 0, new SplittableRandom(0));
+    Set<String> keys = new HashSet<>();
+    for (EditRecord record : records) {
+      replay.integrate(List.of(record.edit()));
+      for (Conflict conflict : replay.listConflicts()) {
+        if (conflict.kind() == Conflict.Kind.REPEATED_REQUEST) {
+          keys.add(simulation.ledger.getRecord(conflict.sides().getFirst().entry()).key());
+        }
+      }
+    }
+    return keys;
   }
 
   private @Nullable Violation findLostEdit(Machine machine, BitSet shownEdits) {

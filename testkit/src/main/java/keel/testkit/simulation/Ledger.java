@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
 
@@ -34,6 +36,25 @@ final class Ledger {
       throw new Violation("P1", "two edits have the id " + record.edit().getId());
     }
     records.add(record);
+  }
+
+  /** Records an edit by which a peer at {@code version} has marked a repeated request. */
+  void addMark(Edit edit, Version version, DiskRecord disk) {
+    BitSet dependencies = new BitSet();
+    int index = records.size();
+    addRecord(
+        new EditRecord(
+            index,
+            edit,
+            "mark-" + index,
+            disk,
+            dependencies,
+            List.of(),
+            List.of(),
+            Set.of(),
+            records.getLast().view()));
+    dependencies.or(selectEdits(version));
+    dependencies.clear(index);
   }
 
   /** Returns the edits of {@code version}, which must consist of recorded edits. */

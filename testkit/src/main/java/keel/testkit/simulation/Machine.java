@@ -9,6 +9,7 @@ import keel.replication.PeerAddress;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException;
 import keel.storage.disk.DiskFile;
+import keel.storage.file.DiskFiles;
 import keel.testkit.network.simulation.AccessLink;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class Machine {
     this.simulation = simulation;
     this.index = index;
     this.address = new PeerAddress("host-" + index, 7700);
+    if (index % 3 == 2) {
+      disk.emulateWindows();
+    }
   }
 
   void setSide(int side) {
@@ -77,6 +81,7 @@ final class Machine {
       return;
     }
     simulation.trace(this, "starts");
+    simulation.activeMachine = this;
     SimulatedPeer started = new SimulatedPeer(simulation, this);
     peer = started;
     setAccessLink(accessLink);
@@ -132,7 +137,8 @@ final class Machine {
       return "";
     }
     try (DiskFile file = disk.openFile(name, false)) {
-      return new String(file.read(0, (int) file.getSize()), StandardCharsets.ISO_8859_1);
+      return new String(
+          DiskFiles.readRange(file, 0, (int) file.getSize()), StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -25,6 +25,7 @@ import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
+import keel.storage.recovery.StrayFiles;
 import keel.testkit.network.simulation.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,8 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   /** Runs once, before the next call of {@link Replica#runMaintenance}. */
   @Nullable Runnable beforeMaintenance;
+
+  boolean isClientSubmitting;
 
   private final Simulation simulation;
   private @Nullable Synchronizer synchronizer;
@@ -102,7 +105,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
             simulation.random.split(),
             settings.checkpointPolicy(),
             COMPOSITION_POLICY);
-    DataDirectory directory = new DataDirectory(machine.disk);
+    DataDirectory directory = new DataDirectory(machine.disk.mount());
     int noteCount = directory.readRepairNotes().size();
     DiskRecord disk = machine.diskRecord;
     if (disk.logDamage != null) {
@@ -114,6 +117,11 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       simulation.trace(machine, "repairs: " + note);
       if (note.contains(UNCONFIRMED_TAIL) && machine.diskRecord.mayHaveTornWrite) {
         simulation.countBranch(Branch.LOG_TAIL_QUARANTINED);
+        continue;
+      }
+      if (disk.hasMixedCopies
+          && (note.startsWith(StrayFiles.PROBLEM) || note.endsWith(".mirror"))) {
+        simulation.countBranch(Branch.COPIES_MERGED);
         continue;
       }
       if (note.contains("; restored from") && note.endsWith(".mirror")) {
@@ -277,6 +285,17 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     simulation.trace(machine, "installed a checkpoint");
   }
 
+  /** Records an edit that no client asked for, which must mark two edits of one request. */
+  @Override
+  public void onLocalEditApplied(Edit edit) {
+    if (isClientSubmitting) {
+      return;
+    }
+    simulation.countBranch(Branch.REPETITION_MARKED);
+    Document document = Objects.requireNonNull(replica).getDocument();
+    simulation.ledger.addMark(edit, document.getVersion(), machine.diskRecord);
+  }
+
   @Override
   public void onEditsSalvaged() {
     simulation.countBranch(Branch.EDIT_SALVAGED);
@@ -421,9 +440,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     for (int index = 0; index < simulation.ledger.getEditCount(); index++) {
       if (!recovered.get(index) && simulation.ledger.getRecord(index).disk().equals(disk)) {
         simulation.countBranch(Branch.UNSYNCED_EDIT_LOST);
-        if (!disk.promised.get(index)) {
-          disk.lostUnpromised.set(index);
-        }
       }
     }
     if (!opened.hasMemoryArea()) {

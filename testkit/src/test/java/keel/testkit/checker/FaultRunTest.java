@@ -28,7 +28,14 @@ class FaultRunTest {
     Recorder.Settings settings = new Recorder.Settings(150, PEER_COUNT - 1, HEAL_LIMIT_MILLIS, 1);
     History history =
         new LocalRun(
-                Launcher.findInCheckout(), PEER_COUNT, 2000, ROUND_COUNT, 1200, false, settings)
+                Launcher.findInCheckout(),
+                null,
+                PEER_COUNT,
+                2000,
+                ROUND_COUNT,
+                1200,
+                false,
+                settings)
             .recordHistory(directory);
     history.writeFile(directory.resolve("history.json.gz"));
 

@@ -4,6 +4,8 @@ import static keel.testkit.cli.Workspace.createInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +13,53 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import keel.testkit.process.Directories;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
+import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 
 /** Requests that are repeated with the same idempotency key. */
 class RetryTest extends ProcessFixture {
+  private static final Object INSERT =
+      Map.of("operations", List.of(createInsert("root", "Depressurize")));
+
+  @Test
+  void retryAfterAStartFromAnOldCopyGetsTheFirstReply() throws Exception {
+    PeerClient colleague = workspace.startPeer(data).createClient();
+    PeerProcess laptop = joinPeer("laptop");
+    JsonNode reply = saveAndRestoreOldCopy(laptop, colleague);
+    laptop.restart();
+    PeerClient.awaitSameVersion(List.of(colleague, laptop.createClient()));
+
+    assertThat(postWithKey(laptop.createClient(), "/edits", INSERT)).isEqualTo(reply);
+    laptop.restart();
+    assertThat(postWithKey(laptop.createClient(), "/edits", INSERT)).isEqualTo(reply);
+
+    assertThat(laptop.createClient().getExport("all")).containsOnlyOnce("Depressurize");
+  }
+
+  @Test
+  void retryThatIsAppliedBeforeTheFirstEditReturnsIsAConflict() throws Exception {
+    PeerClient colleague = workspace.startPeer(data).createClient();
+    PeerProcess laptop = joinPeer("laptop");
+    JsonNode first = saveAndRestoreOldCopy(laptop, colleague);
+    colleague.setOnline(false);
+    laptop.restart();
+    JsonNode second = postWithKey(laptop.createClient(), "/edits", INSERT);
+
+    colleague.setOnline(true);
+
+    Polling.waitUntil(
+        "a conflict is listed", () -> !colleague.getJson("/conflicts").get("items").isEmpty());
+    JsonNode conflict = colleague.getJson("/conflicts").at("/items/0");
+    assertThat(conflict.get("kind").asText()).isEqualTo("repeated_request");
+    assertThat(conflict.get("sides").findValues("entry"))
+        .containsExactly(first.get("edit"), second.get("edit"));
+    colleague.postEdit(Map.of("op", "dismiss", "conflict", conflict.get("id")));
+    assertThat(colleague.getJson("/conflicts").get("items")).isEmpty();
+  }
+
   @Test
   void retriedRevertKeepsLaterText() throws Exception {
     PeerClient client = workspace.startPeer(data).createClient();
@@ -63,6 +106,24 @@ class RetryTest extends ProcessFixture {
       client.postEdit(Map.of("op", "undo", "edit", reply.get("edits").get(index)));
     }
     assertThat(client.getStatus().get("nodeCount").asInt()).isEqualTo(nodeCount);
+  }
+
+  /** Leaves {@code laptop} stopped, with a directory from before the edit that it replied to. */
+  private JsonNode saveAndRestoreOldCopy(PeerProcess laptop, PeerClient colleague)
+      throws Exception {
+    Path copy = directory.resolve("copy");
+    Polling.waitUntil(
+        "the join has ended",
+        () -> laptop.createClient().getStatus().get("hasHistory").asBoolean());
+    laptop.stop();
+    Directories.copyRecursively(laptop.getDataDirectory(), copy);
+    laptop.restart();
+    JsonNode reply = postWithKey(laptop.createClient(), "/edits", INSERT);
+    PeerClient.awaitSameVersion(List.of(colleague, laptop.createClient()));
+    laptop.kill();
+    Directories.deleteRecursively(laptop.getDataDirectory());
+    Files.move(copy, laptop.getDataDirectory());
+    return reply;
   }
 
   private static Object createTyping(String node, String text) {

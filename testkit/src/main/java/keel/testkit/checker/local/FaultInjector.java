@@ -18,6 +18,7 @@ import keel.testkit.network.Network;
 import keel.testkit.network.Partition;
 import keel.testkit.network.ProxyNetwork;
 import keel.testkit.process.Directories;
+import keel.testkit.process.Launcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,35 @@ final class FaultInjector {
     setLinkQuality(0, Duration.ZERO);
     schedule.endFaults(healMillis);
     return healMillis;
+  }
+
+  /**
+   * Restarts one peer after another with {@code launcher}, and returns the time of the last start.
+   * The two builds share no link, so the upgrade is also a partition whose sides change.
+   */
+  long upgradePeers(Launcher launcher) throws IOException, InterruptedException {
+    List<Integer> order = shufflePeers();
+    long endMillis = 0;
+    for (int peer : order) {
+      schedule.beginFault(Fault.Kind.NETWORK, Set.copyOf(order), 0);
+      boolean isIsolated = random.nextBoolean();
+      boolean isKilled = random.nextBoolean();
+      System.err.printf("upgrade of %d: isIsolated=%b, isKilled=%b%n", peer, isIsolated, isKilled);
+      injectNetworkFault(isIsolated ? NetworkFault.ISOLATE : NetworkFault.NONE, peer);
+      sleepRandomly(1);
+      schedule.beginFault(Fault.Kind.CRASH, Set.of(peer), 0);
+      if (isKilled) {
+        peers.getProcess(peer).kill();
+      } else {
+        peers.getProcess(peer).stop();
+      }
+      peers.upgradePeer(peer, launcher);
+      peers.getProcess(peer).awaitEndpoint();
+      network.healPartition();
+      endMillis = System.currentTimeMillis();
+      schedule.endFaults(endMillis);
+    }
+    return endMillis;
   }
 
   private void injectNetworkFault(NetworkFault fault, int victim)

@@ -26,8 +26,10 @@ final class LocalPeers implements AutoCloseable {
   private final int peerCount;
   private final String token = UUID.randomUUID().toString();
   private final Map<Integer, PeerProcess> processes = new ConcurrentHashMap<>();
+  private final Map<Integer, Launcher> upgradedLaunchers = new ConcurrentHashMap<>();
   private boolean isClosed;
 
+  /** {@code launcher} starts each peer until {@link #upgradePeer}. */
   LocalPeers(Launcher launcher, Path directory, PeerAddresses addresses, int peerCount) {
     this.launcher = launcher;
     this.directory = directory;
@@ -66,7 +68,17 @@ final class LocalPeers implements AutoCloseable {
       }
     }
     processes.put(
-        peer, PeerProcess.launch(launcher, getDataDirectory(peer), options.toArray(String[]::new)));
+        peer,
+        PeerProcess.launch(
+            upgradedLaunchers.getOrDefault(peer, launcher),
+            getDataDirectory(peer),
+            options.toArray(String[]::new)));
+  }
+
+  /** Starts a stopped peer, now and from now on, with another build. */
+  void upgradePeer(int peer, Launcher upgraded) throws IOException {
+    upgradedLaunchers.put(peer, upgraded);
+    launchPeer(peer);
   }
 
   PeerProcess getProcess(int peer) {

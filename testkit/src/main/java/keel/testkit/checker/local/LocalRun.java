@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import keel.testkit.checker.history.FaultSchedule;
 import keel.testkit.checker.history.History;
@@ -14,16 +15,19 @@ import keel.testkit.network.PeerAddresses;
 import keel.testkit.network.ProxyNetwork;
 import keel.testkit.process.Launcher;
 import keel.testkit.workload.ManualGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One recording on this machine.
  *
+ * @param releasedLauncher if given, the peers start with it and are upgraded before the first round
  * @param usesKernelNetwork whether this process has a private network namespace to filter packets
  *     in
  * @param faultMillis the mean duration of a round's faults
  */
 public record LocalRun(
     Launcher launcher,
+    @Nullable Launcher releasedLauncher,
     int peerCount,
     int nodeCount,
     int roundCount,
@@ -41,7 +45,12 @@ public record LocalRun(
     KernelNetwork kernel = usesKernelNetwork ? new KernelNetwork(0) : null;
     FaultSchedule schedule = new FaultSchedule(List.of());
     try (ProxyNetwork proxy = new ProxyNetwork(addresses, peerCount, Duration.ZERO, 0);
-        LocalPeers peers = new LocalPeers(launcher, directory, addresses, peerCount)) {
+        LocalPeers peers =
+            new LocalPeers(
+                Objects.requireNonNullElse(releasedLauncher, launcher),
+                directory,
+                addresses,
+                peerCount)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
       peers.startPeers(manual);
       FaultInjector injector =
@@ -49,8 +58,9 @@ public record LocalRun(
       try (Recorder recorder =
           new Recorder(peers.listHttpAddresses(), peers.getToken(), schedule, settings)) {
         recorder.startLoad();
-        for (int round = 1; round <= roundCount; round++) {
-          History.Heal heal = recorder.recordHeal(injector.runRound(round), round < roundCount);
+        for (int round = releasedLauncher == null ? 1 : 0; round <= roundCount; round++) {
+          long healMillis = round == 0 ? injector.upgradePeers(launcher) : injector.runRound(round);
+          History.Heal heal = recorder.recordHeal(healMillis, round < roundCount);
           if (heal.peersByDigest().size() != 1 || !heal.errors().isEmpty()) {
             break;
           }
