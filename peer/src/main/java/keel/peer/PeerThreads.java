@@ -24,9 +24,8 @@ import keel.storage.StorageEnvironment;
  * another peer's catch-up. Idle workers end.
  */
 final class PeerThreads implements Scheduler {
-  /** A join transcodes its chunks on all of them. */
-  private static final int STORAGE_WORKER_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4);
+  /** Also on two cores, a merge must not queue behind a checkpoint and an upload. */
+  private static final int STORAGE_WORKER_COUNT = 4;
 
   private static final int REQUEST_WORKER_COUNT = 4;
   private static final int STREAM_WORKER_COUNT = 16;

@@ -1,5 +1,6 @@
 package keel.storage;
 
+import java.util.List;
 import keel.core.Edit;
 
 /**
@@ -7,14 +8,26 @@ import keel.core.Edit;
  * journal/composition.md.
  *
  * @param minEditCount fewer edits are sent as they are, which spares a transfer of their history
+ * @param minBacklogMillis edits that span less time are live traffic, for which 16 times that count
+ *     applies. A busy neighbour would otherwise get a composition, and a gap, for each lag
  * @param maxEditBytes the size of the edits at which a composition ends
  * @param minWorkerBytes a smaller composition is merged on the owner thread
  * @param minWorkerNodeCount a local edit that inserts fewer nodes is built on the owner thread
  */
 public record CompositionPolicy(
-    int minEditCount, int maxEditBytes, int minWorkerBytes, int minWorkerNodeCount) {
+    int minEditCount,
+    int minBacklogMillis,
+    int maxEditBytes,
+    int minWorkerBytes,
+    int minWorkerNodeCount) {
   public static final CompositionPolicy DEFAULT =
-      new CompositionPolicy(256, 1536 << 10, 4 << 10, 2000);
+      new CompositionPolicy(256, 2000, 1536 << 10, 16 << 10, 2000);
+
+  /** Returns whether {@code edits}, which are in causal order, are enough for a composition. */
+  public boolean isBacklog(List<Edit> edits) {
+    long spanMillis = Math.abs(edits.getLast().timestamp() - edits.getFirst().timestamp()) / 1000;
+    return edits.size() >= (spanMillis < minBacklogMillis ? 16 : 1) * minEditCount;
+  }
 
   /** Returns whether {@code edit} is so large that sending it twice would outweigh any gain. */
   public boolean isSentAlone(Edit edit) {

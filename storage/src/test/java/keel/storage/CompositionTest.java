@@ -49,6 +49,36 @@ class CompositionTest {
   }
 
   @Test
+  void liveTrafficTravelsAsEditsAndABacklogOfTheSameSizeComposed() {
+    runtime.compositionPolicy = CompositionPolicy.DEFAULT;
+    Replica source = joinWithHistory(origin, new MemoryDisk());
+    saveInserts(runtime, source, 300);
+    assertThat(catchUp(source, origin)).singleElement().isInstanceOf(Difference.Edits.class);
+
+    saveInserts(runtime, source, 150);
+    runtime.nowMillis += 60_000;
+    saveInserts(runtime, source, 150);
+    assertThat(catchUp(source, origin)).singleElement().isInstanceOf(Difference.Composition.class);
+  }
+
+  @Test
+  void relaysTheSmallBacklogsOfSeveralLaptopsAsOne() {
+    Replica receiver = joinWithHistory(origin, laptopDisk);
+    List<Replica> laptops =
+        Stream.generate(() -> joinWithHistory(origin, new MemoryDisk())).limit(3).toList();
+    for (Replica laptop : laptops) {
+      saveInserts(runtime, laptop, 6);
+      catchUp(laptop, origin);
+    }
+
+    assertThat(catchUp(origin, receiver)).extracting(Difference::editCount).containsExactly(18);
+    assertSameState(receiver, origin);
+    laptops.forEach(laptop -> fetchHistory(laptop, origin));
+    fetchHistory(origin, receiver);
+    assertThat(receiver.listHistoryGaps()).isEmpty();
+  }
+
+  @Test
   void relaysTheBytesThatCameAlsoAfterARestartAndACheckpoint() {
     Replica laptop = joinWithHistory(origin, laptopDisk);
     Version before = FixedVersion.copyOf(laptop.getSendableVersion());
@@ -303,7 +333,7 @@ class CompositionTest {
 
   private static TestRuntime createRuntime(long seed) {
     TestRuntime created = new TestRuntime(seed);
-    created.compositionPolicy = new CompositionPolicy(4, 8 << 10, 400, 50);
+    created.compositionPolicy = new CompositionPolicy(4, 0, 8 << 10, 400, 50);
     return created;
   }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import keel.core.ByteReader;
 import keel.core.Edit;
@@ -47,12 +48,12 @@ final class CompositionBenchmark {
           long stageNanos = System.nanoTime();
           BulkMerge merge = document.startBulkMerge(composition);
           ownerMillis[round] = Math.max(ownerMillis[round], measureMillis(stageNanos));
-          CompletableFuture<?>[] blocks = new CompletableFuture<?>[composition.getBlockCount()];
-          Arrays.setAll(
-              blocks, block -> CompletableFuture.runAsync(() -> merge.mergeBlock(block), workers));
-          CompletableFuture.allOf(blocks).join();
+          runInParallel(workers, composition.getBlockCount(), merge::mergeBlock);
           blockMillis[round] += measureMillis(stageNanos);
           merge.resolveTree();
+          stageNanos = System.nanoTime();
+          runInParallel(workers, merge.getPartCount(), merge::encodePart);
+          blockMillis[round] += measureMillis(stageNanos);
           stageNanos = System.nanoTime();
           merge.commit();
           ownerMillis[round] = Math.max(ownerMillis[round], measureMillis(stageNanos));
@@ -100,5 +101,11 @@ final class CompositionBenchmark {
       }
     }
     return sizes.values();
+  }
+
+  private static void runInParallel(ExecutorService workers, int taskCount, IntConsumer task) {
+    CompletableFuture<?>[] tasks = new CompletableFuture<?>[taskCount];
+    Arrays.setAll(tasks, index -> CompletableFuture.runAsync(() -> task.accept(index), workers));
+    CompletableFuture.allOf(tasks).join();
   }
 }

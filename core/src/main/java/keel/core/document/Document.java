@@ -182,10 +182,22 @@ public final class Document extends StateView {
    * @throws ArchiveUnavailableException if it needs an archived node that is not fetched
    */
   public void merge(EncodedComposition composition) {
+    merge(composition, () -> {});
+  }
+
+  /**
+   * As {@link #merge(EncodedComposition)}, but it also rolls back if {@code beforeCommit} throws.
+   */
+  public void merge(EncodedComposition composition, Runnable beforeCommit) {
     checkNoFork();
     CompositionMerge.declareSites(header, composition);
     transaction.commit(
-        transaction.callOrRollBack(() -> new CompositionMerge(transaction, composition).finish()));
+        transaction.callOrRollBack(
+            () -> {
+              long clock = new CompositionMerge(transaction, composition).finish();
+              beforeCommit.run();
+              return clock;
+            }));
   }
 
   /** As {@link #merge}, but other threads do the work. */

@@ -71,6 +71,10 @@ final class NodeRecords implements NodeBacking {
     return layer;
   }
 
+  void reserveCapacity(int addedCount) {
+    changes.ensureCapacity(changes.size() + addedCount);
+  }
+
   /** Takes over the records that were saved to {@code layer}. */
   void addLayer(NodeRecords layer) {
     changes.putAll(layer.changes);

@@ -81,6 +81,21 @@ final class Transaction {
 
   /** Keeps the changes, whose highest timestamp is {@code timestamp}. */
   void commit(long timestamp) {
+    commitHeader(timestamp);
+    nodes.commit();
+  }
+
+  /**
+   * As {@link #commit}, but empties the cache and leaves saving the changed nodes to the caller.
+   */
+  List<Node> commitUnsaved(long timestamp) {
+    commitHeader(timestamp);
+    List<Node> changedNodes = nodes.commitAndRelease();
+    records.reserveCapacity(changedNodes.size());
+    return changedNodes;
+  }
+
+  private void commitHeader(long timestamp) {
     List<Node> touchedNodes = nodes.getTouchedNodes();
     for (int index = 0; index < touchedNodes.size(); index++) {
       Node node = touchedNodes.get(index);
@@ -88,7 +103,6 @@ final class Transaction {
           NodeHashes.hashChange(NodeTable.getBefore(node), node, header.sites);
     }
     header.summary.treeHash += nodes.pendingStates.getHashChange();
-    nodes.commit();
     header.clock = Math.max(header.clock, timestamp);
     rememberCommittedState();
     previousCounters.clear();

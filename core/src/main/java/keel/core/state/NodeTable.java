@@ -209,6 +209,18 @@ public final class NodeTable extends NodeSource {
     endTransaction();
   }
 
+  /** Commits the only transaction of this table, and returns its nodes instead of saving them. */
+  public List<Node> commitAndRelease() {
+    List<Node> changedNodes = List.copyOf(touchedNodes);
+    touchedNodes.forEach(node -> node.before = null);
+    pendingStates.saveTo(backing);
+    cache.clear();
+    probationQueue.clear();
+    protectedQueue.clear();
+    endTransaction();
+    return changedNodes;
+  }
+
   /** Hands every node back to the backing. No transaction may be open. */
   public void evictAllNodes() {
     evictNodes(probationQueue, 0);

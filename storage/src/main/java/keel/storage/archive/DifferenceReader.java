@@ -3,7 +3,9 @@ package keel.storage.archive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import keel.core.Difference;
 import keel.core.Edit;
@@ -28,7 +30,9 @@ public final class DifferenceReader {
   private static final double MIN_MISSING_SHARE = 0.75;
 
   /** A smaller one joins its neighbours, since each merge and each gap has a fixed cost. */
-  private static final int MIN_SEPARATE_BYTES = 16 << 10;
+  private static final int MIN_SEPARATE_BYTES = 32 << 10;
+
+  private static final int EDIT_BYTES_PER_COMPOSED_BYTE = 6;
 
   private record Candidate(KeptComposition kept, SiteRanges ranges, int editCount) {}
 
@@ -42,6 +46,7 @@ public final class DifferenceReader {
   private final List<Candidate> candidates = new ArrayList<>();
 
   private @Nullable EditSegment examinedSegment;
+  private boolean hasSentComposition;
   private @Nullable Supplier<EncodedComposition> state;
 
   /**
@@ -67,47 +72,37 @@ public final class DifferenceReader {
     if (state != null) {
       Difference.Composition whole = CompositionCodec.compress(state.get());
       state = null;
-      return skipEditsOf(whole);
+      edits.skipEdits(SiteRanges.of(whole.range()));
+      return whole;
     }
     Batch batch = new Batch();
-    while (batch.byteCount < policy.maxEditBytes()) {
+    while (!batch.isFull) {
       Edit edit = edits.peekEdit();
-      if (edit == null) {
-        return batch.isEmpty() ? readGap() : batch.finish();
+      if (edits.isAtEnd()) {
+        break;
       }
-      KeptComposition kept = findCandidate(edit);
-      Difference.Composition composition = kept == null ? null : kept.read(disk);
-      if (kept != null && composition != null) {
-        if (kept.isReceived()
-            || composition.bytes().length >= MIN_SEPARATE_BYTES
-            || !batch.ranges.isContinuedBy(SiteRanges.of(composition.range()))) {
-          return batch.isEmpty() ? skipEditsOf(composition) : batch.finish();
+      Difference.Composition composition = edit == null ? readGap() : readCandidate(edit);
+      if (composition != null) {
+        if (!batch.tryAddComposition(composition)) {
+          break;
         }
-        batch.addComposition(skipEditsOf(composition));
-      } else if (kept != null) {
-        candidates.removeIf(candidate -> candidate.kept().equals(kept));
-      } else if (policy.isSentAlone(edit)) {
-        return batch.isEmpty() ? new Difference.Edits(List.of(edits.takeEdit())) : batch.finish();
-      } else if (!batch.ranges.isContinuedAt(edit.site(), edit.firstCounter() - 1)) {
-        return batch.finish();
+        edits.skipEdits(SiteRanges.of(composition.range()));
+      } else if (batch.tryAddEdit(Objects.requireNonNull(edit))) {
+        var _ = edits.takeEdit();
       } else {
-        batch.addEdit(edits.takeEdit());
+        break;
       }
     }
     return batch.finish();
   }
 
-  /** Returns the composition that left the gap at which the edits have stopped, if they have. */
-  private @Nullable Difference readGap() throws IOException {
-    if (edits.isAtEnd()) {
-      return null;
-    }
+  /** Returns the composition that left the gap at which the edits have stopped. */
+  private Difference.Composition readGap() throws IOException {
     long sequence = edits.getSegment().first().sequence();
     for (KeptComposition kept : keptCompositions) {
       Difference.Composition composition = kept.fillsGap(sequence) ? kept.read(disk) : null;
       if (composition != null) {
-        keptCompositions.remove(kept);
-        return skipEditsOf(composition);
+        return composition;
       }
     }
     throw new StorageException(
@@ -115,16 +110,16 @@ public final class DifferenceReader {
         "the composition after log " + sequence + " is no longer stored");
   }
 
-  private Difference.Composition skipEditsOf(Difference.Composition composition) {
-    edits.skipEdits(SiteRanges.of(composition.range()));
-    return composition;
-  }
-
-  private @Nullable KeptComposition findCandidate(Edit edit) throws IOException {
+  private Difference.@Nullable Composition readCandidate(Edit edit) throws IOException {
     examineSegment(edits.getSegment());
-    for (Candidate candidate : candidates) {
+    for (Iterator<Candidate> rest = candidates.iterator(); rest.hasNext(); ) {
+      Candidate candidate = rest.next();
       if (candidate.ranges().contains(edit)) {
-        return candidate.kept();
+        Difference.Composition composition = candidate.kept().read(disk);
+        if (composition != null) {
+          return composition;
+        }
+        rest.remove();
       }
     }
     return null;
@@ -153,40 +148,74 @@ public final class DifferenceReader {
     candidates.sort(Comparator.comparingInt(Candidate::editCount).reversed());
   }
 
-  /** Consecutive edits and small compositions, which become one step. */
+  /**
+   * Consecutive edits and small compositions, or one large one of either, which become one step.
+   */
   private final class Batch {
     private final List<Edit> uncomposed = new ArrayList<>();
     private final Composer composer = new Composer();
-    final SiteRanges ranges = new SiteRanges();
-    long byteCount;
+    private final SiteRanges ranges = new SiteRanges();
 
-    boolean isEmpty() {
-      return byteCount == 0;
-    }
+    /** The first part, which is sent as it is unless another follows. */
+    private Difference.@Nullable Composition soleComposition;
 
-    void addEdit(Edit edit) {
+    private long byteCount;
+    boolean isFull;
+
+    boolean tryAddEdit(Edit edit) {
+      boolean isSentAlone = policy.isSentAlone(edit);
+      if (isSentAlone
+          ? !ranges.isEmpty()
+          : !ranges.isContinuedAt(edit.site(), edit.firstCounter() - 1)) {
+        return false;
+      }
       uncomposed.add(edit);
       ranges.addEdit(edit);
       byteCount += edit.bytes().length;
+      isFull = isSentAlone || byteCount >= policy.maxEditBytes();
+      return true;
     }
 
-    void addComposition(Difference.Composition composition) {
-      composeEdits();
-      EncodedComposition encoded = CompositionCodec.decompress(composition.bytes());
-      composer.addComposition(encoded);
-      ranges.addEncoded(SiteRanges.of(composition.range()).encode());
-      encoded.getColumns().forEach(column -> byteCount += column.length);
+    boolean tryAddComposition(Difference.Composition composition) {
+      SiteRanges added = SiteRanges.of(composition.range());
+      boolean isSentAlone =
+          composition.editCount() == 0 || composition.bytes().length >= MIN_SEPARATE_BYTES;
+      if (ranges.isEmpty()) {
+        soleComposition = composition;
+      } else if (isSentAlone || !ranges.isContinuedBy(added)) {
+        return false;
+      } else {
+        composeParts();
+        composer.addComposition(CompositionCodec.decompress(composition.bytes()));
+      }
+      ranges.addEncoded(added.encode());
+      byteCount += (long) EDIT_BYTES_PER_COMPOSED_BYTE * composition.bytes().length;
+      isFull = isSentAlone || byteCount >= policy.maxEditBytes();
+      return true;
     }
 
-    Difference finish() {
-      if (composer.getEditCount() + uncomposed.size() < policy.minEditCount()) {
+    @Nullable Difference finish() {
+      if (composer.getEditCount() == 0 && uncomposed.isEmpty()) {
+        hasSentComposition = true;
+        return soleComposition;
+      }
+      if (composer.getEditCount() == 0
+          && soleComposition == null
+          && (hasSentComposition
+              ? uncomposed.size() < policy.minEditCount()
+              : !policy.isBacklog(uncomposed))) {
         return new Difference.Edits(uncomposed);
       }
-      composeEdits();
+      hasSentComposition = true;
+      composeParts();
       return CompositionCodec.compress(composer.encode());
     }
 
-    private void composeEdits() {
+    private void composeParts() {
+      if (soleComposition != null) {
+        composer.addComposition(CompositionCodec.decompress(soleComposition.bytes()));
+        soleComposition = null;
+      }
       uncomposed.forEach(composer::addEdit);
       uncomposed.clear();
     }

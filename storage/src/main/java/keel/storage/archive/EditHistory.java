@@ -1,5 +1,6 @@
 package keel.storage.archive;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,7 +13,6 @@ import keel.storage.CompositionPolicy;
 import keel.storage.StorageEnvironment;
 import keel.storage.StoredEdits;
 import keel.storage.checkpoint.Checkpoint;
-import keel.storage.composition.KeptComposition;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
@@ -110,10 +110,8 @@ public final class EditHistory {
 
   /** Returns the edits that are stored in no form but as part of the state. */
   public List<Checkpoint.Gap> listUncomposedGaps() {
-    List<KeptComposition> kept = compositions.listCompositions();
-    return gaps.stream()
-        .filter(gap -> kept.stream().noneMatch(composition -> composition.fillsGap(gap.sequence())))
-        .toList();
+    LongSet composed = compositions.listComposedGaps();
+    return gaps.stream().filter(gap -> !composed.contains(gap.sequence())).toList();
   }
 
   /**

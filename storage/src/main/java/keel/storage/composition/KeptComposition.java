@@ -65,14 +65,9 @@ public final class KeptComposition {
     return name.number() <= last && first <= name.lastNumber();
   }
 
-  /** Returns whether it came from another peer, and so may overlap the edits before it. */
-  public boolean isReceived() {
-    return name.part() == KeptCompositions.RECEIVED_PART;
-  }
-
   /** Returns whether it has the edits of the gap after the log {@code sequence}. */
   public boolean fillsGap(long sequence) {
-    return isReceived() && name.number() == sequence && !isLost;
+    return name.part() == KeptCompositions.RECEIVED_PART && name.number() == sequence && !isLost;
   }
 
   /** Returns null if the file is deleted or damaged. */

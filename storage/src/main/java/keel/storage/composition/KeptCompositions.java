@@ -1,5 +1,7 @@
 package keel.storage.composition;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,6 +52,17 @@ public final class KeptCompositions {
 
   public List<KeptComposition> listCompositions() {
     return List.copyOf(compositions);
+  }
+
+  /** Returns the sequence number of each gap whose composition is kept. */
+  public LongSet listComposedGaps() {
+    LongSet sequences = new LongOpenHashSet();
+    for (KeptComposition kept : compositions) {
+      if (kept.fillsGap(kept.name.number())) {
+        sequences.add(kept.name.number());
+      }
+    }
+    return sequences;
   }
 
   public void addFile(FileNames.Numbered name) {

@@ -102,7 +102,7 @@ public final class FileNames {
   public static List<Numbered> listNumbered(Disk disk, Kind kind) throws IOException {
     List<Numbered> files = new ArrayList<>();
     for (String name : disk.listFiles()) {
-      Numbered file = parse(name);
+      Numbered file = name.endsWith(kind.extension) ? parse(name) : null;
       if (file != null && file.kind() == kind) {
         files.add(file);
       }

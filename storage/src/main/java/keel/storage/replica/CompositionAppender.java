@@ -3,7 +3,8 @@ package keel.storage.replica;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import keel.core.Difference;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.BulkMerge;
@@ -21,9 +22,9 @@ import keel.storage.segment.SiteRanges;
 import keel.storage.task.Tasks;
 
 /**
- * Merges received compositions. Workers validate one and merge it into a fork of the document; the
- * owner thread then shows the result and logs the bytes that came, or does neither. Used on the
- * owner thread.
+ * Merges received compositions. Workers validate a large one and merge it into a fork of the
+ * document; the owner thread then shows the result and logs the bytes that came, or does neither.
+ * Used on the owner thread.
  */
 final class CompositionAppender {
   private final DurableReplica replica;
@@ -49,52 +50,48 @@ final class CompositionAppender {
    * Implements {@link keel.storage.Replica#mergeComposition}, as a job of the {@link ForkQueue}.
    */
   CompletableFuture<Void> mergeComposition(byte[] bytes) {
-    return runStage(bytes, () -> CompositionCodec.decompress(bytes))
-        .thenCompose(composition -> mergeOnFork(composition, bytes));
+    if (bytes.length >= environment.compositionPolicy().minWorkerBytes()) {
+      return Tasks.callOnWorker(environment, () -> CompositionCodec.decompress(bytes))
+          .thenCompose(composition -> mergeOnFork(composition, bytes));
+    }
+    return mergeImmediately(bytes);
   }
 
   /** As {@link #mergeComposition}, but on this thread, so that a start shows the result at once. */
   CompletableFuture<Void> mergeImmediately(byte[] bytes) {
     EncodedComposition composition = CompositionCodec.decompress(bytes);
-    commit(() -> replica.getDocument().merge(composition), composition, bytes);
+    commit(composition, bytes, prepareLog -> replica.getDocument().merge(composition, prepareLog));
     return CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> mergeOnFork(EncodedComposition composition, byte[] bytes) {
     edits.checkAcceptsRemoteEdits();
     BulkMerge merge = replica.getDocument().startBulkMerge(composition);
-    CompletableFuture<?>[] blocks = new CompletableFuture<?>[composition.getBlockCount()];
-    Arrays.setAll(
-        blocks,
-        block ->
-            runStage(
-                bytes,
-                () -> {
-                  merge.mergeBlock(block);
-                  return merge;
-                }));
-    return CompletableFuture.allOf(blocks)
-        .thenCompose(
-            _ ->
-                runStage(
+    return runInParallel(composition.getBlockCount(), merge::mergeBlock)
+        .thenCompose(_ -> Tasks.runOnWorker(environment, merge::resolveTree))
+        .thenCompose(_ -> runInParallel(merge.getPartCount(), merge::encodePart))
+        .thenRun(
+            () ->
+                commit(
+                    composition,
                     bytes,
-                    () -> {
-                      merge.resolveTree();
-                      return merge;
+                    prepareLog -> {
+                      prepareLog.run();
+                      merge.commit();
                     }))
-        .thenRun(() -> commit(merge::commit, composition, bytes))
         .whenComplete((_, _) -> merge.abort());
   }
 
-  private <T> CompletableFuture<T> runStage(byte[] composition, Supplier<T> stage) {
-    return composition.length >= environment.compositionPolicy().minWorkerBytes()
-        ? Tasks.callOnWorker(environment, stage::get)
-        : CompletableFuture.completedFuture(stage).thenApply(Supplier::get);
+  private CompletableFuture<Void> runInParallel(int taskCount, IntConsumer task) {
+    CompletableFuture<?>[] tasks = new CompletableFuture<?>[taskCount];
+    Arrays.setAll(tasks, index -> Tasks.runOnWorker(environment, () -> task.accept(index)));
+    return CompletableFuture.allOf(tasks);
   }
 
-  private void commit(Runnable merge, EncodedComposition decoded, byte[] bytes) {
+  /** {@code show} runs its argument, and unless that throws, makes the composition visible. */
+  private void commit(EncodedComposition encoded, byte[] bytes, Consumer<Runnable> show) {
     Difference.Composition composition =
-        new Difference.Composition(decoded.getRange(), decoded.getEditCount(), bytes);
+        new Difference.Composition(encoded.getRange(), encoded.getEditCount(), bytes);
     edits.checkAcceptsRemoteEdits();
     SiteRanges gained =
         SiteRanges.subtract(composition.range().to(), replica.getDocument().getVersion());
@@ -103,11 +100,13 @@ final class CompositionAppender {
     }
     // The history of these edits will be stored between two logs, which keeps the order causal.
     long sequence = log.getSequence();
-    history.addSegment(Failures.call(log::rotate));
     LoggedComposition logged = new LoggedComposition(gained.encode(), composition.bytes());
     byte[] payload = LogFormat.encodeComposition(logged);
-    Failures.run(() -> log.reserveSpace(List.of(), payload.length));
-    merge.run();
+    show.accept(
+        () -> {
+          history.addSegment(Failures.call(log::rotate));
+          Failures.run(() -> log.reserveSpace(List.of(), payload.length));
+        });
     try {
       log.appendComposition(payload);
     } catch (StorageException e) {
