@@ -61,12 +61,13 @@ paths:
       summary: The author and time of the edit that holds an id; empty if it is not stored here
       parameters:
         - { $ref: "#/components/parameters/Id" }
+        - { name: node, in: query, description: Adds `after` if the id is a move of this node, schema: { type: string } }
       responses:
         "200":
           description: Success
           content:
             application/json:
-              schema: { type: object, properties: { author: { type: string }, timeMillis: { type: integer } } }
+              schema: { type: object, properties: { author: { type: string }, timeMillis: { type: integer }, after: { type: [string, "null"] } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/nodes/{id}:
     get:
@@ -831,7 +832,7 @@ components:
       type: object
       required: [action, entry, value, target]
       properties:
-        action: { enum: [move, delete, split, edit, join, insert] }
+        action: { enum: [move, delete, split, edit, join, insert, crossing_move] }
         entry: { type: string }
         value: { type: [string, "null"] }
         target: { type: [string, "null"] }

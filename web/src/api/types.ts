@@ -136,10 +136,12 @@ export type ConflictKind =
   | "edited_while_deleted";
 
 export interface ConflictSide {
-  action: "move" | "delete" | "split" | "edit" | "join" | "insert";
+  action: "move" | "delete" | "split" | "edit" | "join" | "insert" | "crossing_move";
   entry: string;
   value: string | null;
   target: NodeId | null;
+  /** Of a move, from its origin: the sibling that the node follows. */
+  after?: NodeId | null;
 }
 
 export interface Conflict {

@@ -18,7 +18,7 @@ const ERROR_MESSAGES = new Map([
   ["cycle", "A section cannot be moved into itself."],
   ["not_live", "Someone has deleted this section. Restore it first."],
   ["unknown_conflict", "This conflict has changed or was resolved meanwhile."],
-  ["unchanged", "This version is the same as the current one."],
+  ["unchanged", "The manual already has this version. A part that was split off may be elsewhere."],
   ["disk_full", "The disk is full. Free some space, and saving continues."],
   ["archive_unavailable", "Deleted content is still being downloaded to this computer."],
 ]);

@@ -48,6 +48,7 @@ export interface Abilities {
 /** Each character that it types is a CJK ideograph that nobody else types. */
 export class RandomUser extends Random {
   readonly typedCharacters: string[] = [];
+  readonly refusedCharacters: string[] = [];
   /** For the report of a failure. */
   readonly actions: string[] = [];
 
@@ -116,6 +117,12 @@ export class RandomUser extends Random {
     ]);
     this.actions.push(`paste(${html})`);
     await sendClipboardEvent(this.page, "paste", { "text/html": html });
+    const refusalCount = await this.page
+      .locator(".notice", { hasText: "Nothing was" })
+      .getByRole("button")
+      .evaluateAll((buttons: HTMLElement[]) => buttons.map((button) => button.click()).length);
+    // A refused paste leaves its characters on the clipboard, and tells the user.
+    if (refusalCount > 0) this.refusedCharacters.push(first, second);
   }
 
   private async pressKey(key: string): Promise<void> {

@@ -138,7 +138,8 @@ for (const seed of listSeeds("1-2")) {
     const everything = nodes.map(({ text }) => text).join("");
     const removed = new Set(observed.flatMap(({ removed, inTitles }) => [...removed, ...inTitles]));
     // The first user's undo removes its own text. A title is one value, which others overwrite.
-    for (const { typedCharacters, actions } of users.slice(1)) {
+    for (const { typedCharacters, refusedCharacters, actions } of users.slice(1)) {
+      for (const character of refusedCharacters) removed.add(character);
       const lost = typedCharacters.find((text) => !removed.has(text) && !everything.includes(text));
       const index = actions.findIndex((action) => action.includes(lost!));
       expect(lost, actions.slice(Math.max(0, index - 8), index + 6).join(" ")).toBeUndefined();

@@ -63,9 +63,19 @@ const SCENARIOS: Scenario[] = [
       { op: "move", node: getId("Hull"), parent: getId("Engine") },
       { op: "move", node: getId("Engine"), parent: getId("Hull") },
     ],
-    statements: ["moved it into", "inside itself"],
-    choice: ["Keep it here"],
-    expected: () => ["Hull", { state: "live" }],
+    statements: ["Ben moved it into “1.3 Hull”", "Ada moved “1.3 Hull” into it", "inside itself"],
+    choice: ["Use this", "Ben"],
+    expected: (getId) => ["Manual", { children: ["Hull", "Deck"].map(getId) }],
+  },
+  {
+    headline: "Moved to different places",
+    operations: (getId) => [
+      { op: "move", node: getId("Deck"), parent: getId("Manual"), after: getId("Hull") },
+      { op: "move", node: getId("Deck"), parent: getId("Manual"), after: null },
+    ],
+    statements: ["Ada moved it into “Manual”, after “2 Hull”", "“Manual”, at the start"],
+    choice: ["Use this", "Ada"],
+    expected: (getId) => ["Manual", { children: ["Hull", "Deck", "Engine"].map(getId) }],
   },
   {
     headline: "Split while it was moved",
@@ -100,7 +110,7 @@ const SCENARIOS: Scenario[] = [
 ];
 
 for (const { headline, operations, statements, choice, expected } of SCENARIOS) {
-  test(`a conflict is explained and resolved with one click: ${headline}`, async ({
+  test(`a conflict is explained and resolved with one click: ${headline} (${statements[0]})`, async ({
     startPeers,
     openEditor,
   }) => {

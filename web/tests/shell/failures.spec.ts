@@ -136,7 +136,7 @@ test("the user is told when a restart ends Work offline", async ({ startPeers, o
   await expect(page.getByTestId("reachability")).toHaveText("Working offline");
 });
 
-test.fixme("after a kill, only the edits that no other computer has are counted", async ({
+test("after a kill, only the edits that no other computer has are counted", async ({
   startPeers,
   openEditor,
 }) => {

@@ -1,4 +1,5 @@
-import { expect, test, waitForConvergence } from "../support/fixtures";
+import { createManual, createParagraph, expectTexts, placeCaret, readTexts } from "../page/support";
+import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import {
   expectOpenSection,
   expectRows,
@@ -78,3 +79,53 @@ test("history restores an earlier title, position and text", async ({ startPeers
     .poll(async () => (await second.api.getNode(paragraph)).text)
     .toBe("Grease the wires.");
 });
+
+test("a deleted chapter shows only what its restore brings back", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const getId = await indexNodes(peer);
+  await peer.submitEdit("Ben", { op: "delete", node: getId("Injectors") });
+  await peer.submitEdit("Cy", { op: "delete", node: getId("Engine") });
+  const page = await openEditor(peer, "Ada");
+  const panel = await openPanel(page, "Memory area");
+  await panel.getByRole("searchbox").fill("torque");
+  await expect(panel.getByRole("article")).toHaveText([/with 1 item.*Torque/]);
+  await panel.getByRole("button", { name: "Engine" }).click();
+  const headings = page.locator(".ProseMirror :is(h1, h2)");
+  await expect(headings).toHaveText(["Engine", "Coolers"]);
+  await expect(page.locator(".page-missing")).toHaveText(/Deleted separately.*Injectors/);
+  await panel.getByRole("button", { name: "Restore", exact: true }).click();
+  await expect(page.getByTestId("notices")).toContainText("“Injectors” was deleted separately");
+  await panel
+    .getByRole("article", { name: "Injectors" })
+    .getByRole("button", { name: "Restore", exact: true })
+    .click();
+  await expectOpenSection(page, "2.1 Injectors");
+});
+
+for (const [name, key, offset] of [
+  ["join", "Delete", undefined],
+  ["split", "Enter", 9],
+] as const) {
+  test(`a version from before a ${name} is restored with each sentence once`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const texts = ["Open it. Set 50 Nm.", "Close it."];
+    const [peer] = await startPeers(createManual(...texts.map(createParagraph)), 1);
+    const node = await peer.findNodeId(texts[0]!);
+    const page = await openEditor(peer, "Ada", node);
+    await placeCaret(page, node, offset);
+    await page.keyboard.press(key);
+    await waitUntilSaved(page);
+    const changed = await readTexts(page);
+    await placeCaret(page, node);
+    const versions = (await openPanel(page, "History")).getByRole("listitem");
+    await versions.last().getByRole("button", { name: "Restore this version" }).click();
+    await expectTexts(page, texts);
+    await page.keyboard.press("Control+z");
+    await expectTexts(page, changed);
+  });
+}

@@ -300,8 +300,17 @@ function describeCellConflict(table: PageNode, cell: Cell): string | undefined {
 
 function renderMissing(node: PageNode, isHere: (after: NodeId | null) => boolean): Node[] {
   return (node.missing ?? [])
-    .filter(({ after }) => isHere(after))
+    .filter(({ after, excerpt }) => isHere(after) && (excerpt !== "" || node.state !== "deleted"))
     .map(({ id, type, excerpt }) => {
+      if (node.state === "deleted") {
+        const text = `Deleted separately, and not restored with the rest: ${excerpt}`;
+        return createStub(
+          "page-missing",
+          text,
+          { "data-action": "open", "data-target": id },
+          "Show",
+        );
+      }
       const text = `Missing ${describeType(type)}${excerpt ? `: ${excerpt}` : ""}`;
       const dom = { "data-action": "restore", "data-target": id };
       return createStub("page-missing", text, dom, "Restore");

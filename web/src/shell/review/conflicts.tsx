@@ -16,19 +16,24 @@ function resolveConflict(workspace: Workspace, { id }: Conflict, resolution: Res
 }
 
 async function loadDetails({ api }: Workspace, conflict: Conflict) {
-  const ids = [conflict.node, ...conflict.sides.flatMap(({ target }) => target ?? [])];
-  const [locations, origins, node] = await Promise.all([
+  const options = { query: { node: conflict.node } };
+  const sides = await Promise.all(
+    conflict.sides.map(async (side) => ({
+      ...side,
+      ...(await api.requestJson<EditOrigin>("GET", `/edits/${side.entry}/origin`, options)),
+    })),
+  );
+  const ids = [
+    conflict.node,
+    ...sides.flatMap(({ target, after }) => [target ?? [], after ?? []].flat()),
+  ];
+  const [locations, node] = await Promise.all([
     api.getLocations(ids),
-    Promise.all(
-      conflict.sides.map(({ entry }) =>
-        api.requestJson<EditOrigin>("GET", `/edits/${entry}/origin`),
-      ),
-    ),
     conflict.kind === "concurrent_text" ? api.getNode(conflict.node) : null,
   ]);
   return {
+    sides,
     locations: new Map(ids.map((id, index) => [id, locations[index] ?? null])),
-    origins,
     text: node?.text,
   };
 }
@@ -66,9 +71,13 @@ function ConflictCard({ workspace, conflict }: { workspace: Workspace; conflict:
   }, [isSelected, result.value === undefined]);
   if (!result.value) return result.error ? <QueryStatus result={result} /> : null;
 
-  const { locations, origins, text } = result.value;
+  const { locations, sides: origins, text } = result.value;
   const location = locations.get(conflict.node);
-  const { headline, outcome, sides, resolutions } = explainConflict(conflict, locations, text);
+  const { headline, outcome, sides, resolutions } = explainConflict(
+    { ...conflict, sides: origins },
+    locations,
+    text,
+  );
   const renderButton = (resolution: Resolution) => (
     <ActionButton
       workspace={workspace}

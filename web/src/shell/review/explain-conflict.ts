@@ -25,9 +25,10 @@ export function explainConflict(
     const location = id === null ? null : locations.get(id);
     return location ? `“${formatTitle(location)}”` : "another section";
   };
-  const describeDeed = ({ action, target }: ConflictSide) => ({
+  const describeDeed = ({ action, target, after }: ConflictSide) => ({
     deed: {
-      move: `moved it into ${quoteTitle(target)}`,
+      move: `moved it into ${quoteTitle(target)}${after ? `, after ${quoteTitle(after)}` : after === null ? ", at the start" : ""}`,
+      crossing_move: `moved ${quoteTitle(target)} into it`,
       delete: target === node ? "deleted it" : `deleted ${quoteTitle(target)}`,
       split: `split off ${quoteTitle(target)}`,
       edit: "edited it",
@@ -37,14 +38,12 @@ export function explainConflict(
   });
   const offerVersions = (
     describe: (side: ConflictSide) => Explanation["sides"][0],
-    take?: (side: ConflictSide) => Operation,
     shownIndex = 0,
   ) =>
     sides.map((side, index) => {
       const isShown = index === shownIndex;
-      const label = isShown ? "Keep this" : "Use this";
-      const choice = take ? { operations: isShown ? [] : [take(side)] } : { side: index };
-      return { ...describe(side), isShown, resolution: { label, ...choice } };
+      const resolution = { label: isShown ? "Keep this" : "Use this", side: index };
+      return { ...describe(side), isShown, resolution };
     });
   const deletedNode = sides.find(({ action }) => action === "delete")?.target ?? null;
   const restoration: Resolution[] =
@@ -81,7 +80,7 @@ export function explainConflict(
       return {
         headline: "Moved to different places",
         outcome: "",
-        sides: offerVersions(describeDeed, ({ target }) => ({ op: "move", node, parent: target! })),
+        sides: offerVersions(describeDeed),
         resolutions: [],
       };
     case "concurrent_text": {
@@ -93,20 +92,21 @@ export function explainConflict(
         sides: offerVersions(
           ({ value }) =>
             value ? { deed: "wrote", value: formatSide(value) } : { deed: "removed it" },
-          undefined,
           shownIndex,
         ),
         // A conflict from the first release shows the merged characters, which are no side.
         resolutions: shownIndex < 0 ? [{ label: "Keep the text as it is", operations: [] }] : [],
       };
     }
-    case "rejected_move":
+    case "rejected_move": {
+      const shownIndex = sides.findIndex(({ action }) => action === "crossing_move");
       return {
         headline: "A move could not be applied",
-        outcome: `Together with someone else's move, it would have put this ${thing} inside itself, so it stayed where it was.`,
-        sides: sides.map(describeDeed),
-        resolutions: [{ label: "Keep it here", operations: [] }],
+        outcome: `Together, these moves would have put this ${thing} inside itself, so it stayed where it was.`,
+        sides: offerVersions(describeDeed, shownIndex),
+        resolutions: shownIndex < 0 ? [{ label: "Keep it here", operations: [] }] : [],
       };
+    }
     case "concurrent_split":
       if (sides.every(({ action }) => action === "split")) {
         const operations: Operation[] = [{ op: "delete", node: sides[0]!.target! }];

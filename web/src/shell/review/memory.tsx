@@ -12,9 +12,15 @@ function MemoryCard({ workspace, item }: { workspace: Workspace; item: MemoryIte
   async function restoreNode(operation: Operation) {
     await workspace.submitReviewEdit(operation);
     workspace.navigation.navigateTo(node);
+    const [found] = match ? await workspace.api.getLocations([match.node]) : [];
+    const rest = found && [...found.ancestors, found].find(({ state }) => state === "deleted");
+    const caveat = rest
+      ? ` “${formatTitle(rest)}” was deleted separately, and is still in the memory area.`
+      : "";
     workspace.feedback.showNotice({
-      message: `“${title}” is back in the manual.`,
+      message: `“${title}” is back in the manual.${caveat}`,
       key: "restored",
+      isPersistent: caveat !== "",
     });
   }
 

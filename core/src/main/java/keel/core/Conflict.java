@@ -35,7 +35,9 @@ public record Conflict(
     SPLIT,
     EDIT,
     JOIN,
-    INSERT
+    INSERT,
+    /** Moved the side's target into the node, so that the rejected move would be a cycle. */
+    CROSSING_MOVE
   }
 
   /**

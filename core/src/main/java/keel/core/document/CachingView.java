@@ -14,6 +14,7 @@ import keel.core.NodeStore;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
+import keel.core.tree.Deletions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,11 @@ public class CachingView extends StateView {
   public List<Id> getChildren(Id id) {
     Node parent = lookUp(id);
     return parent.state == NodeState.LIVE ? new ChildList(parent) : super.getChildren(id);
+  }
+
+  /** Returns whether {@code id} stays deleted when an ancestor is restored. */
+  public final boolean isDeletedDirectly(Id id) {
+    return Deletions.isDeletedDirectly(lookUp(id));
   }
 
   /** Returns the type of {@code id}, which must be a node, at a fraction of a view's cost. */

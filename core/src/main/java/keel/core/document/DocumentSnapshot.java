@@ -11,6 +11,7 @@ import keel.core.Id;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.NodeView;
+import keel.core.Position;
 import keel.core.Version;
 import keel.core.codec.EncodedComposition;
 import keel.core.history.MemoryArea;
@@ -25,6 +26,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
+import keel.core.tree.Placements;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +147,21 @@ public final class DocumentSnapshot extends StateView {
   /** Starts a replay of the versions that the node {@code id} had up to this state. */
   public NodeHistory startHistory(Id id) {
     return new NodeHistory(getNodes(), lookUp(id), header.version);
+  }
+
+  /**
+   * Returns where the move {@code entry} would put node {@code id} now; null if it has no such
+   * move.
+   */
+  public @Nullable Position findMovePosition(Id id, Id entry) {
+    Node node = lookUp(id);
+    for (Entry other : node.getEffectiveEntries()) {
+      if (other instanceof Entry.Placement placement
+          && header.sites.unpack(other.id()).equals(entry)) {
+        return Placements.findPosition(nodes, node, placement);
+      }
+    }
+    return null;
   }
 
   @Override

@@ -12,7 +12,11 @@ import keel.core.tree.ConflictFinder;
 import org.jspecify.annotations.Nullable;
 
 /** Dismisses conflicts and chooses their sides. An undo reopens them. */
-record ConflictOperations(EditContext edit, ValueOperations values, TextConflictResolver texts) {
+record ConflictOperations(
+    EditContext edit,
+    ValueOperations values,
+    MoveConflictResolver moves,
+    TextConflictResolver texts) {
   /** Does nothing if the conflict has been closed meanwhile. */
   void dismissConflict(String conflictId) {
     Conflict conflict = findOpenConflict(conflictId);
@@ -44,16 +48,22 @@ record ConflictOperations(EditContext edit, ValueOperations values, TextConflict
     if (conflict == null) {
       throw createUnknownConflict("'" + conflictId + "' is closed, or has other sides now");
     }
-    String value =
-        sideIndex >= 0 && sideIndex < conflict.sides().size()
-            ? conflict.sides().get(sideIndex).value()
-            : null;
-    if (value == null) {
+    if (sideIndex < 0 || sideIndex >= conflict.sides().size()) {
       throw Arguments.createBadRequest(
-          "side=" + sideIndex + " is not a side with a value of conflict '" + conflictId + "'");
+          "side=" + sideIndex + ", expected 0 to " + (conflict.sides().size() - 1));
     }
+    Conflict.Side side = conflict.sides().get(sideIndex);
+    String value = side.value();
     Node node = edit.getNode(conflict.node());
-    if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {
+    if (side.action() == Conflict.Action.CROSSING_MOVE) {
+      dismissConflict(conflictId);
+    } else if (conflict.kind() == Conflict.Kind.CONCURRENT_MOVE
+        || conflict.kind() == Conflict.Kind.REJECTED_MOVE) {
+      moves.applyMove(node, conflict, side);
+    } else if (value == null) {
+      throw Arguments.createBadRequest(
+          "conflict '" + conflictId + "' has no value or position to choose; dismiss it");
+    } else if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {
       texts.resolveConflict(node, conflict, sideIndex);
     } else if (conflict.attribute() == null) {
       values.setValue(node, EntryKind.LABEL, "", value);

@@ -64,7 +64,10 @@ public final class EditBuilder {
     textReverter = new TextReverter(edit, texts, marks);
     conflicts =
         new ConflictOperations(
-            edit, values, new TextConflictResolver(edit, texts, marks, sides, this::splitText));
+            edit,
+            values,
+            new MoveConflictResolver(edit, moves),
+            new TextConflictResolver(edit, texts, marks, sides, this::splitText));
   }
 
   /** Applies {@code operations}. After an exception, the caller rolls the transaction back. */

@@ -182,7 +182,7 @@ final class MoveOperations {
     }
   }
 
-  private boolean isAncestorOrSelf(Node node, Node descendant) {
+  boolean isAncestorOrSelf(Node node, Node descendant) {
     for (Node ancestor = descendant; ancestor != null; ancestor = nodes.getParent(ancestor)) {
       if (ancestor.id == node.id) {
         return true;

@@ -193,6 +193,11 @@ public final class NodeHistory {
             text,
             attributes,
             marks,
+            shown.listSlices().stream()
+                .map(
+                    slice ->
+                        new NodeVersion.Source(slice.family().id, slice.range(), slice.getText()))
+                .toList(),
             placement,
             isDeleted);
     return latest;

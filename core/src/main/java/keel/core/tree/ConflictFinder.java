@@ -189,7 +189,10 @@ public final class ConflictFinder {
   private static long computeFingerprint(Conflict.Kind kind, List<Conflict.Side> sides) {
     long hash = kind.ordinal();
     for (Conflict.Side side : sides) {
-      hash += Hashes.combine(side.entry().site(), side.entry().counter());
+      // Later moves in the subtree change which one crosses, and must not reopen the conflict.
+      if (side.action() != Conflict.Action.CROSSING_MOVE) {
+        hash += Hashes.combine(side.entry().site(), side.entry().counter());
+      }
     }
     return hash & Long.MAX_VALUE;
   }

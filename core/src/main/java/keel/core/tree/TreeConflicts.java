@@ -38,7 +38,20 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
       }
     }
     if (!rejected.isEmpty()) {
-      sink.addConflict(Conflict.Kind.REJECTED_MOVE, createMoveSides(rejected));
+      List<Conflict.Side> sides = new ArrayList<>(createMoveSides(rejected));
+      rejected.stream()
+          .map(target -> Placements.findCrossingNode(nodes, node, target))
+          .filter(Objects::nonNull)
+          .map(
+              crossing ->
+                  new Conflict.Side(
+                      Conflict.Action.CROSSING_MOVE,
+                      nodes.sites.unpack(crossing.placement.id()),
+                      null,
+                      nodes.sites.unpack(crossing.id)))
+          .distinct()
+          .forEach(sides::add);
+      sink.addConflict(Conflict.Kind.REJECTED_MOVE, sides);
     }
     if (others.size() > 1) {
       sink.addConflict(Conflict.Kind.CONCURRENT_MOVE, createMoveSides(others));

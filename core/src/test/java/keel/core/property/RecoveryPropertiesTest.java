@@ -137,7 +137,17 @@ class RecoveryPropertiesTest {
       checkVersions(history, replica, id);
       return;
     }
-    assertSameContent(replica.document.getNode(id), earlier);
+    NodeView node = replica.document.getNode(id);
+    if (node.text().length() < earlier.text().length()) { // The rest has been split off and moved.
+      assertThat(earlier.text()).startsWith(node.text());
+      assertThat(List.of(node.label(), node.attributes()))
+          .isEqualTo(List.of(earlier.label(), earlier.attributes()));
+      assertThat(new TextComposition(new CachingView(replica.document)).listRelatedTextNodes(id))
+          .anyMatch(
+              other -> !other.equals(id) && replica.document.getNode(other).state().isVisible());
+      return;
+    }
+    assertSameContent(node, earlier);
     List<Mark> marks = replica.document.getNode(id).marks();
     if (new TextComposition(new CachingView(replica.document)).listJoinedNodes(id).isEmpty()) {
       assertThat(Set.copyOf(marks)).isEqualTo(Set.copyOf(earlier.marks()));

@@ -5,6 +5,8 @@ import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.core.Position;
+import keel.core.document.DocumentSnapshot;
 import keel.formats.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
@@ -59,17 +61,31 @@ final class ReviewResource {
         });
   }
 
-  /** {@code GET /edits/{id}/origin}: who made the edit that holds an id, and when. */
+  /**
+   * {@code GET /edits/{id}/origin}: who made the edit that holds an id, and when. With {@code
+   * ?node=}, also the sibling after which that id, if it is a move, puts the node.
+   */
   void describeOrigin(Exchange exchange) {
     Id id = Id.parse(exchange.getPathParameter());
     if (id == null) {
       throw HttpException.createBadRequest(
           "the id is " + JsonReader.quoteValue(exchange.getPathParameter()) + ", expected an id");
     }
+    String node = exchange.getQueryParameter("node");
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
+    Position position =
+        node == null
+            ? null
+            : snapshot.findMovePosition(RequestIds.parseNodeId(node, snapshot.getRootId()), id);
     exchange.sendJsonWhenDone(
         context.replica().findEdit(id),
         edit ->
             json -> {
+              if (position != null) {
+                json.writeStringField(
+                    "after",
+                    position instanceof Position.After(Id sibling) ? sibling.toString() : null);
+              }
               if (edit != null) {
                 json.writeStringField("author", edit.getAuthor());
                 json.writeNumberField("timeMillis", edit.wallClockMillis());

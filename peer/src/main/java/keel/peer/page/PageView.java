@@ -66,8 +66,12 @@ final class PageView extends CachingView {
     return children;
   }
 
+  /** Of a deleted node, returns the children that its restore brings back. */
   List<Id> getVisibleChildren(Id id) {
-    return super.getChildren(id);
+    List<Id> children = super.getChildren(id);
+    return !children.isEmpty() && getNode(id).state() == NodeState.DELETED
+        ? children.stream().filter(child -> !isDeletedDirectly(child)).toList()
+        : children;
   }
 
   Window getWindow(Id id) {
@@ -94,13 +98,7 @@ final class PageView extends CachingView {
   }
 
   private List<Id> listShownChildren(Id id) {
-    List<Id> children = super.getChildren(id);
-    // A deleted node lists its joined children. Rows have no text, and are too many to read.
-    if (!children.isEmpty()
-        && getNode(id).state() == NodeState.DELETED
-        && !isRow(children.getLast())) {
-      children = getContentChildren(id);
-    }
+    List<Id> children = getVisibleChildren(id);
     NodeView focusChild = focusPath.get(id);
     if (focusChild == null
         || focusChild.state() != NodeState.DELETED

@@ -200,7 +200,7 @@ public final class PageWriter {
     if (row != null) {
       writeCells(json, row);
     }
-    if (node.state() == NodeState.RETAINED) {
+    if (node.state() != NodeState.LIVE) {
       writeMissingChildren(json, node.id(), window);
     }
     writeConflicts(json, view.getConflicts(node.id()));

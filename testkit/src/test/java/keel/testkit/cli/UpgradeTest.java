@@ -147,7 +147,7 @@ class UpgradeTest {
     assertExport(name, client.getExport("all"));
     assertFields(
         Json.MAPPER.valueToTree(readExpected(name, "conflicts")),
-        client.getJson("/conflicts").get("items"));
+        omitCrossingMoves(client.getJson("/conflicts").get("items")));
     List<JsonNode> memory = readExpected(name, "memory");
     // The release itself counted a deletion within a deletion differently after a restart.
     memory.forEach(item -> ((ObjectNode) item).remove("nodeCount"));
@@ -196,6 +196,12 @@ class UpgradeTest {
         .takeWhile(node -> !node.get("type").asText().equals("table"))
         .map(node -> "%s %s %s".formatted(node.get("parent"), node.get("label"), node.get("text")))
         .toList();
+  }
+
+  /** The release did not list the move that a rejected one crossed. */
+  private static JsonNode omitCrossingMoves(JsonNode conflicts) throws IOException {
+    return Json.MAPPER.readTree(
+        conflicts.toString().replaceAll(",\\{\"action\":\"crossing_move\"[^}]*}", ""));
   }
 
   private static List<JsonNode> readExpected(String name, String list) throws IOException {

@@ -1,0 +1,33 @@
+package keel.core.edit;
+
+import keel.core.Conflict;
+import keel.core.Position;
+import keel.core.state.Entry;
+import keel.core.state.Node;
+import keel.core.tree.Candidates;
+import keel.core.tree.Placements;
+
+/** Puts a node exactly where one side of a move conflict put it. */
+record MoveConflictResolver(EditContext edit, MoveOperations moves) {
+  /** For a rejected move, first takes back the move that it crossed. */
+  void applyMove(Node node, Conflict conflict, Conflict.Side side) {
+    Entry.Placement target = Placements.getPlacement(node, edit.sites.pack(side.entry()));
+    Node crossing = Placements.findCrossingNode(edit.nodes, node, target);
+    if (crossing != null && conflict.kind() == Conflict.Kind.REJECTED_MOVE) {
+      Entry.Placement previous = Candidates.getNext(crossing, crossing.placement);
+      Node parent = edit.nodes.getOwner(previous);
+      if (parent.state.isVisible() && !moves.isAncestorOrSelf(node, parent)) {
+        moveToPlacement(crossing, previous);
+      } else {
+        Position afterNode = new Position.After(edit.sites.unpack(node.id));
+        moves.moveNode(crossing, edit.nodes.getOwner(node.placement), afterNode);
+      }
+    }
+    moveToPlacement(node, target);
+  }
+
+  private void moveToPlacement(Node node, Entry.Placement placement) {
+    moves.moveNode(
+        node, edit.nodes.getOwner(placement), Placements.findPosition(edit.nodes, node, placement));
+  }
+}

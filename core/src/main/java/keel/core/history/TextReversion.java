@@ -1,0 +1,235 @@
+package keel.core.history;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeState;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.state.Boundaries;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.text.Words;
+import keel.core.tree.Candidates;
+import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import keel.core.tree.Placements;
+import keel.core.tree.TextSlice;
+
+/**
+ * Plans the return of a node's text to an earlier version. Splits and joins since then have moved
+ * text between nodes, so they are reverted too: no other paragraph's text is removed or repeated.
+ *
+ * @param operations receives the plan
+ */
+record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Operation> operations) {
+  /** A range of the earlier text, the members that now own it, and the node that shows those. */
+  private record Piece(Node host, List<Long> members, int from, int to) {}
+
+  /** {@code revision} names the node's text in this state, so that later typing is kept. */
+  void planText(String revision) {
+    List<Piece> pieces = listPieces();
+    List<Operation> joins = new ArrayList<>();
+    for (int index = 0; index < pieces.size(); index++) {
+      Piece piece = pieces.get(index);
+      if (index > 0
+          && (piece.host.state != NodeState.LIVE
+              || !follows(piece.host, pieces.get(index - 1).host))) {
+        break; // Someone has given that text another position, where it stays.
+      }
+      NodeText shown = NodeText.of(nodes, piece.host);
+      if (index > 0) {
+        joins.add(new Operation.JoinText(getId(piece.host), getId(node)));
+      }
+      if (!planPiece(piece, shown, index == 0 ? revision : shown.getRevision(nodes.sites))) {
+        break;
+      }
+    }
+    operations.addAll(joins);
+  }
+
+  /** Divides the earlier text among the visible nodes that show it now. The first is this node. */
+  private List<Piece> listPieces() {
+    int length = earlier.text().length();
+    List<Piece> pieces = new ArrayList<>(List.of(new Piece(node, new ArrayList<>(), 0, length)));
+    long ownHost = Joins.findHost(nodes, node);
+    int offset = 0;
+    for (NodeVersion.Source source : earlier.sources()) {
+      Boundaries boundaries = nodes.getNode(source.family()).getBoundaries(EntryKind.TEXT_BOUNDARY);
+      int first = findMemberIndex(boundaries, source.range());
+      int[] upper = source.range().upper();
+      int last = upper == null ? boundaries.size() : boundaries.countBefore(upper, nodes.sites);
+      for (int index = first; index <= last; index++) {
+        Node host = nodes.getNode(Joins.findHost(nodes, boundaries.getMember(index)));
+        Piece previous = pieces.getLast();
+        if (host.state.isVisible() && host.id != previous.host.id && host.id != ownHost) {
+          int rank =
+              index == first
+                  ? 0
+                  : source.text().getRank(boundaries.get(index - 1).key(), nodes.sites);
+          int from = Math.max(previous.from, earlier.mapOffset(offset + rank));
+          pieces.set(
+              pieces.size() - 1, new Piece(previous.host, previous.members, previous.from, from));
+          pieces.add(new Piece(host, new ArrayList<>(), from, length));
+        }
+        pieces.getLast().members.add(boundaries.getMember(index));
+      }
+      offset += source.text().length();
+    }
+    // A paragraph without any of the earlier text is new, although a split created it.
+    pieces.subList(1, pieces.size()).removeIf(piece -> piece.from == piece.to);
+    return pieces;
+  }
+
+  /** Returns the index of the member that now owns the start of {@code range}. */
+  private int findMemberIndex(Boundaries boundaries, KeyRange range) {
+    int[] lower = range.lower();
+    int index = lower == null ? 0 : boundaries.countBefore(lower, nodes.sites);
+    return index < boundaries.size() && Arrays.equals(boundaries.get(index).key(), lower)
+        ? index + 1
+        : index;
+  }
+
+  /** Returns false if it separates text that has been joined since, which then follows the host. */
+  private boolean planPiece(Piece piece, NodeText shown, String revision) {
+    int length = shown.segments().getFirst().slice().length();
+    for (NodeText.Segment segment : shown.listJoinedSegments()) {
+      if (!piece.members.contains(segment.member().id)) {
+        boolean isInPosition = follows(segment.member(), piece.host);
+        planReplacement(
+            piece,
+            shown,
+            length,
+            revision,
+            isInPosition ? planRestore(segment.member(), piece.host) : List.of());
+        // A restore would put the joined text where the host was before its move.
+        if (!isInPosition && piece.host.state == NodeState.LIVE) {
+          operations.add(new Operation.SplitText(getId(piece.host), piece.to - piece.from, null));
+        }
+        return false;
+      }
+      length += segment.slice().length();
+    }
+    planReplacement(piece, shown, length, revision, List.of());
+    return true;
+  }
+
+  /** Separates {@code joined}, with the children that the join gave to {@code host}. */
+  private List<Operation> planRestore(Node joined, Node host) {
+    List<Operation> restore = new ArrayList<>(List.of(new Operation.Restore(getId(joined))));
+    for (long id : ChildLists.getVisibleChildren(nodes, host).toLongArray()) {
+      Node child = nodes.getNode(id);
+      if (child.placement.kind() == EntryKind.TARGET
+          && nodes.getOwner(Candidates.getNext(child, child.placement)).id == joined.id) {
+        restore.add(new Operation.Move(getId(child), getId(joined), Position.LAST));
+      }
+    }
+    return restore;
+  }
+
+  /** Returns whether {@code next} is placed as the next sibling or first child of {@code host}. */
+  private boolean follows(Node next, Node host) {
+    Position position = Placements.findPosition(nodes, next, next.placement);
+    return host.state == NodeState.LIVE
+        && position.equals(
+            nodes.getOwner(next.placement).id == host.id
+                ? Position.FIRST
+                : new Position.After(getId(host)));
+  }
+
+  private Id getId(Node other) {
+    return nodes.sites.unpack(other.id);
+  }
+
+  /**
+   * Makes the first {@code length} characters of {@code shown} those of {@code piece}. Replaces the
+   * whole words between the common prefix and suffix, and then all marks. {@code separation}
+   * precedes the insertion, which at the end would go into the text that it separates.
+   */
+  private void planReplacement(
+      Piece piece, NodeText shown, int length, String revision, List<Operation> separation) {
+    Id id = getId(piece.host);
+    String from = shown.getCharacters().substring(0, length);
+    String to = earlier.text().substring(piece.from, piece.to);
+    List<Mark> shownMarks = sliceMarks(shown.getMarks(nodes.sites), 0, length);
+    List<Mark> marks = sliceMarks(earlier.marks(), piece.from, piece.to);
+    if (from.equals(to) && shownMarks.equals(marks)) {
+      operations.addAll(separation);
+      return;
+    }
+    for (String type : new TreeSet<>(shownMarks.stream().map(Mark::type).toList())) {
+      operations.add(new Operation.RemoveMark(id, 0, length, type, revision));
+    }
+    int prefix = measureCommonPrefix(from, to);
+    int suffix = measureCommonSuffix(from.substring(prefix), to.substring(prefix));
+    String insert = to.substring(prefix, to.length() - suffix);
+    int deleteCount = length - suffix - prefix;
+    if (separation.isEmpty()) {
+      operations.add(new Operation.Splice(id, prefix, deleteCount, insert, revision));
+    } else {
+      operations.add(new Operation.Splice(id, prefix, deleteCount, "", revision));
+      operations.addAll(separation);
+      operations.add(new Operation.Splice(id, prefix, 0, insert, null));
+    }
+    for (String type : insert.isEmpty() ? Set.<String>of() : listStoredMarkTypes(shown)) {
+      operations.add(new Operation.RemoveMark(id, prefix, prefix + insert.length(), type, null));
+    }
+    for (Mark mark : marks) {
+      operations.add(new Operation.AddMark(id, mark, null));
+    }
+  }
+
+  private static int measureCommonPrefix(String from, String to) {
+    int prefix = Arrays.mismatch(from.toCharArray(), to.toCharArray());
+    while (prefix > 0 && !isWordEnd(from.charAt(prefix - 1))) {
+      prefix--;
+    }
+    return prefix < 0 ? from.length() : prefix;
+  }
+
+  private static int measureCommonSuffix(String from, String to) {
+    int suffix = 0;
+    while (suffix < Math.min(from.length(), to.length())
+        && from.charAt(from.length() - 1 - suffix) == to.charAt(to.length() - 1 - suffix)) {
+      suffix++;
+    }
+    while (suffix > 0 && !isWordEnd(from.charAt(from.length() - suffix))) {
+      suffix--;
+    }
+    return suffix;
+  }
+
+  /** A mark that covers no character of the node now can still cover an insertion. */
+  private static Set<String> listStoredMarkTypes(NodeText shown) {
+    Set<String> types = new TreeSet<>();
+    for (TextSlice slice : shown.listSlices()) {
+      slice.family().<Entry.Markup>getList(EntryKind.MARK).forEach(mark -> types.add(mark.type()));
+    }
+    return types;
+  }
+
+  private static boolean isWordEnd(char character) {
+    return !Character.isSurrogate(character) && Words.isSeparator(character);
+  }
+
+  private static List<Mark> sliceMarks(List<Mark> marks, int from, int to) {
+    return marks.stream()
+        .filter(mark -> Math.max(mark.from(), from) < Math.min(mark.to(), to))
+        .map(
+            mark ->
+                new Mark(
+                    Math.max(mark.from(), from) - from,
+                    Math.min(mark.to(), to) - from,
+                    mark.type(),
+                    mark.attributes()))
+        .toList();
+  }
+}

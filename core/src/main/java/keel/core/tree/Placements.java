@@ -1,0 +1,58 @@
+package keel.core.tree;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import keel.core.Position;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
+
+/** Tells what a placement that is not in effect would mean in the present tree. */
+public final class Placements {
+  private Placements() {}
+
+  /** Returns the placement {@code id}, which must apply to {@code node}. */
+  public static Entry.Placement getPlacement(Node node, long id) {
+    return (Entry.Placement) node.getEffectiveEntries()[node.findPlacement(id)];
+  }
+
+  /** Returns the position among the present siblings that {@code placement} gives {@code node}. */
+  public static Position findPosition(NodeSource nodes, Node node, Entry.Placement placement) {
+    Node parent = nodes.getOwner(placement);
+    for (int index = parent.getChildCount() - 1; index >= 0; index--) {
+      Node sibling = nodes.getNode(parent.getChild(index));
+      if (sibling.id != node.id
+          && sibling.state.isVisible() == parent.state.isVisible()
+          && OrderKeys.compare(sibling.placement.key(), placement.key(), nodes.sites) < 0) {
+        return new Position.After(nodes.sites.unpack(sibling.id));
+      }
+    }
+    return Position.FIRST;
+  }
+
+  /**
+   * Returns the descendant of {@code node} whose move makes {@code target} a cycle, or null if it
+   * is none. Of several, that is the latest by another site than the one of {@code target}.
+   */
+  public static @Nullable Node findCrossingNode(
+      NodeSource nodes, Node node, Entry.Placement target) {
+    List<Node> moved = new ArrayList<>();
+    Node member = nodes.getOwner(target);
+    for (; member != null && member.id != node.id; member = nodes.getParent(member)) {
+      if (member.placement.kind() != EntryKind.INITIAL) {
+        moved.add(member);
+      }
+    }
+    int siteIndex = PackedIds.getSiteIndex(target.id());
+    Comparator<Node> order =
+        Comparator.comparing(
+                (Node other) -> PackedIds.getSiteIndex(other.placement.id()) != siteIndex)
+            .thenComparingLong(other -> other.placement.moveTimestamp());
+    return member == null ? null : moved.stream().max(order).orElse(null);
+  }
+}
