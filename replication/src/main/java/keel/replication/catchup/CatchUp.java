@@ -48,8 +48,8 @@ public final class CatchUp {
     afterRound.run();
     merger.scheduleRound(checkpoint.startDownload());
     merger.scheduleRound(state.startDownloads());
-    // A download from a child is limited by that child's link, which history does not use.
+
     merger.scheduleRound(
-        history.startDownload(checkpoint.isDownloading() || state.isDownloadingFromParent()));
+        history.startDownload(checkpoint.isDownloading() || state.isDownloadingBacklog()));
   }
 }

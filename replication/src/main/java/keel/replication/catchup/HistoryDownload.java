@@ -134,7 +134,7 @@ public final class HistoryDownload implements Download.Handler {
       catchUpStartMillis = isCatchingUp ? Math.min(catchUpStartMillis, now) : Long.MAX_VALUE;
     }
     Connection current = download.getSource();
-    if (current != null && current.isSuspect()) {
+    if (current != null && (isCatchingUp || current.isSuspect())) {
       download.cancel();
     }
     if (isCatchingUp || !download.isIdle() || listGaps().isEmpty()) {
@@ -181,6 +181,8 @@ public final class HistoryDownload implements Download.Handler {
     }
     return connection.remote.hasManual()
         && !connection.isSuspect()
+        // A new link may be about to bring state.
+        && connection.getAgeMillis() >= MIN_RETRY_MILLIS
         && reservation.admits(connection)
         && (reservation.isHeldBy(connection) || now - changeMillis >= delayMillis);
   }

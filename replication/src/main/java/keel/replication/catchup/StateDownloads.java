@@ -36,16 +36,11 @@ import org.jspecify.annotations.Nullable;
  * parent is preferred to a child, and a child to a link outside the tree.
  */
 final class StateDownloads {
-  /** How long the tree gets to deliver what a neighbour outside it has, besides its round trip. */
-  private static final long REPAIR_DELAY_MILLIS = 100;
 
   private static final long RETRY_MILLIS = 250;
 
-  /** A gap of up to about a thousand edits is <i>small</i>; a larger one is a backlog. */
-  private static final int SMALL_GAP_ID_COUNT = 16_384;
-
-  /** The time that the tree gets to deliver a backlog, hop by hop. */
-  private static final long BACKLOG_DELAY_MILLIS = 1000;
+  /** A part that has taken this long on a slow link is left to a fast one that has it too. */
+  private static final long TAKEOVER_MILLIS = 1000;
 
   /** The whole state is large, so it is requested only after this long without any difference. */
   private static final long WHOLE_STATE_DELAY_MILLIS = 2000;
@@ -56,8 +51,10 @@ final class StateDownloads {
     final Reservation reservation = new Reservation(context);
     Counters target = new Counters();
 
-    /** Whether a preferred source waits for the end of the current part. */
+    /** Whether a faster source waits for the end of the current part. */
     boolean isYielding;
+
+    boolean isBacklog;
 
     /** The part of which only some bytes have arrived. */
     DifferenceParts.@Nullable Description partial;
@@ -67,14 +64,15 @@ final class StateDownloads {
     }
 
     void requestParts(Inbox inbox, EditRange range) {
+      boolean prefersEdits = policy.prefersEdits(inbox, range);
       target = Counters.copyOf(range.to());
       isYielding = false;
+      isBacklog = DownloadPolicy.isBacklog(range) && !prefersEdits;
       retryMillis.put(inbox.connection, 0L);
+      policy.onRequest(inbox.connection);
       boolean maySendState =
           context.getMillis() - WHOLE_STATE_DELAY_MILLIS >= unavailableSinceMillis;
-      // A small gap in a running stream comes as edits, which this peer can relay as live ones.
-      boolean prefersEdits =
-          inbox.hasCaughtUp() && EditRanges.countIds(range) <= SMALL_GAP_ID_COUNT;
+
       ByteWriter parameters = new ByteWriter(16 * target.size());
       parameters.writeByte(maySendState ? 1 : 0);
       parameters.writeByte(prefersEdits ? 1 : 0);
@@ -106,6 +104,9 @@ final class StateDownloads {
 
     @Override
     public void onEnd(Connection source, Outcome outcome) {
+      if (isBacklog && !source.remote.isChild()) {
+        policy.recordReturn();
+      }
       if (outcome == Outcome.INTERRUPTED) {
         retryMillis.remove(source);
         reservation.reserveFor(source, download.getPartialMillis());
@@ -125,6 +126,7 @@ final class StateDownloads {
   private final Streams streams;
   private final Merger merger;
   private final Transfers transfers;
+  private final DownloadPolicy policy;
   private final List<Job> jobs = new ArrayList<>();
 
   /** For each source whose last request has brought no part, the time to ask it again. */
@@ -138,6 +140,7 @@ final class StateDownloads {
     this.streams = streams;
     this.merger = merger;
     this.transfers = transfers;
+    this.policy = new DownloadPolicy(context, streams);
   }
 
   /** Returns whether a neighbour has edits that the tree has not delivered in time. */
@@ -145,10 +148,15 @@ final class StateDownloads {
     return isBehind;
   }
 
-  boolean isDownloadingFromParent() {
-    return jobs.stream()
-        .map(job -> job.download.getSource())
-        .anyMatch(source -> source != null && source.isParent);
+  /** A backlog from a child does not count: it is limited by that child's link, not this peer's. */
+  boolean isDownloadingBacklog() {
+    for (Job job : jobs) {
+      Connection source = job.download.getSource();
+      if (job.isBacklog && source != null && !source.remote.isChild()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the edits of the parts that are arriving. */
@@ -169,15 +177,11 @@ final class StateDownloads {
     long nextMillis = Long.MAX_VALUE;
     List<Inbox> due = new ArrayList<>();
     for (Inbox inbox : streams.listInboxes()) {
-      long blockedMillis = inbox.findBlockedMillis(held);
-      if (blockedMillis != Long.MAX_VALUE && !inbox.connection.isSuspect()) {
-        long dueMillis = blockedMillis + getDelayMillis(inbox.connection);
-        dueMillis += dueMillis <= now ? getBacklogDelayMillis(inbox, held) : 0;
-        if (dueMillis <= now) {
-          due.add(inbox);
-        } else {
-          nextMillis = Math.min(nextMillis, dueMillis);
-        }
+      long dueMillis = policy.computeDueMillis(inbox, held);
+      if (dueMillis <= now) {
+        due.add(inbox);
+      } else {
+        nextMillis = Math.min(nextMillis, dueMillis);
       }
     }
     isBehind = !due.isEmpty();
@@ -186,13 +190,17 @@ final class StateDownloads {
       retryMillis.clear();
       return nextMillis;
     }
-    due.sort(Comparator.comparingInt(inbox -> rankSource(inbox.connection)));
+    due.sort(
+        Comparator.comparingInt((Inbox inbox) -> rankSource(inbox.connection))
+            .thenComparingLong(inbox -> inbox.findBlockedMillis(held)));
     for (Inbox inbox : due) {
-      if (now >= retryMillis.getOrDefault(inbox.connection, now)) {
+      // An earlier request of this loop may have postponed this one.
+      if (policy.computeDueMillis(inbox, held) <= now
+          && now >= retryMillis.getOrDefault(inbox.connection, now)) {
         startUnlessCovered(inbox, held);
       }
     }
-    return Math.min(nextMillis, now + REPAIR_DELAY_MILLIS);
+    return Math.min(nextMillis, now + DownloadPolicy.REPAIR_DELAY_MILLIS);
   }
 
   private void cancelDownloads() {
@@ -211,53 +219,34 @@ final class StateDownloads {
             job.download.getSource() == null && (job.partial == null || job.isPartCoveredBy(held)));
   }
 
-  private long getDelayMillis(Connection source) {
-    if (source.isInTree()) {
-      return 0;
-    }
-    long delayMillis = REPAIR_DELAY_MILLIS;
-    for (Connection connection : context.neighbors) {
-      delayMillis += connection.isParent ? connection.roundTrip.getLatestMillis() : 0;
-    }
-    return delayMillis;
-  }
-
-  /** Keeps many peers from downloading one backlog over slow links. */
-  private long getBacklogDelayMillis(Inbox inbox, Version[] held) {
-    Connection source = inbox.connection;
-    if (source.isParent || (source.isInTree() && inbox.hasCaughtUp())) {
-      return 0;
-    }
-    EditRange lacking = EditRanges.subtract(inbox.getRemoteVersion(), held);
-    if (EditRanges.countIds(lacking) <= SMALL_GAP_ID_COUNT) {
-      return 0;
-    }
-    long crewMillis = CrewDelay.computeMillis(context, source, lacking);
-    return source.isInTree() ? crewMillis : BACKLOG_DELAY_MILLIS + crewMillis;
-  }
-
   private static int rankSource(Connection connection) {
     return connection.isParent ? 0 : connection.isInTree() ? 1 : 2;
   }
 
   private void startUnlessCovered(Inbox inbox, Version[] held) {
     Connection source = inbox.connection;
+    for (Job job : jobs) {
+      if (job.download.getSource() == source) {
+        return;
+      }
+    }
     Counters lacking = Counters.copyOf(EditRanges.subtract(inbox.getRemoteVersion(), held).to());
     Job resumed = null;
     for (Job job : jobs) {
       Connection current = job.download.getSource();
-      if (current != source && !job.target.hasCommonSite(lacking)) {
+      if (!job.target.hasCommonSite(lacking)) {
         continue;
       }
       boolean hasPart = job.isPartCoveredBy(lacking, held[0], held[1]);
       boolean isFaster =
-          current != null && current.roundTrip.isSlow() && !source.roundTrip.isSlow() && hasPart;
-      if (current != null && !current.isSuspect() && !isFaster) {
-        job.isYielding |= rankSource(source) < rankSource(current);
+          current != null && current.roundTrip.isSlow() && !source.roundTrip.isSlow();
+      boolean takesOver = isFaster && hasPart && job.download.getPartialMillis() > TAKEOVER_MILLIS;
+      if (current != null && !current.isSuspect() && !takesOver) {
+        job.isYielding |= isFaster && job.target.isCoveredBy(lacking, held[0], held[1]);
         return;
       }
       job.download.cancel();
-      if (!isFaster && !job.reservation.admits(source)) {
+      if (!takesOver && !job.reservation.admits(source)) {
         return;
       }
       resumed = hasPart ? job : resumed;

@@ -429,6 +429,9 @@ public final class Replicator implements LinkListener {
     heartbeatMillis = maintainedMillis + HEARTBEAT_MILLIS;
     overlay.retireLinks();
     catchUp.transfers.endFailedTransfers();
+    if (catchUp.merger.isPaused()) {
+      tree.recordFault();
+    }
     tree.advanceSequence();
     directory.gossipMembers();
   }

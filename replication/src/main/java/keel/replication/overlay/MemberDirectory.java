@@ -83,7 +83,8 @@ public final class MemberDirectory {
       gossipedMemberCount = table.countIdentified();
       for (Connection connection : context.neighbors) {
         // A neighbour with too few links may depend on this peer alone, as on its inviter.
-        if (connection.remote.neighborCount() < Overlay.MIN_NEIGHBOR_COUNT) {
+        if (connection.isInTree()
+            || connection.remote.neighborCount() < Overlay.MIN_NEIGHBOR_COUNT) {
           sendMembers(connection, GOSSIP_MEMBER_COUNT);
         }
       }

@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpanningTree {
 
-  /** A queue this long on every link means that the peer's own access is saturated. */
-  private static final long CONGESTED_ROUND_TRIP_MILLIS = 250;
+  /**
+   * A peer counts as slow this long after it was isolated or could not merge, whatever its round
+   * trips.
+   */
+  private static final long FAULT_LIFETIME_MILLIS = 15_000;
 
-  private static final long CONGESTION_LIFETIME_MILLIS = 30_000;
   private static final int MAX_CHILD_COUNT = 8;
 
   /** Costs are in hops. */
@@ -53,7 +55,7 @@ public final class SpanningTree {
   private @Nullable Connection parent;
   private Route route;
   private long sequence;
-  private long congestedMillis = Member.NEVER;
+  private long faultMillis = Member.NEVER;
   private boolean isSlow = true;
   private boolean hasChangedRoute;
   private boolean wasIsolated = true;
@@ -105,6 +107,11 @@ public final class SpanningTree {
     if (known == null || claim.sequence() > known.claim.sequence()) {
       sightings.put(claim.instanceId(), new Sighting(claim, context.getMillis()));
     }
+  }
+
+  /** Makes the children leave, since this peer cannot merge and so relays nothing. */
+  public void recordFault() {
+    faultMillis = context.getMillis();
   }
 
   /** Call it before each periodic heartbeat. */
@@ -162,18 +169,18 @@ public final class SpanningTree {
   /** Updates {@link #isSlow}, and returns whether no link is responsive. */
   private boolean measureLinks() {
     boolean hasFastLink = false;
-    long latestMillis = Long.MAX_VALUE;
+    boolean isIsolated = true;
     for (Connection connection : context.neighbors) {
       if (!connection.isSuspect()) {
         hasFastLink |= !connection.roundTrip.isSlow();
-        latestMillis = Math.min(latestMillis, connection.roundTrip.getLatestMillis());
+        isIsolated = false;
       }
     }
-    boolean isIsolated = latestMillis == Long.MAX_VALUE;
-    if (!isIsolated && latestMillis > CONGESTED_ROUND_TRIP_MILLIS) {
-      congestedMillis = context.getMillis();
+
+    if (isIsolated) {
+      recordFault();
     }
-    isSlow = !hasFastLink || context.getMillis() - congestedMillis < CONGESTION_LIFETIME_MILLIS;
+    isSlow = !hasFastLink || context.getMillis() - faultMillis < FAULT_LIFETIME_MILLIS;
     return isIsolated;
   }
 

@@ -28,7 +28,9 @@ public final class Inbox {
   /** Beyond either limit, further edits behind a marker are cheaper as a composition. */
   private static final long MAX_BLOCKED_MILLIS = 400;
 
-  private static final int MAX_BLOCKED_BYTES = 64 << 10;
+  private static final int MAX_BLOCKED_BYTES = 128 << 10;
+
+  private static final long SILENCE_MILLIS = 100;
 
   private sealed interface Item {}
 
@@ -50,6 +52,9 @@ public final class Inbox {
 
   /** Whether the version has covered what the version exchange found. */
   private boolean hasCaughtUp;
+
+  private boolean hasSilentParent;
+  private long arrivalMillis;
 
   /** The time at which the first item became the first. */
   private long progressMillis;
@@ -82,6 +87,22 @@ public final class Inbox {
     return hasCaughtUp;
   }
 
+  /**
+   * Returns whether the neighbour's latest item said that it, or a peer above it, has a silent
+   * parent.
+   */
+  public boolean hasSilentParent() {
+    return hasSilentParent;
+  }
+
+  /** Returns whether this stream has neither waiting items nor recent ones. */
+  boolean isSilent() {
+    return hasCaughtUp
+        && items.isEmpty()
+        && context.getMillis() - arrivalMillis
+            >= SILENCE_MILLIS + connection.roundTrip.getLatestMillis();
+  }
+
   boolean acceptsEdits() {
     return hasCaughtUp
         && (items.isEmpty()
@@ -110,6 +131,7 @@ public final class Inbox {
   }
 
   void onEdits(ByteReader message) {
+    hasSilentParent = message.readInt(1) == 1;
     List<Edit> edits = codec.decodeEdits(compressor.decompress(message, 2 * Outbox.MAX_EDIT_BYTES));
     edits.forEach(edit -> remoteVersion.raiseCounter(edit.site(), edit.lastCounter()));
     addItem(new Edits(edits));
@@ -122,6 +144,7 @@ public final class Inbox {
   }
 
   void onMarker(ByteReader message) {
+    hasSilentParent = message.readInt(1) == 1;
     Counters counters = codec.readMarker(message);
     counters.forEachSite(remoteVersion::raiseCounter);
     // The first marker stays as it is, so that a stream of markers cannot keep it uncovered.
@@ -138,6 +161,7 @@ public final class Inbox {
   }
 
   private void addItem(Item item) {
+    arrivalMillis = context.getMillis();
     if (items.isEmpty()) {
       progressMillis = context.getMillis();
     }

@@ -94,7 +94,8 @@ public final class Merger {
     return !queue.isEmpty() || isPaused();
   }
 
-  private boolean isPaused() {
+  /** Returns whether the replica has just refused edits. */
+  public boolean isPaused() {
     return context.getMillis() < pausedUntilMillis;
   }
 

@@ -2,6 +2,7 @@ package keel.replication.stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -55,6 +56,7 @@ final class Outbox {
   private final Connection connection;
   private final Version remoteVersion;
   private final StreamCompressor compressor;
+  private final BooleanSupplier isParentSilent;
   private final EditCodec codec = new EditCodec();
 
   /** The unwritten end of the stream is this marker, then these edits. */
@@ -66,7 +68,12 @@ final class Outbox {
   private long writtenMillis = Member.NEVER;
 
   Outbox(
-      Context context, Connection connection, Version remoteVersion, StreamCompressor compressor) {
+      Context context,
+      Connection connection,
+      Version remoteVersion,
+      StreamCompressor compressor,
+      BooleanSupplier isParentSilent) {
+    this.isParentSilent = isParentSilent;
     this.context = context;
     this.connection = connection;
     this.remoteVersion = remoteVersion;
@@ -148,12 +155,14 @@ final class Outbox {
   private void writeItems() {
     if (marker.size() > 0) {
       ByteWriter writer = MessageType.MARKER.startMessage(4 * marker.size());
+      writer.writeByte(isParentSilent.getAsBoolean() ? 1 : 0);
       codec.writeMarker(writer, marker);
       writeMessage(writer);
       marker = new Counters();
     }
     if (!edits.isEmpty()) {
       ByteWriter writer = MessageType.EDITS.startMessage((int) editBytes);
+      writer.writeByte(isParentSilent.getAsBoolean() ? 1 : 0);
       compressor.compress(codec.encodeEdits(edits), writer);
       writeMessage(writer);
       edits.clear();

@@ -39,7 +39,8 @@ public final class Streams {
         && !pairs.containsKey(connection)) {
       StreamCompressor compressor = new StreamCompressor();
       Inbox inbox = new Inbox(context, connection, compressor);
-      Outbox outbox = new Outbox(context, connection, inbox.remoteVersion, compressor);
+      Outbox outbox =
+          new Outbox(context, connection, inbox.remoteVersion, compressor, this::isParentSilent);
       pairs.put(connection, new Pair(inbox, outbox, compressor));
       inboxes = pairs.values().stream().map(Pair::inbox).toList();
       inbox.sendQuery();
@@ -73,6 +74,18 @@ public final class Streams {
   public boolean acceptsEdits(Connection connection) {
     Pair pair = pairs.get(connection);
     return pair != null && pair.inbox.acceptsEdits();
+  }
+
+  /**
+   * Returns whether some link towards the root streams nothing; on a root, whether no child does.
+   */
+  public boolean isParentSilent() {
+    for (Inbox inbox : inboxes) {
+      if (inbox.connection.isParent) {
+        return inbox.isSilent() || inbox.hasSilentParent();
+      }
+    }
+    return inboxes.stream().allMatch(inbox -> !inbox.connection.isInTree() || inbox.isSilent());
   }
 
   /** Adds edits that the replica holds to the version, and to each stream. */

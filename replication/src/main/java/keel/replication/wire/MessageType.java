@@ -26,9 +26,9 @@ public enum MessageType {
   QUERY,
   /** The answer to a query. */
   SUMMARY,
-  /** A stream item: the size of some encoded edits, then those through the link's compressor. */
+  /** A stream item: the flag of a marker, the size of some encoded edits, and those compressed. */
   EDITS,
-  /** A stream item: the counters of edits that the sender holds and does not stream. */
+  /** A stream item: whether the sender's parent is silent, and the counters of omitted edits. */
   MARKER,
   /** Transfer number, kind, hash and received size of a part to resume, credit, parameters. */
   REQUEST,

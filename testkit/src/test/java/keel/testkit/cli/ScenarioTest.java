@@ -181,10 +181,8 @@ class ScenarioTest extends ProcessFixture {
     // At 2 Mbit/s the memory area of 1 MB takes four seconds.
     try (ProxyNetwork network = new ProxyNetwork(addresses, 3, Duration.ZERO, 2)) {
       PeerClient source = workspace.startPeer(data, listProxyOptions(addresses, 0)).createClient();
-      PeerClient witness = joinPeer("witness", listProxyOptions(addresses, 1)).createClient();
-      assertThat(witness.getStatus().get("hasMemoryArea").asBoolean())
-          .as("a joiner whose source is the only peer has the memory area at its first reply")
-          .isTrue();
+      PeerClient colleague = joinPeer("colleague", listProxyOptions(addresses, 1)).createClient();
+      awaitMemoryArea(colleague);
       PeerProcess joiner = joinPeer("joiner", listProxyOptions(addresses, 2));
       network.applyPartition(Partition.separateGroup(3, 1));
       joiner.restart();
@@ -205,10 +203,59 @@ class ScenarioTest extends ProcessFixture {
       assertThat(client.getExport("manual")).contains("Do Tighten");
       network.healPartition();
 
-      Polling.waitUntil(
-          "the memory area has arrived", () -> client.getStatus().get("hasMemoryArea").asBoolean());
-      assertConverged(List.of(source, witness, client));
+      awaitMemoryArea(client);
+      assertConverged(List.of(source, colleague, client));
     }
+  }
+
+  @Test
+  void joinerWhoseSourceIsLostReadsTheManualAndSendsItsEditToASurvivor() throws Exception {
+    importLargeMemoryArea();
+    PeerAddresses addresses =
+        new PeerAddresses(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+    try (ProxyNetwork _ = new ProxyNetwork(addresses, 3, Duration.ZERO, 2)) {
+      PeerProcess source = workspace.startPeer(data, listProxyOptions(addresses, 0));
+      PeerClient author = source.createClient();
+      PeerClient survivor = joinPeer("survivor", listProxyOptions(addresses, 1)).createClient();
+      awaitMemoryArea(survivor);
+      String pumps = author.getNode("root").get("children").get(0).asText();
+      survivor.setOnline(false);
+      survivor.postEdit(createInsert(pumps, "Retains the chapter"));
+      author.postEdit(Map.of("op", "delete", "node", pumps));
+      survivor.setOnline(true);
+      PeerClient.awaitSameVersion(List.of(author, survivor));
+      survivor.setOnline(false);
+      author.postEdit(createInsert("root", "Only in the checkpoint"));
+
+      PeerClient joiner = joinPeer("joiner", listProxyOptions(addresses, 2)).createClient();
+      source.kill();
+      assertThat(joiner.getStatus().get("hasMemoryArea").asBoolean()).isFalse();
+      for (String path :
+          List.of(
+              "/export?format=jsonl",
+              "/export?format=html",
+              "/export?format=xml",
+              "/pages/" + pumps,
+              "/conflicts",
+              "/nodes/" + pumps + "/conflicts")) {
+        assertThat(joiner.sendRequest("GET", path, null).statusCode()).as(path).isEqualTo(200);
+      }
+      joiner.postEdit(createInsert("root", "From the joiner"));
+
+      survivor.setOnline(true);
+      PeerClient.awaitSameVersion(List.of(joiner, survivor));
+      awaitMemoryArea(joiner);
+      assertThat(survivor.getExport("manual"))
+          .contains("Only in the checkpoint", "From the joiner")
+          .isEqualTo(joiner.getExport("manual"));
+      Polling.waitUntil(
+          "the edit is confirmed", () -> joiner.getStatus().get("unsentEditCount").asInt() == 0);
+    }
+  }
+
+  private static void awaitMemoryArea(PeerClient client) throws Exception {
+    Polling.waitUntil(
+        "the memory area has arrived", () -> client.getStatus().get("hasMemoryArea").asBoolean());
   }
 
   @Test

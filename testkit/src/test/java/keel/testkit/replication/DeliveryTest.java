@@ -121,7 +121,9 @@ class DeliveryTest {
     SimulatedPeer other = cluster.peers.getFirst();
     SimulatedPeer author = cluster.peers.getLast();
     other.replica.isHistoryWritable = false;
+    author.replicator.setOnline(false);
     author.makeEdits(5000, 100);
+    author.replicator.setOnline(true);
     cluster.awaitConvergence();
     cluster.network.runFor(3000);
     assertThat(author.replicator.getStatus().unsentEditCount()).isGreaterThan(4000);

@@ -185,7 +185,7 @@ final class FakeReplica implements Replica {
           gainEdits(madeEdits.listEdits(composition.range()), composition);
           result.complete(null);
         },
-        3000 + (long) mergeMicros * composition.editCount());
+        10_000 + (long) mergeMicros * composition.editCount());
     return result;
   }
 

@@ -11,7 +11,7 @@ import keel.testkit.network.simulation.AccessLink;
  */
 final class ReturningShift {
   static final int EDIT_BYTES = 45;
-  static final int EDIT_ID_COUNT = 12;
+  static final int EDIT_ID_COUNT = 16;
 
   private static final int COMPOSE_MICROS = 5;
   private static final int MERGE_MICROS = 2;

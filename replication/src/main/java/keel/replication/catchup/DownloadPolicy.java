@@ -1,0 +1,102 @@
+package keel.replication.catchup;
+
+import keel.core.EditRange;
+import keel.core.Version;
+import keel.replication.member.Member;
+import keel.replication.stream.Inbox;
+import keel.replication.stream.Streams;
+import keel.replication.version.EditRanges;
+import keel.replication.wire.Connection;
+import keel.replication.wire.Context;
+
+/**
+ * Decides when, and in which form, a peer requests what a marker names.
+ *
+ * <p>A tree that is merely late must not be bypassed, and a peer that merely lags must get edits.
+ * Otherwise connected peers cut their logs into hundreds of small compositions under load, each of
+ * which costs every returning laptop a merge. See journal/replication-catch-up.md.
+ */
+final class DownloadPolicy {
+  /** The time that a tree which seems broken gets to deliver what another neighbour has. */
+  static final long REPAIR_DELAY_MILLIS = 100;
+
+  /** The same for a tree that seems intact. */
+  private static final long FALLBACK_DELAY_MILLIS = 2000;
+
+  /** A gap of more than about 2,000 edits is a backlog. */
+  private static final int BACKLOG_ID_COUNT = 32_768;
+
+  /** A running stream on a fast link may lag by about 30,000 edits, and still get them as edits. */
+  private static final int MAX_LAG_ID_COUNT = 16 * BACKLOG_ID_COUNT;
+
+  private final Context context;
+  private final Streams streams;
+
+  /** The time of the latest request on a link outside the tree. */
+  private long repairMillis = Member.NEVER;
+
+  private long returnMillis = Member.NEVER;
+
+  DownloadPolicy(Context context, Streams streams) {
+    this.context = context;
+    this.streams = streams;
+  }
+
+  static boolean isBacklog(EditRange gap) {
+    return EditRanges.countIds(gap) > BACKLOG_ID_COUNT;
+  }
+
+  /** Edits take three times the bytes of their composition, but are relayed as live ones. */
+  boolean prefersEdits(Inbox inbox, EditRange gap) {
+    Connection source = inbox.connection;
+    boolean isLag =
+        inbox.hasCaughtUp()
+            && context.getMillis() - returnMillis > FALLBACK_DELAY_MILLIS
+            && !source.roundTrip.isSlow();
+    return EditRanges.countIds(gap) <= (isLag ? MAX_LAG_ID_COUNT : BACKLOG_ID_COUNT);
+  }
+
+  /** Call it when a backlog has arrived, so that what was saved meanwhile is composed too. */
+  void recordReturn() {
+    returnMillis = context.getMillis();
+  }
+
+  void onRequest(Connection source) {
+    if (!source.isInTree()) {
+      repairMillis = context.getMillis();
+    }
+  }
+
+  /** Returns when to ask the neighbour of {@code inbox}, or the maximum if there is no need. */
+  long computeDueMillis(Inbox inbox, Version[] held) {
+    Connection source = inbox.connection;
+    long blockedMillis = inbox.findBlockedMillis(held);
+    if (blockedMillis == Long.MAX_VALUE || source.isSuspect()) {
+      return Long.MAX_VALUE;
+    }
+    if (source.isParent || (source.isInTree() && inbox.hasCaughtUp())) {
+      return blockedMillis;
+    }
+    long now = context.getMillis();
+    long dueMillis = blockedMillis;
+    if (!source.isInTree()) {
+      dueMillis = Math.max(blockedMillis, repairMillis) + REPAIR_DELAY_MILLIS;
+      boolean isBroken =
+          inbox.hasCaughtUp() && (streams.isParentSilent() || inbox.hasSilentParent());
+      if (dueMillis <= now && !isBroken) {
+        // The parent may yet fall silent, which is no event.
+        dueMillis = Math.min(dueMillis + FALLBACK_DELAY_MILLIS, now + REPAIR_DELAY_MILLIS);
+      }
+    }
+    if (dueMillis > now) {
+      return dueMillis;
+    }
+    EditRange lacking = EditRanges.subtract(inbox.getRemoteVersion(), held);
+    if (!isBacklog(lacking)) {
+      return dueMillis;
+    }
+    return blockedMillis
+        + (source.isInTree() ? 0 : FALLBACK_DELAY_MILLIS)
+        + CrewDelay.computeMillis(context, source, lacking);
+  }
+}
