@@ -92,7 +92,7 @@ final class GridBuilder {
       boolean isDeleted =
           attributes.containsKey(TableAttributes.DELETED + id) || (position == null && number == 0);
       if (position == null) {
-        position = BigDecimal.valueOf(number > 0 ? number : TableAttributes.MAX_COLUMN_NUMBER + 1);
+        position = TableAttributes.getInitialPosition(id);
       }
       candidates.add(new Grid.Column(id, position, source.getColspec(id), isDeleted));
     }

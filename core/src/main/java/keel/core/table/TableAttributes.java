@@ -27,6 +27,9 @@ final class TableAttributes {
   /** On the table, followed by a column id: present if the column is deleted. */
   static final String DELETED = PREFIX + "deleted-";
 
+  /** On an entry: the id of the merged entry that it replaces in its remaining rows or columns. */
+  static final String COPY_OF = PREFIX + "copy-of";
+
   static final String MORE_ROWS = "morerows";
 
   /** Bounds the grid that one attribute value can ask for. */
@@ -34,7 +37,11 @@ final class TableAttributes {
 
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,4}");
   private static final Pattern DECIMAL = Pattern.compile("-?[0-9]{1,9}(\\.[0-9]{1,9999})?");
-  private static final Pattern COLUMN_ID = Pattern.compile("[1-9][0-9]{0,3}|n[0-9a-z]{1,13}");
+  private static final Pattern COLUMN_ID =
+      Pattern.compile("[1-9][0-9]{0,3}|n[0-9a-z]{1,13}|nm?[0-9]{1,9}p[0-9]{12,9999}");
+
+  /** An id of format 1 is random, and no longer than this. */
+  private static final int MAX_RANDOM_ID_LENGTH = 14;
 
   private TableAttributes() {}
 
@@ -47,6 +54,21 @@ final class TableAttributes {
 
   static @Nullable BigDecimal parsePosition(@Nullable String value) {
     return value != null && DECIMAL.matcher(value).matches() ? new BigDecimal(value) : null;
+  }
+
+  /** Returns the id of a column that is inserted at {@code position}, which has random digits. */
+  static String createColumnId(BigDecimal position) {
+    return "n" + position.toPlainString().replace('-', 'm').replace('.', 'p');
+  }
+
+  /** Returns where the column {@code id} was created; for a random id, after all others. */
+  static BigDecimal getInitialPosition(String id) {
+    if (!id.startsWith("n")) {
+      return new BigDecimal(id);
+    }
+    return id.length() <= MAX_RANDOM_ID_LENGTH
+        ? BigDecimal.valueOf(MAX_COLUMN_NUMBER + 1)
+        : new BigDecimal(id.substring(1).replace('m', '-').replace('p', '.'));
   }
 
   static boolean isColumnId(String value) {

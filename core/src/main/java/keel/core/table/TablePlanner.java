@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -64,8 +65,9 @@ public final class TablePlanner {
   /** Inserts a column at {@code columnIndex}. Its cells are missing until they are filled. */
   public TablePlan planInsertColumn(int columnIndex) {
     checkRange("columnIndex", columnIndex, 0, grid.columns().size());
-    String id = "n" + Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX);
-    return TablePlan.createUnpinned(insertPosition(id, listPositions(grid.columns()), columnIndex));
+    BigDecimal position = insertPosition(listPositions(grid.columns()), columnIndex);
+    return TablePlan.createUnpinned(
+        setPosition(TableAttributes.createColumnId(position), position));
   }
 
   /**
@@ -81,7 +83,7 @@ public final class TablePlanner {
     List<BigDecimal> positions = listPositions(grid.columns());
     positions.subList(columnIndex, columnIndex + count).clear();
     for (int index = move.index(); index < move.index() + count; index++) {
-      operations.add(insertPosition(move.order().get(index).id(), positions, index));
+      operations.add(setPosition(move.order().get(index).id(), insertPosition(positions, index)));
     }
     Set<Operation> pins = new LinkedHashSet<>();
     for (int rowIndex = grid.rows().size() - 1; rowIndex >= 0; rowIndex--) {
@@ -115,11 +117,11 @@ public final class TablePlanner {
         for (NodeView entry :
             cell.columnIndex() == columnIndex ? cell.entries() : List.<NodeView>of()) {
           changedEntries.add(entry.id());
-          operations.add(
-              cell.columnSpan() > 1
-                  ? new Operation.SetAttribute(
-                      entry.id(), TableAttributes.COLUMN, getColumn(columnIndex + 1).id())
-                  : new Operation.Delete(entry.id()));
+          if (cell.columnSpan() > 1) {
+            operations.add(
+                copyEntry(entry, row, columnIndex + 1, cell.rowSpan(), cell.columnSpan() - 1));
+          }
+          operations.add(new Operation.Delete(entry.id()));
         }
       }
     }
@@ -165,7 +167,8 @@ public final class TablePlanner {
   }
 
   /**
-   * Deletes a row. A span across it shrinks, and a cell that spans from it moves to the next row.
+   * Deletes a row. A span across it shrinks, and a cell that spans from it is copied to the next
+   * row.
    */
   public TablePlan planDeleteRow(int rowIndex) {
     List<Grid.Row> rows = grid.rows();
@@ -173,11 +176,17 @@ public final class TablePlanner {
     List<Operation> operations = new ArrayList<>();
     for (int index = 0; index <= rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
-        if (cell.rowSpan() > 1 && index + cell.rowSpan() > rowIndex) {
+        if (index < rowIndex && index + cell.rowSpan() > rowIndex) {
           operations.add(setMoreRows(cell.entries().getFirst().id(), cell.rowSpan() - 2));
-          for (NodeView entry : index == rowIndex ? cell.entries() : List.<NodeView>of()) {
+        } else if (index == rowIndex && cell.rowSpan() > 1) {
+          for (NodeView entry : cell.entries()) {
             operations.add(
-                new Operation.Move(entry.id(), rows.get(index + 1).node().id(), Position.LAST));
+                copyEntry(
+                    entry,
+                    rows.get(index + 1),
+                    cell.columnIndex(),
+                    cell.rowSpan() - 1,
+                    cell.columnSpan()));
           }
         }
       }
@@ -235,6 +244,24 @@ public final class TablePlanner {
             columnSpan == 1 ? null : getColumn(columnIndex + columnSpan - 1).id()));
     operations.add(setMoreRows(entry, rowSpan - 1));
     return new TablePlan(pinRows(rowIndex, rowIndex + rowSpan), operations);
+  }
+
+  /**
+   * Repeats a merged entry in the slots that remain of it. Moving it would take along a value that
+   * someone concurrently types for the deleted row or column; that is a conflict instead.
+   */
+  private Operation copyEntry(
+      NodeView entry, Grid.Row row, int columnIndex, int rowSpan, int columnSpan) {
+    Map<String, String> attributes = new TreeMap<>(entry.attributes());
+    attributes.put(TableAttributes.COPY_OF, entry.id().toString());
+    attributes.put(TableAttributes.COLUMN, getColumn(columnIndex).id());
+    attributes.compute(
+        TableAttributes.LAST_COLUMN,
+        (_, _) -> columnSpan == 1 ? null : getColumn(columnIndex + columnSpan - 1).id());
+    attributes.compute(
+        TableAttributes.MORE_ROWS, (_, _) -> rowSpan == 1 ? null : Integer.toString(rowSpan - 1));
+    return new Operation.Insert(
+        row.node().id(), Position.LAST, source.readContent(entry, attributes));
   }
 
   private void deleteEmptyCell(int rowIndex, Grid.Cell cell, List<Operation> operations) {
@@ -317,10 +344,10 @@ public final class TablePlanner {
   }
 
   /**
-   * Positions column {@code id} at a random point in the middle half of the gap at {@code index},
-   * and adds that point to {@code positions}.
+   * Returns a random point in the middle half of the gap at {@code index}, and adds that point to
+   * {@code positions}.
    */
-  private Operation insertPosition(String id, List<BigDecimal> positions, int index) {
+  private BigDecimal insertPosition(List<BigDecimal> positions, int index) {
     BigDecimal upper = index < positions.size() ? positions.get(index) : null;
     BigDecimal lower =
         index > 0
@@ -330,8 +357,12 @@ public final class TablePlanner {
     BigDecimal step = gap.multiply(BigDecimal.valueOf(random.nextDouble(0.25, 0.75)));
     int scale = Math.max(0, gap.scale() - gap.precision()) + POSITION_DIGIT_COUNT;
     positions.add(index, lower.add(step).setScale(scale, RoundingMode.HALF_EVEN));
+    return positions.get(index);
+  }
+
+  private Operation setPosition(String column, BigDecimal position) {
     return new Operation.SetAttribute(
-        grid.table().id(), TableAttributes.POSITION + id, positions.get(index).toPlainString());
+        grid.table().id(), TableAttributes.POSITION + column, position.toPlainString());
   }
 
   private static Operation setMoreRows(Id entry, int count) {

@@ -2,12 +2,14 @@ package keel.core.table;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Position;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +127,13 @@ final class TableSource {
       Map<Integer, Integer> coveredUntil) {
     int rowIndex = rows.size();
     List<NodeView> nodes = readChildren(row);
-    nodes.removeIf(node -> !isEntry(node));
+    Set<NodeContent> copies = new HashSet<>();
+    // Two authors who delete the same row or column of a merged cell make equal copies of it.
+    nodes.removeIf(
+        node ->
+            !isEntry(node)
+                || (node.attributes().containsKey(TableAttributes.COPY_OF)
+                    && !copies.add(readContent(node, node.attributes()))));
     // A row with an entry for every column was written without knowledge of a span above it.
     boolean isComplete =
         nodes.stream()
@@ -169,6 +177,14 @@ final class TableSource {
     }
     originalColumnCount = Math.max(originalColumnCount, lastNumber);
     rows.add(new SourceRow(row, group, entries));
+  }
+
+  /** Returns a copy of the subtree of {@code node} whose root has {@code attributes}. */
+  NodeContent readContent(NodeView node, Map<String, String> attributes) {
+    List<NodeContent> children =
+        readChildren(node).stream().map(child -> readContent(child, child.attributes())).toList();
+    return new NodeContent(
+        node.type(), node.label(), node.text(), attributes, node.marks(), children);
   }
 
   static boolean isEntry(NodeView node) {

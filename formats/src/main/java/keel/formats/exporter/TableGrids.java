@@ -21,7 +21,7 @@ public final class TableGrids {
   private static final List<String> LAYOUT_ATTRIBUTES =
       List.of("colname", "namest", "nameend", "spanname", "morerows");
   private static final List<String> IDENTITY_PREFIXES =
-      List.of("keel-column", "keel-position-", "keel-deleted-");
+      List.of("keel-column", "keel-position-", "keel-deleted-", "keel-copy-of");
 
   private TableGrids() {}
 
