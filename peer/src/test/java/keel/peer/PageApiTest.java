@@ -87,7 +87,8 @@ class PageApiTest {
     String command = "{'command':'deleteRow','row':'%s'}".formatted(ids.get(2));
     assertThat(sendCommand(ids.get(1), command)).isEqualTo(200);
     JsonNode cells = findNode(readPage(ids.get(0)), ids.get(5)).get("cells");
-    assertThat(cells.at("/0/entries/0").asText()).isEqualTo(ids.get(3));
+    JsonNode copy = findNode(readPage(ids.get(0)), cells.at("/0/entries/0").asText());
+    assertThat(copy.at("/attributes/keel-copy-of").asText()).isEqualTo(ids.get(3));
     assertThat(cells.at("/1/entries/0").asText()).isEqualTo(ids.get(6));
     assertThat(sendCommand(ids.get(1), command)).isEqualTo(404);
     assertThat(sendCommand(ids.get(1), "{'command':'sort'}")).isEqualTo(400);

@@ -108,7 +108,9 @@ abstract class EntryDecoder {
     ids.sort(null);
     return switch (entry) {
       case Entry.Placement placement -> placement.withScope(extent, ids.toLongArray());
-      case Entry.DeleteMarker marker -> marker.withScope(extent, ids.toLongArray());
+      case Entry.DeleteMarker marker ->
+          marker.withScope(extent, ids.toLongArray(), (header & EntryEncoder.IS_WEAK) != 0);
+      case Entry.Value value when ids.size() == 1 -> value.withIds(value.id(), ids.getLong(0));
       case Entry.Skip skip -> new Entry.Skip(skip.id(), skip.placementId(), extent);
       case Entry.UndoMarker marker -> new Entry.UndoMarker(marker.id(), marker.node(), extent);
       case Entry.Boundary boundary when ids.size() == 1 ->
@@ -130,10 +132,12 @@ abstract class EntryDecoder {
       case ATTRIBUTE -> new Entry.Value(id, kind, readTimestamp(id), readSymbol(), readContent());
       case DELETE -> new Entry.DeleteMarker(id, readTimestamp(id), readContext());
       case SKIP -> new Entry.Skip(id, readId(), Extent.UNBOUNDED);
+      case KEEP -> new Entry.KeepMarker(id, readId());
       case UNDO -> new Entry.UndoMarker(id, readId(), Extent.UNBOUNDED);
       case NEXT_SIBLING -> new Entry.NextSibling(id, readKey());
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
+      case RETRACTION -> new Entry.Retraction(id, readId());
       case DISMISSAL -> new Entry.Dismissal(id, input.readLong());
       case CHILD_BOUNDARY, TEXT_BOUNDARY ->
           new Entry.Boundary(id, kind, readKey(), readId(), PackedIds.NONE);

@@ -27,7 +27,8 @@ abstract class EntryEncoder {
 
   static final int HAS_CHILD_END = 1;
   static final int HAS_TEXT_END = 2;
-  static final int SCOPE_ID_SHIFT = 2;
+  static final int IS_WEAK = 4;
+  static final int SCOPE_ID_SHIFT = 3;
 
   private static final int[] NO_KEY = {};
 
@@ -118,11 +119,12 @@ abstract class EntryEncoder {
   final void writeEntry(Entry entry, int flags) {
     Extent extent = entry instanceof Entry.Ranged ranged ? ranged.extent() : Extent.UNBOUNDED;
     long[] ids = getScopeIds(entry);
-    boolean hasScope = !extent.isUnbounded() || ids.length > 0;
+    boolean isWeak = entry instanceof Entry.DeleteMarker marker && marker.isWeak();
+    boolean hasScope = isWeak || !extent.isUnbounded() || ids.length > 0;
     writeEntryTag(entry.kind().ordinal() | flags | (hasScope ? HAS_SCOPE : 0));
     writeFields(entry);
     if (hasScope) {
-      writeScope(extent, ids);
+      writeScope(extent, ids, isWeak);
     }
   }
 
@@ -133,15 +135,19 @@ abstract class EntryEncoder {
     if (entry instanceof Entry.Boundary boundary && !boundary.isPermanent()) {
       return new long[] {boundary.owner()};
     }
+    if (entry instanceof Entry.Value value && value.origin() != value.id()) {
+      return new long[] {value.origin()};
+    }
     return entry instanceof Entry.DeleteMarker marker ? marker.nodes() : LongArrays.EMPTY_ARRAY;
   }
 
-  /** Writes the components that format 1 lacks: the count of ids with two flags, ends, and ids. */
-  private void writeScope(Extent extent, long[] ids) {
+  /** Writes the components that format 1 lacks: the count of ids with flags, ends, and ids. */
+  private void writeScope(Extent extent, long[] ids, boolean isWeak) {
     int[] childEnd = extent.childEnd();
     int[] textEnd = extent.textEnd();
     output.writeVarint(
         (long) ids.length << SCOPE_ID_SHIFT
+            | (isWeak ? IS_WEAK : 0)
             | (childEnd == null ? 0 : HAS_CHILD_END)
             | (textEnd == null ? 0 : HAS_TEXT_END));
     if (childEnd != null) {
@@ -164,6 +170,7 @@ abstract class EntryEncoder {
       case LABEL, ATTRIBUTE -> writeValue((Entry.Value) entry);
       case DELETE -> writeDeleteMarker((Entry.DeleteMarker) entry);
       case SKIP -> writeId(((Entry.Skip) entry).placementId());
+      case KEEP -> writeId(((Entry.KeepMarker) entry).owner());
       case UNDO -> writeId(((Entry.UndoMarker) entry).node());
       case NEXT_SIBLING -> writeKey(((Entry.NextSibling) entry).key());
       case SPLIT -> {
@@ -176,6 +183,7 @@ abstract class EntryEncoder {
         writeId(repetition.firstEdit());
         writeId(repetition.secondEdit());
       }
+      case RETRACTION -> writeId(((Entry.Retraction) entry).origin());
       case DISMISSAL -> output.writeLong(((Entry.Dismissal) entry).fingerprint());
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
         Entry.Boundary boundary = (Entry.Boundary) entry;

@@ -71,14 +71,9 @@ public final class InverseDecoder extends EntryDecoder {
         yield new Inverse.RepeatSplit(node);
       }
       case InverseEncoder.JOIN_TEXT -> new Inverse.JoinText(node, readId());
-      case InverseEncoder.REVERT_VALUE, OLD_REVERT_VALUE ->
-          new Inverse.RevertValue(
-              node,
-              EntryKind.fromOrdinal(input.readInt(EntryKind.ATTRIBUTE.ordinal())),
-              input.readString(),
-              readNullableString(),
-              readNullableString(),
-              tag != OLD_REVERT_VALUE && readBoolean());
+      case InverseEncoder.REVERT_VALUES ->
+          new Inverse.RevertValues(node, readValues(), readValues());
+      case OLD_REVERT_VALUE -> readOldValueChange(node);
       case InverseEncoder.REVERT_SPLICE, OLD_REVERT_SPLICE ->
           new Inverse.RevertSplice(
               node,
@@ -94,6 +89,28 @@ public final class InverseDecoder extends EntryDecoder {
           new Inverse.RevertMark(node, (Entry.Markup) readEntry(), readBoolean());
       default -> throw new MalformedDataException("inverse with unknown tag " + tag);
     };
+  }
+
+  private List<Entry.Value> readValues() {
+    List<Entry.Value> values = new ArrayList<>();
+    for (int count = input.readCount(); count > 0; count--) {
+      values.add((Entry.Value) readEntry());
+    }
+    return values;
+  }
+
+  /** The previous value gets the lowest timestamp that is not that of an initial one. */
+  private Inverse readOldValueChange(long node) {
+    EntryKind kind = EntryKind.fromOrdinal(input.readInt(EntryKind.ATTRIBUTE.ordinal()));
+    String name = input.readString();
+    String value = readNullableString();
+    String previous = readNullableString();
+    return new Inverse.RevertValues(
+        node,
+        previous == null
+            ? List.of()
+            : List.of(new Entry.Value(PackedIds.NONE, kind, 1, name, previous)),
+        value == null ? List.of() : List.of(new Entry.Value(PackedIds.NONE, kind, 1, name, value)));
   }
 
   private NodeState readState() {

@@ -3,6 +3,7 @@ package keel.core.codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import keel.core.state.Entry;
 import keel.core.state.Inverse;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -27,7 +28,7 @@ public final class InverseEncoder extends EntryEncoder {
   static final int REPEAT_DELETE = 12;
   static final int REVERT_MOVE = 13;
   static final int REPEAT_MOVE = 14;
-  static final int REVERT_VALUE = 15;
+  static final int REVERT_VALUES = 15;
   static final int REVERT_SPLICE = 20;
   static final int REVERT_BREAK = 21;
   static final int REVERT_ENTRY = 22;
@@ -104,13 +105,12 @@ public final class InverseEncoder extends EntryEncoder {
         writeTag(JOIN_TEXT, inverse);
         writeId(join.family());
       }
-      case Inverse.RevertValue value -> {
-        writeTag(REVERT_VALUE, inverse);
-        output.writeByte(value.kind().ordinal());
-        output.writeString(value.name());
-        writeNullableString(value.value());
-        writeNullableString(value.previous());
-        writeBoolean(value.wasInitial());
+      case Inverse.RevertValues values -> {
+        writeTag(REVERT_VALUES, inverse);
+        for (List<Entry.Value> list : List.of(values.before(), values.after())) {
+          output.writeVarint(list.size());
+          list.forEach(this::writeEntry);
+        }
       }
       case Inverse.RevertMark mark -> {
         writeTag(REVERT_MARK, inverse);

@@ -207,8 +207,8 @@ final class NodeTranscoder {
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
       case NEXT_SIBLING -> otherKeys.copyKey(id, 0, id);
-      case SKIP, UNDO -> fields.copyId(otherIds, id);
       case SPLIT, JOIN_MARKER, REPETITION -> fields.copyIds(otherIds, 2, id);
+      case SKIP, UNDO, KEEP, RETRACTION -> fields.copyId(otherIds, id);
       case JOIN -> fields.copyIds(otherIds, 4, id);
       case DISMISSAL -> {
         for (int index = 0; index < Long.BYTES; index++) {

@@ -66,9 +66,9 @@ record ConflictOperations(
     } else if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {
       texts.resolveConflict(node, conflict, sideIndex);
     } else if (conflict.attribute() == null) {
-      values.setValue(node, EntryKind.LABEL, "", value);
+      values.setLabel(node, value, null);
     } else {
-      values.setValue(node, EntryKind.ATTRIBUTE, conflict.attribute(), value);
+      values.setAttribute(node, conflict.attribute(), value);
     }
   }
 

@@ -10,7 +10,10 @@ import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
+import org.jspecify.annotations.Nullable;
 
 /** Delete, its undo and redo, and the undos that delete. */
 final class DeleteOperations {
@@ -18,22 +21,29 @@ final class DeleteOperations {
   private final TreeResolver tree;
   private final TreeEntries entries;
   private final BoundaryCopies copies;
+  private final KeepMarkers keeps;
 
   DeleteOperations(EditContext edit, TreeResolver tree, TreeEntries entries) {
     this.edit = edit;
     this.tree = tree;
     this.entries = entries;
     copies = new BoundaryCopies(edit);
+    keeps = new KeepMarkers(edit);
   }
 
   void deleteNode(Node node) {
-    insertDeleteMarker(node);
+    deleteNode(
+        node, node.placement.family() == PackedIds.NONE ? null : keeps.findNextSibling(node));
+  }
+
+  private void deleteNode(Node node, @Nullable Node successor) {
+    keeps.keepText(successor, insertDeleteMarker(node, isEmpty(node)));
     edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp));
   }
 
   /** Returns the id of the marker. The caller adds the inverse. */
-  long insertDeleteMarker(Node node) {
-    long markerId = entries.insertDeleteMarker(node);
+  long insertDeleteMarker(Node node, boolean isWeak) {
+    long markerId = entries.insertDeleteMarker(node, isWeak);
     tree.resolve();
     return markerId;
   }
@@ -45,7 +55,8 @@ final class DeleteOperations {
       return false;
     }
     copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
-    deleteNode(node);
+    keeps.releaseNode(keeps.findNextSibling(node), node.placement.id());
+    deleteNode(node, null);
     return true;
   }
 
@@ -102,6 +113,7 @@ final class DeleteOperations {
       copies.copyAnchors(node.placement.family(), node.placement.key(), node.id);
     }
     tree.resolve();
+    keeps.releaseNode(keeps.findNextSibling(node), marker.id());
   }
 
   /** Returns what the undo of an operation that may restore {@code node} has to know. */
@@ -120,12 +132,26 @@ final class DeleteOperations {
   void deleteUnlessHidden(Node node, Inverse.PriorState prior) {
     if (prior.state() == NodeState.DELETED
         && (node.state != NodeState.DELETED || hasChanged(node, prior))) {
-      deleteNode(node);
+      deleteNode(node, null);
     }
   }
 
   private boolean hasChanged(Node node, Inverse.PriorState prior) {
     return !Arrays.stream(tree.readContext(node))
         .allMatch(id -> PackedIds.isCovered(id, prior.context()));
+  }
+
+  /** Returns whether {@code root} is an empty paragraph or cell, or wraps nothing but one. */
+  private boolean isEmpty(Node root) {
+    Node node = root;
+    while (node.getChildCount() <= 1
+        && NodeViews.getLabel(node).isEmpty()
+        && NodeText.of(edit.nodes, node).getCharacters().isEmpty()) {
+      if (node.getChildCount() == 0) {
+        return true;
+      }
+      node = edit.nodes.getNode(node.getChild(0));
+    }
+    return false;
   }
 }

@@ -79,13 +79,7 @@ public final class EditBuilder {
 
   private void applyOperation(String author, Operation operation) {
     switch (operation) {
-      case Operation.Splice splice ->
-          texts.spliceText(
-              getTextNode(splice),
-              splice.offset(),
-              splice.deleteCount(),
-              splice.insert(),
-              splice.revision());
+      case Operation.Splice splice -> spliceText(splice);
       case Operation.Insert insert -> {
         if (insert.parent() == null) {
           inserts.insertRoot(insert.content());
@@ -104,9 +98,8 @@ public final class EditBuilder {
               Arguments.checkText("label", relabel.label()),
               relabel.previous());
       case Operation.SetAttribute set ->
-          values.setValue(
+          values.setAttribute(
               getActiveNode(set.node()),
-              EntryKind.ATTRIBUTE,
               Arguments.checkName("name", set.name()),
               set.value() == null ? null : Arguments.checkText("value", set.value()));
       case Operation.Split split ->
@@ -164,14 +157,22 @@ public final class EditBuilder {
     return splits.activatePart(edit.getNode(id));
   }
 
-  /** A revision of a paragraph names characters, which the undo of its split has not changed. */
-  private Node getTextNode(Operation.Splice splice) {
+  /** The typed characters take the first ids, by which a client finds them. */
+  private void spliceText(Operation.Splice splice) {
     Node node = edit.getNode(splice.node());
+    // A revision of a paragraph names characters, which the undo of its split has not changed.
     if (splice.revision() == null || node.textFamily == node.id) {
       splits.activatePart(node);
     }
+    KeepMarkers keeps = new KeepMarkers(edit);
+    boolean isFirstText =
+        splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
+    texts.spliceText(
+        node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
     new BoundaryCopies(edit).renewForContent(node, EntryKind.TEXT_BOUNDARY);
-    return node;
+    if (isFirstText) {
+      keeps.setKept(node, true);
+    }
   }
 
   /**
@@ -208,20 +209,21 @@ public final class EditBuilder {
   private void applyInverse(Inverse inverse) {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
-      case Inverse.DeleteNode _ -> deletes.revertInsert(node);
-      case Inverse.RevertDelete delete -> revertDelete(node, delete);
-      case Inverse.RepeatDelete delete -> deletes.repeatDelete(node, delete);
-      case Inverse.RepeatMove move -> moves.repeatMove(node, move);
+      case Inverse.DeleteNode _ -> reportUndo(node, deletes.revertInsert(node));
+      case Inverse.RevertDelete delete ->
+          reportUndo(node, deletes.revertDelete(node, delete.timestamp()));
+      case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
+      case Inverse.RepeatMove move -> reportUndo(node, moves.repeatMove(node, move));
       case Inverse.SeparateText _ -> joins.separateText(node);
       case Inverse.RevertMove move -> revertMove(node, move);
-      case Inverse.RemoveSplit _ -> splits.removeSplit(node);
-      case Inverse.RepeatSplit _ -> splits.repeatSplit(node);
+      case Inverse.RemoveSplit _ -> reportUndo(node, revertSplit(node));
+      case Inverse.RepeatSplit _ -> reportUndo(node, splits.repeatSplit(node));
       case Inverse.JoinText join -> {
         if (!splits.removeSplit(node)) {
           joins.rejoinText(node, join.family());
         }
       }
-      case Inverse.RevertValue value -> values.revertValue(node, value);
+      case Inverse.RevertValues change -> reportUndo(node, values.revertValues(node, change));
       case Inverse.RevertSplice splice -> textReverter.revertSplice(node, splice);
       case Inverse.RevertBreak change -> textReverter.revertBreak(node, change, this::applyInverse);
       case Inverse.RevertMark mark ->
@@ -232,24 +234,39 @@ public final class EditBuilder {
     }
   }
 
+  private void reportUndo(Node node, boolean isApplied) {
+    if (!isApplied) {
+      edit.reportSkipped(node.id);
+    }
+  }
+
   private void setEntryPresent(Node node, Entry entry, boolean isPresent) {
     switch (entry) {
       case Entry.TextSide side -> sides.setSideOpen(node, side, isPresent);
-      case Entry.Value value -> values.setSidePresent(node, value, isPresent);
+      case Entry.KeepMarker _ -> {
+        KeepMarkers keeps = new KeepMarkers(edit);
+        if (keeps.prepareChange(node, isPresent)) {
+          keeps.setKept(node, isPresent);
+        }
+      }
       default -> conflicts.setDismissed(node, ((Entry.Dismissal) entry).fingerprint(), isPresent);
     }
   }
 
-  private void revertDelete(Node node, Inverse.RevertDelete delete) {
-    if (deletes.revertDelete(node, delete.timestamp())) {
-      moves.acknowledgeJoinsAround(node);
+  private boolean revertSplit(Node part) {
+    if (!splits.emptyPermanentHalf(part)) {
+      return splits.removeSplit(part);
     }
+    deletes.deleteNode(part);
+    return true;
   }
 
   private void revertMove(Node node, Inverse.RevertMove move) {
-    moves.revertMove(node, move);
+    boolean isReverted = moves.revertMove(node, move);
     if (move.joinFamily() != PackedIds.NONE && node.placement.hasSamePosition(move.previous())) {
       joins.rejoinText(node, move.joinFamily());
+    } else {
+      reportUndo(node, isReverted);
     }
   }
 }

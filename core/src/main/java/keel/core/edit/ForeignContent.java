@@ -106,6 +106,6 @@ record ForeignContent(EditContext edit, long[] priorContext) {
                 entry instanceof Entry.Value value
                     && !value.isInitial()
                     && !value.isLayout()
-                    && isForeign(value.id()));
+                    && isForeign(value.origin()));
   }
 }

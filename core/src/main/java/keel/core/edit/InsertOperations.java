@@ -61,6 +61,9 @@ final class InsertOperations {
     if (isParentRetained) { // A target that the deleter has not seen keeps the new node visible.
       edit.runWithoutInverses(
           () -> moves.placeNode(edit.nodes.getNode(id), parent.childFamily, key));
+    } else {
+      KeepMarkers keeps = new KeepMarkers(edit);
+      keeps.keepText(keeps.findNextSibling(edit.nodes.getNode(id)), id);
     }
     edit.inverses.add(new Inverse.DeleteNode(id));
   }

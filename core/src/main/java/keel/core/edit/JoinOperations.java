@@ -1,7 +1,5 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
@@ -67,23 +65,25 @@ final class JoinOperations {
 
   /** Reverts a join. Does nothing if it is no longer in effect, or someone has deleted its text. */
   void separateText(Node node) {
+    for (Entry.DeleteMarker marker : node.listOverriddenMarkers()) {
+      if (edit.isByUndoingAuthor(marker.id()) || Joins.isJoined(nodes, node)) {
+        new BoundaryCopies(edit).removeEntry(node, marker);
+      }
+    }
     Entry.Join join = Joins.findJoin(nodes, node);
     List<Entry.DeleteMarker> markers = deletes.listOwnMarkers(node);
     if (join == null || markers.isEmpty() || Joins.isDeletedAfterJoin(nodes, node)) {
       return;
     }
-    Node host = nodes.getNode(Joins.findHost(nodes, node));
-    for (Entry.JoinMarker marker : host.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
-      if (marker.member() == node.id) {
-        edit.removeEntry(host.id, marker.id());
-      }
-    }
+    boolean wasShown = nodes.getNode(Joins.findHost(nodes, node)).state.isVisible();
     for (Entry.DeleteMarker marker : markers) {
       new BoundaryCopies(edit).removeCopies(nodes.getNode(join.family()), marker.id());
       deletes.withdrawMarker(node, marker);
     }
-    edit.runWithoutInverses(() -> moves.restoreNode(node)); // Others may have joined it too.
-    moves.acknowledgeJoinsAround(node);
+    if (wasShown) { // Others may have joined it too, or deleted its former parent.
+      edit.runWithoutInverses(() -> moves.restoreNode(node));
+    }
+
     edit.inverses.add(new Inverse.JoinText(node.id, join.family()));
   }
 
@@ -115,21 +115,19 @@ final class JoinOperations {
     if (node.hasDeleteMarker()) { // The marker that a move overrode would hide the text.
       moves.placeNode(node, node.placement.family(), node.placement.key());
     }
+    node.listOverriddenMarkers()
+        .forEach(marker -> new BoundaryCopies(edit).removeEntry(node, marker));
+    edit.removeEntries(node, EntryKind.JOIN_MARKER);
+    if (nodes.getOwner(node.placement).id != target.id) {
+      edit.insertEntry(
+          node.id, new Entry.JoinMarker(edit.createId(), node.placement.id(), node.id));
+    }
     moveChildren(node, target);
     NodeText text = NodeText.of(nodes, target);
-    long markerId = deletes.insertDeleteMarker(node);
+    long markerId = deletes.insertDeleteMarker(node, true);
     insertJoin(node, markerId, text);
     edit.texts.insertJoinContext(node, markerId);
     edit.inverses.add(new Inverse.SeparateText(node.id));
-    LongSet members = new LongOpenHashSet();
-    text.segments().forEach(segment -> members.add(segment.member().id));
-    for (Entry.JoinMarker marker : target.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
-      if (!members.contains(marker.member())) {
-        edit.removeEntry(target.id, marker.id());
-      }
-    }
-    edit.insertEntry(
-        target.id, new Entry.JoinMarker(edit.createId(), target.getFirstPlacement().id(), node.id));
   }
 
   /** Keeps the document order, also if {@code target} is the parent. */

@@ -10,11 +10,11 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
-import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
 
 /** Move and restore, and their undo and redo. */
@@ -25,6 +25,7 @@ final class MoveOperations {
   private final TreeEntries entries;
   private final DeleteOperations deletes;
   private final ChildKeys keys;
+  private final KeepMarkers keeps;
 
   MoveOperations(
       EditContext edit, TreeResolver tree, TreeEntries entries, DeleteOperations deletes) {
@@ -34,6 +35,7 @@ final class MoveOperations {
     this.entries = entries;
     this.deletes = deletes;
     keys = new ChildKeys(edit);
+    keeps = new KeepMarkers(edit);
   }
 
   void moveNode(Node node, Node parent, Position position) {
@@ -67,7 +69,11 @@ final class MoveOperations {
     Entry.Placement previous = node.placement;
     Inverse.PriorState prior = deletes.capturePriorState(node);
     Entry.Join join = Joins.findJoin(nodes, node);
-    entries.insertTarget(node, family, key, node);
+    Node oldSuccessor = keeps.findNextSibling(node);
+    entries.insertTarget(node, family, key, NodeText.of(nodes, node).listMembers());
+    tree.resolve();
+    keeps.keepText(oldSuccessor, node.placement.id());
+    keeps.keepText(keeps.findNextSibling(node), node.placement.id());
     tree.resolve();
     edit.inverses.add(
         new Inverse.RevertMove(
@@ -144,6 +150,7 @@ final class MoveOperations {
     }
     moved.removeIf(node -> node.placement.id() != target.id() || node.state != NodeState.LIVE);
     List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
+    keeps.releaseNode(keeps.findNextSibling(holder), target.id());
     entries.withdrawEntry(holder, target);
     if (isMoved) {
       entries.insertUndoMarker(holder, holder.id, target.extent());
@@ -151,7 +158,7 @@ final class MoveOperations {
     tree.resolve();
     for (int index = 0; index < moved.size(); index++) {
       Node node = moved.get(index);
-      acknowledgeJoinsAround(node);
+      keeps.releaseNode(keeps.findNextSibling(node), target.id());
       if (!mayHide) { // The author has seen that the move overrode a deletion, and keeps the node.
         edit.runWithoutInverses(() -> restoreNode(node));
       }
@@ -162,24 +169,6 @@ final class MoveOperations {
 
   private void returnNode(Node node, Entry.Placement earlier) {
     placeNode(node, earlier.family(), earlier.key());
-    acknowledgeJoinsAround(node);
-  }
-
-  /**
-   * If {@code node} has returned between two nodes that have been joined since, the author has seen
-   * the join, so the markers that would report a conflict go.
-   */
-  void acknowledgeJoinsAround(Node node) {
-    Node previous = keys.findPreviousSibling(node);
-    if (previous == null) {
-      return;
-    }
-    for (Entry.JoinMarker marker : previous.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
-      int[] memberKey = nodes.getNode(marker.member()).placement.key();
-      if (OrderKeys.compare(node.placement.key(), memberKey, edit.sites) < 0) {
-        edit.removeEntry(previous.id, marker.id());
-      }
-    }
   }
 
   boolean isAncestorOrSelf(Node node, Node descendant) {

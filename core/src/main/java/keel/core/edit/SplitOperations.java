@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keel.core.NodeState;
+import keel.core.Position;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -23,6 +25,7 @@ import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
+import keel.core.tree.Parts;
 import keel.core.tree.SeparatedInserts;
 import keel.core.tree.TreeResolver;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +155,26 @@ final class SplitOperations {
     return true;
   }
 
+  /**
+   * Reverts a section's split of format 1, whose boundary is permanent, by moving the children of
+   * {@code half} back. Returns whether it did; the caller then deletes {@code half}.
+   */
+  boolean emptyPermanentHalf(Node half) {
+    if (half.isPart() || half.state != NodeState.LIVE || hasOwnContent(half)) {
+      return false;
+    }
+    Node previous = keys.findPreviousSibling(half);
+    if (previous == null
+        || previous.childFamily != half.childFamily
+        || previous.state != NodeState.LIVE) {
+      return false;
+    }
+    while (half.getChildCount() > 0) {
+      moves.moveNode(nodes.getNode(half.getChild(0)), previous, Position.LAST);
+    }
+    return true;
+  }
+
   private void checkSplittable(Node node) {
     if (node.placement.family() == PackedIds.NONE) {
       throw Arguments.createBadRequest("the root cannot be split");
@@ -216,7 +239,10 @@ final class SplitOperations {
       Node parent = nodes.getOwner(host.placement);
       int index = ChildLists.findChild(nodes, parent, host.id) + 1;
       entries.insertTarget(
-          part, parent.childFamily, keys.createKey(parent, index, part.id, edit.createId()), owner);
+          part,
+          parent.childFamily,
+          keys.createKey(parent, index, part.id, edit.createId()),
+          Stream.concat(Stream.of(part), text.listMembers().stream()).toList());
     }
     if (kind == EntryKind.CHILD_BOUNDARY) {
       copies.copyAnchors(family.id, key, part.id);
@@ -228,7 +254,10 @@ final class SplitOperations {
     if (kind == EntryKind.CHILD_BOUNDARY) {
       SeparatedInserts.findChildren(nodes, host, boundary)
           .forEach(child -> edit.removeEntries(child, EntryKind.NEXT_SIBLING));
-      moves.acknowledgeJoinsAround(part);
+      // The part goes between the host and the positions of its joined nodes.
+      text.listJoinedSegments()
+          .forEach(each -> edit.removeEntries(each.member(), EntryKind.JOIN_MARKER));
+      new KeepMarkers(edit).keepText(findFirstChild(part), part.id);
       edit.inverses.add(new Inverse.RemoveSplit(part.id));
     } else {
       if (isLive) {
@@ -273,6 +302,7 @@ final class SplitOperations {
       }
     }
     if (boundary.kind() == EntryKind.CHILD_BOUNDARY) {
+      new KeepMarkers(edit).releaseNode(findFirstChild(part), part.id);
       copies.removeAnchorCopies(family.id, boundary.key(), part.id);
     }
     for (Entry.Boundary copy : family.<Entry.Boundary>getList(boundary.kind())) {
@@ -321,6 +351,10 @@ final class SplitOperations {
                     && !extent.contains(ranged.extent(), edit.sites));
   }
 
+  private @Nullable Node findFirstChild(Node part) {
+    return part.getChildCount() == 0 ? null : nodes.findVisibleNode(part.getChild(0));
+  }
+
   private static boolean hasRejection(Node node) {
     return Candidates.getFirst(node).id() != node.placement.id();
   }
@@ -330,10 +364,7 @@ final class SplitOperations {
         .filter(
             entry ->
                 entry.kind().isRanged() && entry.kind() != EntryKind.UNDO && entry.id() != node.id)
-        .filter(
-            entry ->
-                !(entry instanceof Entry.DeleteMarker marker
-                    && Joins.isJoinMarker(nodes, node, marker)))
+        .filter(entry -> Parts.isInheritable(nodes, node, entry))
         .map(Entry::id)
         .toList();
   }

@@ -54,10 +54,10 @@ final class TreeEntries {
   }
 
   /**
-   * Gives {@code node} a target that supersedes the targets and delete markers of {@code source}:
-   * the node itself, or the member from which a new part is about to inherit.
+   * Gives {@code node} a target that has seen the targets and delete markers of {@code seen}: at
+   * least the nodes whose text it will show.
    */
-  void insertTarget(Node node, long family, int[] key, Node source) {
+  void insertTarget(Node node, long family, int[] key, List<Node> seen) {
     Extent extent = copies.getExtent(node);
     removeOutdatedEntries(node, extent, edit.findOwner(family, key));
     edit.removeEntries(node, EntryKind.JOIN_MARKER);
@@ -66,20 +66,21 @@ final class TreeEntries {
     edit.insertEntry(
         node.id,
         Entry.Placement.createTarget(id, edit.timestamp, family, key)
-            .withScope(extent, listSeenIds(node, source)));
+            .withScope(extent, listSeenIds(seen)));
     copies.copyAll(node, id);
     copies.copyAnchors(family, key, id);
   }
 
   /** Deletes all that is in the subtree of {@code node} now, and returns the id of the marker. */
-  long insertDeleteMarker(Node node) {
+  long insertDeleteMarker(Node node, boolean isWeak) {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
     skipRejectedCandidates();
     DeleteContext context = tree.prepareDelete(node);
     return insertMarker(
-        node, context.createMarker(edit.createId(), edit.timestamp, copies.getExtent(node)));
+        node,
+        context.createMarker(edit.createId(), edit.timestamp, copies.getExtent(node), isWeak));
   }
 
   /** Deletes what the withdrawn marker {@code earlier} had deleted of {@code node}. */
@@ -92,7 +93,8 @@ final class TreeEntries {
             edit.timestamp,
             earlier.context(),
             copies.getExtent(node),
-            earlier.nodes()));
+            earlier.nodes(),
+            earlier.isWeak()));
   }
 
   /** Removes a target or delete marker of {@code node}, as if it had never been written. */
@@ -177,9 +179,14 @@ final class TreeEntries {
     return node.findEntry(entry.id()) >= 0 && extent.contains(entry.extent(), edit.sites);
   }
 
-  private long[] listSeenIds(Node... holders) {
+  private long[] listSeenIds(List<Node> holders) {
     Map<Integer, Long> highestIds = new TreeMap<>();
     for (Node node : holders) {
+      Entry.Boundary end =
+          node.hasDeleteMarker() ? copies.findEnd(node, EntryKind.TEXT_BOUNDARY) : null;
+      if (end != null) { // A part of a joined node that this author has not seen is a conflict.
+        highestIds.merge(PackedIds.getSiteIndex(end.member()), end.member(), Math::max);
+      }
       for (Entry entry : node.getEffectiveEntries()) {
         if (entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE) {
           highestIds.merge(PackedIds.getSiteIndex(entry.id()), entry.id(), Math::max);

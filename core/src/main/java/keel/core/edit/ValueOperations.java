@@ -1,118 +1,129 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.PackedIds;
 import org.jspecify.annotations.Nullable;
 
 /** Relabel and set attribute: the operations that replace the values that they saw. */
 final class ValueOperations {
+  /** A retraction matters only while an undo races with it, so a node keeps a few. */
+  private static final int MAX_RETRACTION_COUNT = 16;
+
   private final EditContext edit;
+  private final BoundaryCopies copies;
 
   ValueOperations(EditContext edit) {
     this.edit = edit;
-  }
-
-  /** Sets the label, whose {@code name} is empty, or an attribute; null removes the value. */
-  void setValue(Node node, EntryKind kind, String name, @Nullable String value) {
-    setValue(node, kind, name, value, edit.timestamp, null);
+    copies = new BoundaryCopies(edit);
   }
 
   /** Replaces only the label {@code seen}, unless that is null. */
   void setLabel(Node node, String label, @Nullable String seen) {
-    setValue(node, EntryKind.LABEL, "", label, edit.timestamp, seen);
+    List<Entry.Value> values = new ArrayList<>(listValues(node, EntryKind.LABEL, ""));
+    values.removeIf(entry -> seen == null || seen.equals(entry.value()));
+    values.add(new Entry.Value(PackedIds.NONE, EntryKind.LABEL, edit.timestamp, "", label));
+    replaceValues(node, EntryKind.LABEL, "", values);
   }
 
-  private void setValue(
-      Node node,
-      EntryKind kind,
-      String name,
-      @Nullable String value,
-      long timestamp,
-      @Nullable String seen) {
-    List<Entry.Value> replaced =
-        node.<Entry.Value>getList(kind).stream()
-            .filter(
-                entry -> entry.name().equals(name) && (seen == null || seen.equals(entry.value())))
-            .toList();
-    BoundaryCopies copies = new BoundaryCopies(edit);
-    replaced.forEach(entry -> copies.removeEntry(node, entry));
-    boolean wasInitial = !replaced.isEmpty() && replaced.stream().allMatch(Entry.Value::isInitial);
-    String previous = replaced.isEmpty() ? null : replaced.getFirst().value();
-    if (replaced.stream().map(Entry.Value::value).distinct().count() > 1) {
-      previous = null; // An undo reopens the conflict instead.
-      replaced.forEach(entry -> edit.inverses.add(new Inverse.RevertEntry(node.id, entry, false)));
-    }
-    if (value != null) {
-      long id = edit.createId();
-      edit.insertEntry(node.id, new Entry.Value(id, kind, timestamp, name, value));
-      if (timestamp != 0) {
-        copies.copyStart(node, id);
-      }
-    }
-    edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, value, previous, wasInitial));
+  /** A null {@code value} removes the attribute. */
+  void setAttribute(Node node, String name, @Nullable String value) {
+    EntryKind kind = EntryKind.ATTRIBUTE;
+    replaceValues(
+        node,
+        kind,
+        name,
+        value == null
+            ? List.of()
+            : List.of(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value)));
   }
 
   /**
-   * Withdraws a value. A concurrent value takes over; without one, the previous value does. That
-   * loses to every concurrent change.
+   * Withdraws the values that a change added. A concurrent value takes over; without one, the
+   * replaced values do, with their timestamps. Returns false if someone has changed it since.
    */
-  void revertValue(Node node, Inverse.RevertValue inverse) {
-    EntryKind kind = inverse.kind();
-    String name = inverse.name();
-    String value = inverse.value();
-    boolean isPresent = false;
-    String concurrent = null;
+  boolean revertValues(Node node, Inverse.RevertValues change) {
+    if (change.before().isEmpty() && change.after().isEmpty()) {
+      return true;
+    }
+    Entry.Value sample = (change.after().isEmpty() ? change.before() : change.after()).getFirst();
+    List<Entry.Value> current = listValues(node, sample.kind(), sample.name());
+    List<Entry.Value> added = subtractValues(change.after(), change.before());
+    List<Entry.Value> result = subtractValues(current, added);
+    boolean hasOthers = !subtractValues(current, change.after()).isEmpty();
+    if (added.isEmpty() ? hasOthers : result.size() == current.size()) {
+      return false;
+    }
+    if (!hasOthers) {
+      result.addAll(subtractValues(change.before(), change.after()));
+    }
+    replaceValues(node, sample.kind(), sample.name(), result);
+    return true;
+  }
+
+  /** Makes {@code values} those of a label or attribute. One without an origin is new. */
+  private void replaceValues(Node node, EntryKind kind, String name, List<Entry.Value> values) {
+    List<Entry.Value> before = listValues(node, kind, name);
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
-      if (entry.name().equals(name)) {
-        if (entry.value().equals(value)) {
-          isPresent = true;
-        } else if (concurrent == null) {
-          concurrent = entry.value();
+      if (entry.name().equals(name) && !hasOrigin(values, entry.origin())) {
+        copies.removeEntry(node, entry);
+        if (before.contains(entry) && !hasOrigin(values, PackedIds.NONE)) {
+          retractValue(node, entry);
         }
       }
     }
-    if (concurrent == null) {
-      if (isPresent || value == null) {
-        setValue(
-            node,
-            kind,
-            name,
-            inverse.previous(),
-            inverse.wasInitial() ? 0 : Entry.Value.REINSTATED_TIMESTAMP,
-            null);
-      } else {
-        edit.reportSkipped(node.id);
+    for (Entry.Value value : values) {
+      if (!hasOrigin(node.getList(kind), value.origin())) {
+        insertValue(node, value);
       }
-    } else if (isPresent) {
-      for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
-        if (entry.name().equals(name) && entry.value().equals(value)) {
-          new BoundaryCopies(edit).removeEntry(node, entry);
-        }
+    }
+    for (Entry.Retraction retraction : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
+      if (hasOrigin(values, retraction.origin()) && edit.isByUndoingAuthor(retraction.id())) {
+        edit.removeEntry(node.id, retraction.id());
       }
-      edit.inverses.add(new Inverse.RevertValue(node.id, kind, name, concurrent, value, false));
-    } else {
-      edit.reportSkipped(node.id);
+    }
+    edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
+  }
+
+  private static boolean hasOrigin(List<Entry.Value> values, long origin) {
+    return values.stream().anyMatch(value -> value.origin() == origin);
+  }
+
+  private void insertValue(Node node, Entry.Value value) {
+    long id = edit.createId();
+    edit.insertEntry(
+        node.id, value.withIds(id, value.origin() == PackedIds.NONE ? id : value.origin()));
+    if (!value.isInitial()) {
+      copies.copyStart(node, id);
     }
   }
 
-  /** Adds or removes the side {@code value} of a conflict. */
-  void setSidePresent(Node node, Entry.Value value, boolean isPresent) {
-    for (Entry.Value entry : node.<Entry.Value>getList(value.kind())) {
-      if (entry.name().equals(value.name())
-          && entry.timestamp() == value.timestamp()
-          && entry.value().equals(value.value())) {
-        new BoundaryCopies(edit).removeEntry(node, entry);
-      }
+  private void retractValue(Node node, Entry.Value value) {
+    List<Entry.Retraction> earlier = node.getList(EntryKind.RETRACTION);
+    for (Entry entry : earlier.subList(0, Math.max(0, earlier.size() + 1 - MAX_RETRACTION_COUNT))) {
+      edit.removeEntry(node.id, entry.id());
     }
-    if (isPresent) {
-      edit.insertEntry(
-          node.id,
-          new Entry.Value(
-              edit.createId(), value.kind(), value.timestamp(), value.name(), value.value()));
+    edit.insertEntry(node.id, new Entry.Retraction(edit.createId(), value.origin()));
+  }
+
+  private static List<Entry.Value> listValues(Node node, EntryKind kind, String name) {
+    return node.getValues(kind).stream().filter(entry -> entry.name().equals(name)).toList();
+  }
+
+  private static List<Entry.Value> subtractValues(
+      List<Entry.Value> values, List<Entry.Value> others) {
+    List<Entry.Value> rest = new ArrayList<>(values);
+    for (Entry.Value other : others) {
+      rest.removeIf(
+          value ->
+              other.origin() == PackedIds.NONE
+                  ? value.value().equals(other.value())
+                  : value.origin() == other.origin());
     }
-    edit.inverses.add(new Inverse.RevertEntry(node.id, value, isPresent));
+    return rest;
   }
 }

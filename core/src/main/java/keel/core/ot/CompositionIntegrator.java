@@ -162,7 +162,7 @@ public final class CompositionIntegrator {
 
   private static boolean mayRevealNode(Entry entry) {
     return switch (entry.kind()) {
-      case ATTRIBUTE, DELETE, DISMISSAL, REPETITION, MARK, NEXT_SIBLING -> false;
+      case ATTRIBUTE, DELETE, DISMISSAL, REPETITION, RETRACTION, MARK, NEXT_SIBLING -> false;
       default -> !entry.kind().isContent();
     };
   }

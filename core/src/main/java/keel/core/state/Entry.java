@@ -101,11 +101,20 @@ public sealed interface Entry {
     }
   }
 
-  /** A label, whose {@code name} is empty, or an attribute value. */
-  record Value(long id, EntryKind kind, long timestamp, String name, String value)
+  /**
+   * A label, whose {@code name} is empty, or an attribute value.
+   *
+   * @param origin its own id, or that of the value which an undo has brought back as this one
+   */
+  record Value(long id, EntryKind kind, long timestamp, String name, String value, long origin)
       implements Entry {
-    /** The timestamp of a value, other than an initial one, that an undo has brought back. */
-    public static final long REINSTATED_TIMESTAMP = 1;
+    public Value(long id, EntryKind kind, long timestamp, String name, String value) {
+      this(id, kind, timestamp, name, value, id);
+    }
+
+    public Value withIds(long newId, long newOrigin) {
+      return new Value(newId, kind, timestamp, name, value, newOrigin);
+    }
 
     /** Returns whether the node was created with this value. An undo may have brought it back. */
     public boolean isInitial() {
@@ -124,12 +133,15 @@ public sealed interface Entry {
    * @param timestamp orders the listing of the memory area; no merge rule reads it
    * @param context for each site, the highest id that the deleter saw there; ascending
    * @param nodes the descendants that the deleter saw, or none if they are many; ascending
+   * @param isWeak whether the deletion removes no content: a join, or the deletion of an empty
+   *     node. It then yields to a concurrent {@link KeepMarker}, and no part inherits it
    */
-  record DeleteMarker(long id, long timestamp, long[] context, Extent extent, long[] nodes)
+  record DeleteMarker(
+      long id, long timestamp, long[] context, Extent extent, long[] nodes, boolean isWeak)
       implements Ranged {
     /** Creates a marker that is unbounded and names no descendant. */
     public DeleteMarker(long id, long timestamp, long[] context) {
-      this(id, timestamp, context, Extent.UNBOUNDED, LongArrays.EMPTY_ARRAY);
+      this(id, timestamp, context, Extent.UNBOUNDED, LongArrays.EMPTY_ARRAY, false);
     }
 
     @Override
@@ -137,8 +149,8 @@ public sealed interface Entry {
       return EntryKind.DELETE;
     }
 
-    public DeleteMarker withScope(Extent newExtent, long[] newNodes) {
-      return new DeleteMarker(id, timestamp, context, newExtent, newNodes);
+    public DeleteMarker withScope(Extent newExtent, long[] newNodes, boolean newIsWeak) {
+      return new DeleteMarker(id, timestamp, context, newExtent, newNodes, newIsWeak);
     }
 
     public boolean covers(long entryId) {
@@ -169,6 +181,19 @@ public sealed interface Entry {
     }
   }
 
+  /**
+   * Overrides the weak delete markers that have not seen it. It is written when an empty node gets
+   * text, and when a node with text gets another predecessor.
+   *
+   * @param owner the entry whose undo removes this one
+   */
+  record KeepMarker(long id, long owner) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.KEEP;
+    }
+  }
+
   /** Records that the node was inserted directly before the sibling at {@code key}. */
   record NextSibling(long id, int[] key) implements Entry {
     @Override
@@ -190,6 +215,20 @@ public sealed interface Entry {
     @Override
     public EntryKind kind() {
       return EntryKind.REPETITION;
+    }
+  }
+
+  /**
+   * Records that a value was removed or undone, so that a concurrent undo does not bring it back.
+   */
+  record Retraction(long id, long origin) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.RETRACTION;
+    }
+
+    public boolean hidesValue(Value value) {
+      return value.origin() == origin;
     }
   }
 
@@ -243,7 +282,10 @@ public sealed interface Entry {
     }
   }
 
-  /** Records that {@code member} was joined to the node when that had {@code placementId} first. */
+  /**
+   * Records that {@code member}, at {@code placementId}, was joined to its previous sibling. The
+   * member holds it. In format 1 that sibling did, with its own placement, until it was moved.
+   */
   record JoinMarker(long id, long placementId, long member) implements Entry {
     @Override
     public EntryKind kind() {

@@ -28,6 +28,8 @@ public enum EntryKind {
   JOIN_CONTEXT,
   MARK_TOMBSTONE,
   REPETITION,
+  KEEP,
+  RETRACTION,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 
@@ -71,6 +73,6 @@ public enum EntryKind {
   }
 
   public boolean changesTree() {
-    return isRanged() || isBoundary();
+    return isRanged() || isBoundary() || this == KEEP;
   }
 }

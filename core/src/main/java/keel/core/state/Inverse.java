@@ -60,17 +60,10 @@ public sealed interface Inverse {
   record JoinText(long node, long family) implements Inverse {}
 
   /**
-   * Reverts the change of a label or attribute from {@code previous} to {@code value}.
-   *
-   * @param wasInitial whether the node was created with {@code previous}
+   * Reverts the change of one label or attribute. Several values are the sides of a conflict. A
+   * value from format 1 has no origin.
    */
-  record RevertValue(
-      long node,
-      EntryKind kind,
-      String name,
-      @Nullable String value,
-      @Nullable String previous,
-      boolean wasInitial)
+  record RevertValues(long node, List<Entry.Value> before, List<Entry.Value> after)
       implements Inverse {}
 
   /**

@@ -1,6 +1,7 @@
 package keel.core.state;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +59,9 @@ public final class Node {
 
   /** About the index of a visible child, where a search for one starts; not stored. */
   public int visibleChildHint;
+
+  /** Set by each read of the child count, which precedes any read of a child; not stored. */
+  public boolean hasReadChildren;
 
   /**
    * At least the visible children of a retained node, or null if they are unknown; not stored.
@@ -344,6 +348,17 @@ public final class Node {
             .toList();
   }
 
+  /** Returns the labels or attribute values that are not retracted, by name and latest first. */
+  public List<Entry.Value> getValues(EntryKind kind) {
+    List<Entry.Value> values = getList(kind);
+    List<Entry.Retraction> retractions = getList(EntryKind.RETRACTION);
+    return retractions.isEmpty()
+        ? values
+        : values.stream()
+            .filter(value -> retractions.stream().noneMatch(each -> each.hidesValue(value)))
+            .toList();
+  }
+
   /** Returns the latest placement, whether or not it is in effect. */
   public Entry.Placement getFirstPlacement() {
     return (Entry.Placement) getEffectiveEntries()[0];
@@ -369,14 +384,28 @@ public final class Node {
     return false;
   }
 
-  /** Returns the delete markers, own or inherited, that are not superseded. */
+  /** Returns the delete markers, own or inherited, that are neither superseded nor overridden. */
   public List<Entry.DeleteMarker> getDeleteMarkers() {
-    List<Entry.DeleteMarker> markers = getEffectiveList(EntryKind.DELETE);
-    return markers.isEmpty() || getFirstPlacement().kind() != EntryKind.TARGET
-        ? markers
-        : markers.stream()
-            .filter(marker -> marker.id() == id || !isSuperseded(marker.id()))
-            .toList();
+    return selectDeleteMarkers(false);
+  }
+
+  /** Returns the weak delete markers that only a keep marker takes out of effect. */
+  public List<Entry.DeleteMarker> listOverriddenMarkers() {
+    return selectDeleteMarkers(true);
+  }
+
+  /** Returns whether {@code marker} is weak, and has not seen a keep marker of this node. */
+  private boolean overrides(Entry.DeleteMarker marker) {
+    return marker.isWeak()
+        && getList(EntryKind.KEEP).stream().anyMatch(keep -> !marker.covers(keep.id()));
+  }
+
+  private List<Entry.DeleteMarker> selectDeleteMarkers(boolean isOverridden) {
+    List<Entry.DeleteMarker> markers = new ArrayList<>(getEffectiveList(EntryKind.DELETE));
+    markers.removeIf(
+        marker ->
+            overrides(marker) != isOverridden || (marker.id() != id && isSuperseded(marker.id())));
+    return markers;
   }
 
   public boolean hasDeleteMarker() {
@@ -389,6 +418,7 @@ public final class Node {
   }
 
   public int getChildCount() {
+    hasReadChildren = true;
     return childCount;
   }
 
@@ -399,7 +429,7 @@ public final class Node {
 
   /** Returns the index of {@code child} in the child list, or -1. */
   public int findChild(long child) {
-    int index = childCount - 1;
+    int index = getChildCount() - 1;
     while (index >= 0 && getChild(index) != child) {
       index--;
     }

@@ -131,7 +131,7 @@ public final class ConflictFinder {
   }
 
   private void addValueConflicts(EntryKind kind) {
-    List<Entry.Value> values = node.getList(kind);
+    List<Entry.Value> values = node.getValues(kind);
     int end;
     for (int start = 0; start < values.size(); start = end) {
       Entry.Value shown = values.get(start);
@@ -140,8 +140,8 @@ public final class ConflictFinder {
       for (end = start; end < values.size() && values.get(end).name().equals(shown.name()); end++) {
         Entry.Value value = values.get(end);
         // The author of a change has seen the initial value, so an undo to that is no conflict.
-        if (!value.isInitial() || shown.timestamp() <= Entry.Value.REINSTATED_TIMESTAMP) {
-          sides.add(createEditSide(value.id(), value.value()));
+        if (!value.isInitial()) {
+          sides.add(createEditSide(value.origin(), value.value()));
           differs |= !value.value().equals(shown.value());
         }
       }

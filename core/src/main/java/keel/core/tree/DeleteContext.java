@@ -52,13 +52,13 @@ public final class DeleteContext {
   }
 
   /** Returns the marker that deletes the subtree. */
-  public Entry.DeleteMarker createMarker(long id, long timestamp, Extent extent) {
+  public Entry.DeleteMarker createMarker(long id, long timestamp, Extent extent, boolean isWeak) {
     long[] nodes =
         descendants.size() > MAX_NAMED_NODE_COUNT
             ? LongArrays.EMPTY_ARRAY
             : descendants.toLongArray();
     Arrays.sort(nodes);
-    return new Entry.DeleteMarker(id, timestamp, toIds(), extent, nodes);
+    return new Entry.DeleteMarker(id, timestamp, toIds(), extent, nodes, isWeak);
   }
 
   /** Also covers the nodes that are joined to {@code node}, and the members of its families. */

@@ -55,10 +55,10 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
     return matchesAll(ids, this::covers);
   }
 
-  /** Returns whether the context of every marker contains {@code ids}. */
-  boolean eachCoversAll(LongArrayList ids) {
+  /** Returns true only if every marker observes a plain node that has {@code moveIds}. */
+  boolean observesAll(LongArrayList moveIds) {
     for (int index = 0; index < markers.size(); index++) {
-      if (!matchesAll(ids, markers.get(index)::covers)) {
+      if (!matchesAll(moveIds, markers.get(index)::covers)) {
         return false;
       }
     }
@@ -113,7 +113,7 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
    */
   private boolean isNewContent(Node deleted, Entry entry) {
     if (entry instanceof Entry.Value value) {
-      return (!value.isInitial() && !value.isLayout())
+      return (!value.isInitial() && !value.isLayout() && !covers(value.origin()))
           || (value.kind() == EntryKind.LABEL && deleted.isPart() && deleted.id != node.id);
     }
     return entry.kind() == EntryKind.INITIAL

@@ -120,8 +120,8 @@ public final class Deletions {
 
   /** Returns true only if exactly the deletions that reach its parent reach {@code node}. */
   static boolean followsParent(NodeOutline node, Deletion[] reachingParent) {
-    for (int index = 0; index < reachingParent.length && !node.moveIds.isEmpty(); index++) {
-      if (!reachingParent[index].eachCoversAll(node.moveIds)) {
+    for (int index = 0; index < reachingParent.length; index++) {
+      if (!reachingParent[index].observesAll(node.moveIds)) {
         return false;
       }
     }

@@ -8,18 +8,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import keel.core.Conflict;
-import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 
 /**
- * Finds the joins that put text where another author did not expect it: the node was also joined to
- * another target, the target was moved, or a sibling was placed between the two. Also finds the
- * joins and splits that a deleter did not see.
+ * Finds the joins that were overridden, or that put text where another author did not expect it.
+ * Also finds the joins and splits that a deleter did not see.
  */
 final class JoinConflicts {
   private final NodeSource nodes;
@@ -35,18 +34,23 @@ final class JoinConflicts {
     resolver = new Joins(nodes);
   }
 
-  /** Returns the sides of the one conflict about the joins in {@code text}, or none. */
+  /** Returns the sides of the one conflict about the joins of and in {@code text}, or none. */
   static List<Conflict.Side> findSides(NodeSource nodes, NodeText text) {
-    if (text.segments().size() == 1 || !text.getNode().state.isVisible()) {
+    Node host = text.getNode();
+    if (text.segments().size() == 1 && !host.hasKind(EntryKind.DELETE)) {
       return List.of();
     }
-    JoinConflicts finder = new JoinConflicts(nodes, text.getNode());
-    text.listJoinedSegments().forEach(segment -> finder.addCompetingJoins(segment.member()));
-    for (Entry.JoinMarker marker : finder.host.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
-      int index = text.findSegment(marker.member());
-      if (index > 0) {
-        finder.addUnseenPlacements(marker, text.segments().get(index).member());
+    JoinConflicts finder = new JoinConflicts(nodes, host);
+    if (host.state.isVisible()) {
+      finder.addOverriddenJoins();
+      List<Node> members = text.listMembers();
+      for (int index = 1; index < members.size(); index++) {
+        finder.addCompetingJoins(members.get(index));
+        finder.addUnseenPlacements(members.get(index), members.subList(0, index));
       }
+    } else if (host.hasDeleteMarker()) {
+      finder.addSurvivingParts(text);
+      finder.addSeparatedTails();
     }
     return new ArrayList<>(finder.sides);
   }
@@ -87,27 +91,43 @@ final class JoinConflicts {
     }
   }
 
-  /**
-   * Returns the boundaries that keep visible a part of the text that the node's deleter saw. Their
-   * split markers are on another node if the deleter had joined or split that text.
-   */
-  static List<Entry.Boundary> findUnseenBoundaries(NodeSource nodes, NodeText text) {
-    Node node = text.getNode();
-    if (node.state != NodeState.DELETED || !node.hasDeleteMarker()) {
-      return List.of();
-    }
-    Deletion deletion = Joins.excludeJoinDeletions(nodes, node);
-    int seenCount = findUnseenJoins(nodes, text, deletion).isEmpty() ? text.segments().size() : 1;
-    List<Entry.Boundary> boundaries = new ArrayList<>();
-    for (NodeText.Segment segment : text.segments().subList(0, seenCount)) {
-      Entry.Boundary end = segment.slice().findEndBoundary(nodes.sites);
+  /** A part that is split off a joined node does not inherit the deletion of its host. */
+  private void addSurvivingParts(NodeText text) {
+    Deletion deletion = Joins.excludeJoinDeletions(nodes, host);
+    for (NodeText.Segment segment : text.listJoinedSegments()) {
+      Entry.Boundary end = segment.slice().findEndBoundary(sites);
       if (end != null
           && !deletion.covers(end.member())
           && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
-        boundaries.add(end);
+        addJoinSide(resolver.listCandidates(segment.member()).getLast().id(), segment.member());
+        addSide(Conflict.Action.SPLIT, end.member(), end.member());
+        sides.addAll(deletion.createSides(sites));
       }
     }
-    return boundaries;
+  }
+
+  /** The deleter saw a text in the host that a concurrent undo of its join has taken out. */
+  private void addSeparatedTails() {
+    for (long id : resolver.listFormerTails(host).toLongArray()) {
+      for (Entry.DeleteMarker marker : host.getDeleteMarkers()) {
+        if (marker.namesNode(id) && nodes.findVisibleNode(Joins.findHost(nodes, id)) != null) {
+          for (Entry undo : nodes.getNode(id).getList(EntryKind.UNDO)) {
+            if (!marker.covers(undo.id())) {
+              addSide(Conflict.Action.SPLIT, undo.id(), id);
+              addSide(Conflict.Action.DELETE, marker.id(), host.id);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private void addOverriddenJoins() {
+    for (Entry.DeleteMarker marker : host.listOverriddenMarkers()) {
+      if (Joins.isJoinMarker(nodes, host, marker)) {
+        addJoinSide(marker.id(), host);
+      }
+    }
   }
 
   private void addCompetingJoins(Node member) {
@@ -117,33 +137,91 @@ final class JoinConflicts {
     }
   }
 
-  /** A move removes the markers that it saw, and a later sibling follows the joined members. */
-  private void addUnseenPlacements(Entry.JoinMarker marker, Node member) {
-    Entry.Placement first = host.getFirstPlacement();
-    if (marker.placementId() != first.id()) {
-      addJoinSide(marker.id(), member);
-      addSide(Conflict.Action.MOVE, first.id(), nodes.getOwner(host.placement).id);
-    } else if (wasSibling(member)) {
-      Node parent = nodes.getOwner(host.placement);
-      for (int index = parent.findChild(host.id) + 1; index < parent.getChildCount(); index++) {
-        Node sibling = nodes.getNode(parent.getChild(index));
-        if (OrderKeys.compare(sibling.placement.key(), member.placement.key(), sites) > 0) {
-          break;
-        }
-        if (sibling.state.isVisible()) {
-          addJoinSide(marker.id(), member);
-          addSide(Conflict.Action.INSERT, sibling.placement.id(), sibling.id);
-        }
+  /**
+   * A joined node's own position directly follows the text before it, as later siblings go after
+   * it, unless someone has moved that text together with it.
+   */
+  private void addUnseenPlacements(Node member, List<Node> predecessors) {
+    Entry.DeleteMarker marker = member.getDeleteMarkers().getFirst();
+    long joinId = findJoinMarker(marker.isWeak() ? member : host, member);
+    if (joinId == PackedIds.NONE
+        || member.childFamily != member.id
+        || host.placement.family() == PackedIds.NONE) {
+      return;
+    }
+    for (Node predecessor : predecessors) {
+      if (marker.isWeak()
+          && predecessor.id != host.id
+          && findJoinMarker(predecessor, predecessor) == PackedIds.NONE) {
+        return; // It was joined to its parent, and the member with it.
       }
+
+      if (predecessor.placement.kind() == EntryKind.TARGET
+          && predecessor.placement.supersedes(marker.id())) {
+        addPartLeftBehind(member, joinId, predecessor.placement);
+        return;
+      }
+    }
+    Node parent = nodes.getOwner(host.placement);
+    if (!isAfter(member, host) || nodes.getOwner(member.placement).id != parent.id) {
+      addJoinSide(joinId, member);
+      addSide(Conflict.Action.MOVE, host.getFirstPlacement().id(), parent.id);
+      return;
+    }
+    for (Node sibling : listSiblingsBefore(member, parent)) {
+      addJoinSide(joinId, member);
+      addSide(Conflict.Action.INSERT, sibling.placement.id(), sibling.id);
     }
   }
 
-  /** A host in the other half of its own split is in one family with its children. */
-  private boolean wasSibling(Node member) {
-    long family = member.placement.family();
-    return family == host.placement.family()
-        && (family != host.childFamily
-            || nodes.getOwner(member.placement).id == nodes.getOwner(host.placement).id);
+  private List<Node> listSiblingsBefore(Node member, Node parent) {
+    List<Node> siblings = new ArrayList<>();
+    for (int index = ChildLists.findChild(nodes, parent, host.id) + 1;
+        index < parent.getChildCount();
+        index++) {
+      Node sibling = nodes.getNode(parent.getChild(index));
+      if (isAfter(sibling, member)) {
+        break;
+      }
+
+      if (sibling.state.isVisible()) {
+        siblings.add(sibling);
+      }
+    }
+    return siblings;
+  }
+
+  /** A part that is split off a joined node does not inherit the {@code move} of its host. */
+  private void addPartLeftBehind(Node member, long joinId, Entry.Placement move) {
+    long partId = Joins.findNextMember(nodes.getTextFamily(member), member.id);
+    if (partId == PackedIds.NONE || move.supersedes(partId)) {
+      return;
+    }
+    Node partHost = nodes.findVisibleNode(Joins.findHost(nodes, partId));
+    Node parent = nodes.getOwner(host.placement);
+    if (partHost != null
+        && partHost.id != host.id
+        && !nodes.getNode(partId).hasKind(EntryKind.TARGET)
+        && ChildLists.findChild(nodes, parent, partHost.id)
+            != ChildLists.findChild(nodes, parent, host.id) + 1) {
+      addJoinSide(joinId, member);
+      addSide(Conflict.Action.SPLIT, partId, partId);
+      sides.add(TreeConflicts.createMoveSide(nodes, move));
+    }
+  }
+
+  /** Returns the id of the marker for {@code member}, or none. */
+  private static long findJoinMarker(Node holder, Node member) {
+    return holder.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER).stream()
+        .filter(marker -> marker.member() == member.id)
+        .mapToLong(Entry::id)
+        .findFirst()
+        .orElse(PackedIds.NONE);
+  }
+
+  private boolean isAfter(Node node, Node other) {
+    return node.placement.family() == other.placement.family()
+        && OrderKeys.compare(node.placement.key(), other.placement.key(), sites) > 0;
   }
 
   private void addJoinSide(long entryId, Node member) {

@@ -57,6 +57,10 @@ public record NodeText(List<Segment> segments) {
     return -1;
   }
 
+  public List<Node> listMembers() {
+    return segments.stream().map(Segment::member).toList();
+  }
+
   public Node getNode() {
     return segments.getFirst().member();
   }

@@ -1,6 +1,7 @@
 package keel.core.tree;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -34,9 +35,8 @@ public final class NodeViews {
 
   /** Returns the latest label. */
   public static String getLabel(Node node) {
-    return node.hasKind(EntryKind.LABEL)
-        ? ((Entry.Value) node.getEntries()[node.getStart(EntryKind.LABEL)]).value()
-        : "";
+    List<Entry.Value> labels = node.getValues(EntryKind.LABEL);
+    return labels.isEmpty() ? "" : labels.getFirst().value();
   }
 
   /** Returns the latest value of each attribute, in order of name. */
@@ -45,7 +45,7 @@ public final class NodeViews {
       return Map.of();
     }
     Map<String, String> attributes = new LinkedHashMap<>();
-    for (Entry.Value value : node.<Entry.Value>getList(EntryKind.ATTRIBUTE)) {
+    for (Entry.Value value : node.getValues(EntryKind.ATTRIBUTE)) {
       attributes.putIfAbsent(value.name(), value.value());
     }
     return attributes;

@@ -48,8 +48,7 @@ public final class Parts {
       if (entry instanceof Entry.Ranged ranged
           && entry.id() != previous.id
           && ranged.extent().contains(boundary, nodes.sites)
-          && !(entry instanceof Entry.DeleteMarker marker
-              && Joins.isJoinMarker(nodes, previous, marker))) {
+          && isInheritable(nodes, previous, entry)) {
         entries.add(adaptEntry(ranged, previous, boundary));
       }
     }
@@ -66,7 +65,7 @@ public final class Parts {
           placement
               .withKey(PartKeys.derivePartKey(previous, placement, boundary.kind(), boundary.key()))
               .withScope(extent, placement.seen());
-      case Entry.DeleteMarker marker -> marker.withScope(extent, marker.nodes());
+      case Entry.DeleteMarker marker -> marker.withScope(extent, marker.nodes(), false);
       case Entry.Skip skip -> new Entry.Skip(skip.id(), skip.placementId(), extent);
       case Entry.UndoMarker marker -> new Entry.UndoMarker(marker.id(), marker.node(), extent);
     };
@@ -81,5 +80,11 @@ public final class Parts {
             .sorted()
             .toArray();
     return new Entry.DeleteMarker(part.id, 0, context);
+  }
+
+  /** Returns false for a weak marker of {@code node}, or that of a join in format 1. */
+  public static boolean isInheritable(NodeSource nodes, Node node, Entry entry) {
+    return !(entry instanceof Entry.DeleteMarker marker
+        && (marker.isWeak() || Joins.isJoinMarker(nodes, node, marker)));
   }
 }

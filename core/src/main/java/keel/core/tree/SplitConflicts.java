@@ -3,7 +3,6 @@ package keel.core.tree;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Conflict;
-import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -40,13 +39,6 @@ record SplitConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
       wasMoved |= missedMove;
       wasDeleted |= missedDelete;
     }
-    for (Entry.Boundary boundary : JoinConflicts.findUnseenBoundaries(nodes, text)) {
-      Id tail = nodes.sites.unpack(boundary.member());
-      if (sides.stream().noneMatch(side -> tail.equals(side.target()))) {
-        sides.add(createSide(Conflict.Action.SPLIT, boundary.id(), boundary.member()));
-      }
-      wasDeleted = true;
-    }
     if (wasMoved) {
       sides.add(TreeConflicts.createMoveSide(nodes, node.getFirstPlacement()));
     }
@@ -69,7 +61,8 @@ record SplitConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
           || !NodeText.of(nodes, part).getCharacters().isEmpty()) {
         continue;
       }
-      long nextMember = Joins.findNextMember(nodes.getTextFamily(part), part.id);
+      Node last = NodeText.of(nodes, part).listMembers().getLast();
+      long nextMember = Joins.findNextMember(nodes.getTextFamily(last), last.id);
       for (Entry.SplitMarker second : markers) {
         if (second.sibling() == nextMember && nodes.findVisibleNode(nextMember) != null) {
           sink.addConflict(

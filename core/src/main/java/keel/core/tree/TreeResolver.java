@@ -68,7 +68,7 @@ public final class TreeResolver {
       throw new MalformedDataException("the root cannot have an entry of kind " + kind);
     }
     parts.onListChanged(node, kind);
-    if (kind.isRanged()) {
+    if (!kind.isBoundary()) {
       addPending(node);
     }
     if ((kind.isPlacement() || kind == EntryKind.SKIP)

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * integrates its log edit by edit, and that one with {@link RecomputedTree}.
  */
 class LargeDocumentPropertiesTest {
-  private static final int ROUND_COUNT = 24;
+  private static final int ROUND_COUNT = 32;
   private static final int MAX_BURST_EDIT_COUNT = 300;
 
   private final List<LargeDocumentPeer> peers = new ArrayList<>();

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
 import keel.core.state.OrderKeys;
 import keel.core.state.PartKeys;
@@ -88,18 +87,12 @@ final class RecomputedFamilies {
     if (entry instanceof Entry.Ranged ranged
         && entry.id() != holder
         && (isUnbounded || ranged.extent().contains(start, sites))
-        && !(entry.kind() == EntryKind.DELETE && isJoinMarker(entry))) {
+        && !(entry instanceof Entry.DeleteMarker marker && marker.isWeak())) {
       entries.add(
           entry instanceof Entry.Placement placement
               ? placement.withKey(
                   PartKeys.createPartKey(placement.key(), start.kind(), start.key()))
               : entry);
     }
-  }
-
-  private boolean isJoinMarker(Entry marker) {
-    return state.entries.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(entry -> entry instanceof Entry.Join join && join.markerId() == marker.id());
   }
 }

@@ -311,7 +311,14 @@ final class RecomputedTree {
                   && marker.id() != node
                   && target.supersedes(marker.id()));
     }
+    markers.removeIf(marker -> isKept(node, marker));
     return markers;
+  }
+
+  private boolean isKept(long node, Entry.DeleteMarker marker) {
+    return marker.isWeak()
+        && getEntries(node, Entry.KeepMarker.class).stream()
+            .anyMatch(keep -> !marker.covers(keep.id()));
   }
 
   private boolean isObservedInside(long node, Entry.DeleteMarker marker) {

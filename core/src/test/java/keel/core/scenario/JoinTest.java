@@ -21,6 +21,31 @@ class JoinTest {
   private static final String TREE = "P(p'Open it. ' q'Set 50 Nm. ' r'Close it.')";
   private static final Consumer<Peer> JOIN = peer -> peer.joinText("q", "p");
 
+  private static final String TREE_WITH_EMPTY_Q = "P(p'Open it. ' q'' r'Close it.')";
+
+  @Test
+  void moveOrDeleteOfTheTargetLeavesTheTextThatItsAuthorSawApart() {
+    joinAgainst(peer -> peer.deleteNode("p"))
+        .assertConvergesTo("P(q'Set 50 Nm. ' r'Close it.')")
+        .assertConflicts("concurrent_join:q");
+    joinAgainst(peer -> peer.moveNode("p", "P", 3))
+        .assertConvergesTo("P(q'Set 50 Nm. ' r'Close it.' p'Open it. ')")
+        .assertConflicts("concurrent_join:q");
+  }
+
+  @Test
+  void conflictOfAJoinOutlastsFurtherSplitsAndJoins() {
+    joinUnseenTextAgainst(peer -> peer.insertNode("P", 1, "w'Warning'"))
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              peer.splitText("p", "it", "x");
+              assertThat(peer.describeConflicts()).containsExactly("concurrent_join:x");
+              peer.joinText("x", "p");
+              assertThat(peer.describeConflicts()).containsExactly("concurrent_join:p");
+            });
+  }
+
   @Test
   void twoEqualJoinsShowTheTextOnce() {
     joinAgainst(JOIN)
@@ -149,14 +174,12 @@ class JoinTest {
 
   @Test
   void editsBeforeAJoinConflictWithADeletionOfTheJoinedParagraph() {
-    List<Consumer<Peer>> scripts =
-        List.of(peer -> peer.replaceText("q", "50", "55"), peer -> peer.joinText("r", "q"));
-    for (Consumer<Peer> script : scripts) {
-      Scenario.parseTree(TREE)
-          .editOffline(script.andThen(JOIN))
-          .editOffline(peer -> peer.deleteNode("q"))
-          .assertConflicts("edited_while_deleted:q");
-    }
+    joinUnseenTextAgainst(
+            peer -> {
+              peer.relabelNode("q", "Step");
+              peer.deleteNode("q");
+            })
+        .assertConflicts("edited_while_deleted:q");
   }
 
   @Test
@@ -181,7 +204,7 @@ class JoinTest {
 
   @Test
   void deletionOfTheTargetIsAConflictAndARestoreShowsBothTexts() {
-    joinAgainst(peer -> peer.deleteNode("p"))
+    joinUnseenTextAgainst(peer -> peer.deleteNode("p"))
         .assertConvergesTo("P(r'Close it.')")
         .assertConflicts("edited_while_deleted:p")
         .forEachOutcome(
@@ -201,7 +224,7 @@ class JoinTest {
     peers.get(0).deleteNode("p");
     JOIN.accept(peers.get(2));
     Peer.synchronize(peers);
-    assertThat(peers.get(0).describeConflicts()).containsExactly("edited_while_deleted:p");
+    assertThat(peers.get(0).describeConflicts()).containsExactly("concurrent_join:q");
   }
 
   @Test
@@ -211,7 +234,7 @@ class JoinTest {
         .editOffline(JOIN.andThen(peer -> peer.deleteNode("p")))
         .editOffline(split)
         .assertConvergesTo("P(y'Nm. ' r'Close it.')")
-        .assertConflicts("concurrent_split:p");
+        .assertConflicts("concurrent_join:p");
     Scenario.parseTree(TREE)
         .editOffline(
             peer -> {
@@ -231,7 +254,8 @@ class JoinTest {
     JOIN.accept(peers.getLast());
     peers.forEach(peer -> peer.deleteNode("p"));
     Peer.synchronize(peers);
-    assertThat(peers.getFirst().describeConflicts()).containsExactly("edited_while_deleted:p");
+    assertThat(peers.getFirst().describeConflicts())
+        .containsExactly("concurrent_join:q", "concurrent_join:r");
   }
 
   @Test
@@ -243,21 +267,21 @@ class JoinTest {
 
   @Test
   void moveOfTheTargetIsAConflict() {
-    joinAgainst(peer -> peer.moveNode("p", "P", 3))
+    joinUnseenTextAgainst(peer -> peer.moveNode("p", "P", 3))
         .assertConvergesTo("P(r'Close it.' p'Open it. Set 50 Nm. ')")
         .assertConflicts("concurrent_join:p");
   }
 
   @Test
   void insertBetweenTheJoinedParagraphsIsAConflict() {
-    joinAgainst(peer -> peer.insertNode("P", 1, "w'Warning'"))
+    joinUnseenTextAgainst(peer -> peer.insertNode("P", 1, "w'Warning'"))
         .assertConvergesTo("P(p'Open it. Set 50 Nm. ' w'Warning' r'Close it.')")
         .assertConflicts("concurrent_join:p");
   }
 
   @Test
   void joinsToTwoTargetsShowTheTextOnceAndConflict() {
-    joinAgainst(
+    joinUnseenTextAgainst(
             peer -> {
               peer.insertNode("P", 1, "w'Wait. '");
               peer.joinText("q", "w");
@@ -275,7 +299,7 @@ class JoinTest {
 
   @Test
   void splitTakesAlongAllTextThatWasJoinedToOneTarget() {
-    joinAgainst(
+    joinUnseenTextAgainst(
             peer -> {
               peer.insertNode("P", 1, "w'Wait now. '");
               peer.joinText("w", "p");
@@ -292,7 +316,7 @@ class JoinTest {
 
   @Test
   void cycleOfJoinsIsAConflictAndARestoreShowsBothTexts() {
-    joinAgainst(
+    joinUnseenTextAgainst(
             peer -> {
               peer.moveNode("p", "P", 2);
               peer.joinText("p", "q");
@@ -364,13 +388,13 @@ class JoinTest {
   void undoAndRedoOfAJoinKeepAConcurrentDeletionAndItsConflict() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Peer joiner = peers.getFirst();
-    joiner.joinText("r", "q");
+    joiner.replaceText("q", "50", "55");
     Id edit = joiner.joinText("q", "p");
     peers.getLast().deleteNode("q");
     Peer.synchronize(peers);
     for (int count = 0; count < 2; count++) {
       edit = joiner.undoEdit(edit);
-      assertThat(joiner.renderTree()).isEqualTo("P(p'Open it. ')");
+      assertThat(joiner.renderTree()).isEqualTo("P(p'Open it. ' r'Close it.')");
       assertThat(joiner.describeConflicts()).containsExactly("edited_while_deleted:q");
     }
   }
@@ -412,11 +436,11 @@ class JoinTest {
   /** The state no longer names w, the target of the join that lost. */
   @Test
   void historyContinuesAfterASplitHasRedirectedAJoin() {
-    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    List<Peer> peers = Scenario.createPeers(TREE_WITH_EMPTY_Q, 3);
     peers.getFirst().insertNode("P", 1, "w'Wait. '");
     peers.getFirst().joinText("q", "w");
     Peer peer = peers.get(1);
-    JOIN.accept(peers.getLast());
+    typeAndJoin(peers.getLast());
     peer.insertNode("P", 1, "v'Stop now. '");
     peer.joinText("v", "p");
     Peer.synchronize(peers);
@@ -424,7 +448,7 @@ class JoinTest {
     assertThat(peer.getText("x")).isEqualTo("now. Set 50 Nm. ");
     peer.restoreNode("q");
     peer.replaceText("q", "50", "55");
-    assertThat(listTextVersions(peer, "q")).startsWith("Set 50 Nm. ").endsWith("Set 55 Nm. ");
+    assertThat(listTextVersions(peer, "q")).endsWith("Set 50 Nm. ", "Set 55 Nm. ");
   }
 
   @Test
@@ -481,5 +505,17 @@ class JoinTest {
 
   private static Scenario joinAgainst(Consumer<Peer> script) {
     return Scenario.parseTree(TREE).editOffline(JOIN).editOffline(script);
+  }
+
+  /** The other peer sees q empty, so it writes no keep marker and the join stays in effect. */
+  private static Scenario joinUnseenTextAgainst(Consumer<Peer> other) {
+    return Scenario.parseTree(TREE_WITH_EMPTY_Q)
+        .editOffline(JoinTest::typeAndJoin)
+        .editOffline(other);
+  }
+
+  private static void typeAndJoin(Peer peer) {
+    peer.spliceText("q", 0, 0, "Set 50 Nm. ");
+    JOIN.accept(peer);
   }
 }

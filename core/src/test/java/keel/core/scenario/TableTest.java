@@ -472,6 +472,76 @@ class TableTest {
         Stream.concat(colspecs, rows).toArray(NodeContent[]::new));
   }
 
+  private static void insertTorqueTable(Peer peer) {
+    insertRoot(
+        peer,
+        createNode("table", Map.of(), createRow("M10", "50", ""), createRow("M20", "", "dry")));
+  }
+
+  private static void typeInCell(Peer peer, int rowIndex, int columnIndex, String value) {
+    NodeView entry =
+        readGrid(peer).rows().get(rowIndex).cells().get(columnIndex).entries().getFirst();
+    peer.apply(new Operation.Splice(entry.id(), 0, entry.text().length(), value, null));
+  }
+
+  private static void mergeDownAndDeleteRow(Peer peer) {
+    applyPlan(peer, planner -> planner.planSetSpans(0, 1, 2, 1));
+    applyPlan(peer, planner -> planner.planDeleteRow(0));
+  }
+
+  @Test
+  void valueTypedForADeletedRowDoesNotFollowItsMergedCell() {
+    new Scenario(TableTest::insertTorqueTable)
+        .editOffline(TableTest::mergeDownAndDeleteRow)
+        .editOffline(peer -> typeInCell(peer, 0, 1, "55"))
+        .assertConflicts("edited_while_deleted:_")
+        .forEachOutcome(peers -> assertThat(renderGrid(peers.getFirst())).isEqualTo("M20 50 dry"));
+  }
+
+  @Test
+  void twoDeletionsOfAMergedCellsFirstRowShowItsValueOnce() {
+    assertGrid(
+        new Scenario(TableTest::insertTorqueTable)
+            .editOffline(TableTest::mergeDownAndDeleteRow)
+            .editOffline(TableTest::mergeDownAndDeleteRow),
+        "M20 50 dry");
+  }
+
+  @Test
+  void valueTypedInACellEndsAConcurrentMerge() {
+    assertGrid(
+        new Scenario(TableTest::insertTorqueTable)
+            .editOffline(peer -> applyPlan(peer, planner -> planner.planSetSpans(0, 1, 2, 1)))
+            .editOffline(peer -> typeInCell(peer, 1, 1, "90")),
+        "M10 50 _|M20 90 dry");
+  }
+
+  @Test
+  void undoneDeletionOfAColumnLeavesADeletedRowDeleted() {
+    assertGrid(
+        new Scenario(TableTest::insertTorqueTable)
+            .editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteRow(0)))
+            .editOffline(
+                peer -> peer.undoEdit(applyPlan(peer, planner -> planner.planDeleteColumn(1)))),
+        "M20 _ dry");
+  }
+
+  @Test
+  void undoneColumnStaysInPositionIfAColleagueHasFilledIt() {
+    new Scenario(TableTest::insertPlainTable)
+        .editOffline(_ -> {})
+        .editOffline(_ -> {})
+        .forEachOutcome(
+            peers -> {
+              Id insert = applyPlan(peers.getFirst(), planner -> planner.planInsertColumn(1));
+              Peer.synchronize(peers);
+              applyPlan(peers.getLast(), planner -> planner.planFillCell(1, 1, "n"));
+              peers.getFirst().undoEdit(insert);
+              Peer.synchronize(peers);
+              assertThat(renderGrid(peers.getFirst())).isEqualTo("A _ B C|a n b c");
+            });
+  }
+
   private static Scenario assertGrid(Scenario scenario, String expected) {
     return scenario
         .assertConflicts()

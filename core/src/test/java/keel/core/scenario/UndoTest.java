@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keel.core.Id;
+import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -399,6 +400,17 @@ class UndoTest {
     Peer.synchronize(peers);
     first.undoEdit(first.replaceText("p", "the seal", ""));
     assertThat(first.describeMarks("p")).containsExactly("b:the", "b:seal");
+  }
+
+  @Test
+  void undoOfARestoreKeepsWhatAnotherUserOfTheWorkstationHasAdded() {
+    first.deleteNode("C");
+    Id restore = first.restoreNode("C");
+    Operation typing = new Operation.Splice(first.getId("a"), 0, 0, "wait", null);
+    first.document.prepareEdit("second user", List.of(typing), 1000).commit();
+    assertThat(first.document.listSkippedNodes(first.undoEdit(restore)))
+        .containsExactly(first.getId("C"));
+    assertThat(first.renderTree()).isEqualTo("P(C(a'wait' b) D p'check the seal')");
   }
 
   private List<Object> describeContent() {

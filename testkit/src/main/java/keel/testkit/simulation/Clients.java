@@ -254,7 +254,8 @@ final class Clients {
             created,
             moved,
             removed,
-            before.tree()));
+            before.tree(),
+            request.operation instanceof Operation.Undo undo ? undo.edit() : null));
     peer.ownEdits.add(edit.getId());
   }
 

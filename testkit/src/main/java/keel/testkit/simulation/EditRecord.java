@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import keel.core.Edit;
 import keel.core.Id;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the simulator saw of one edit at its author.
@@ -16,6 +17,7 @@ import keel.core.Id;
  * @param moved the nodes that it moved, and that were live afterwards
  * @param removed the nodes that it deleted, or moved into the memory area
  * @param view the tree that its author saw
+ * @param undone the edit that it undoes, if any
  */
 record EditRecord(
     int index,
@@ -26,4 +28,5 @@ record EditRecord(
     List<Id> created,
     List<Id> moved,
     Set<Id> removed,
-    TreeView view) {}
+    TreeView view,
+    @Nullable Id undone) {}

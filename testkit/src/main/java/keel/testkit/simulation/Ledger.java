@@ -52,7 +52,8 @@ final class Ledger {
             List.of(),
             List.of(),
             Set.of(),
-            records.getLast().view()));
+            records.getLast().view(),
+            null));
     dependencies.or(selectEdits(version));
     dependencies.clear(index);
   }

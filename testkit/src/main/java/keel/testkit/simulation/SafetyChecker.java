@@ -81,9 +81,15 @@ final class SafetyChecker {
     }
   }
 
-  /** Requires an edit that has seen {@code move}, and deleted {@code node} or an ancestor. */
+  /**
+   * Requires an edit that undoes {@code move}, or has seen it and deleted {@code node} or an
+   * ancestor.
+   */
   private void checkRemoval(TreeView tree, Id node, EditRecord move, List<EditRecord> records) {
     for (EditRecord record : records) {
+      if (move.edit().getId().equals(record.undone())) {
+        return;
+      }
       if (record.index() == move.index() || record.dependencies().get(move.index())) {
         for (Id id = node; id != null; id = tree.findParent(id)) {
           if (hasRemoved(record, id)) {

@@ -261,7 +261,8 @@ public final class Simulation {
             nodes.stream().map(NodeView::id).toList(),
             List.of(),
             Set.of(),
-            new TreeView(List.of(), Map.of(), true));
+            new TreeView(List.of(), Map.of(), true),
+            null);
     ledger.addRecord(record);
     founder.diskRecord.addPromise(record);
     founder.diskRecord.isComplete = true;

@@ -1,0 +1,104 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.NodeState;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.tree.ChildLists;
+import keel.core.tree.NodeText;
+import keel.core.tree.NodeViews;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the {@link Entry.KeepMarker keep markers}, which override concurrent weak deletions. */
+record KeepMarkers(EditContext edit) {
+  /** A node keeps the previous marker too, in case the latest one is undone. */
+  private static final int MAX_COUNT = 2;
+
+  private void keepNode(Node node, long owner) {
+    List<Entry.KeepMarker> markers = node.getList(EntryKind.KEEP);
+    if (markers.stream()
+        .anyMatch(marker -> marker.owner() == owner && edit.hasSpent(marker.id()))) {
+      return;
+    }
+    for (Entry marker : markers.subList(0, Math.max(0, markers.size() + 1 - MAX_COUNT))) {
+      edit.removeEntry(node.id, marker.id());
+    }
+    edit.insertEntry(node.id, new Entry.KeepMarker(edit.createId(), owner));
+  }
+
+  /**
+   * Returns whether {@code node} is empty, and if so adds the inverse of {@link #setKept}. That
+   * must precede the inverse of the typing, so that the node is empty again when it is applied.
+   */
+  boolean prepareChange(Node node, boolean isKept) {
+    boolean isEmpty = NodeText.of(edit.nodes, node).getCharacters().isEmpty();
+    if (isEmpty) {
+      edit.inverses.add(
+          new Inverse.RevertEntry(node.id, new Entry.KeepMarker(node.id, node.id), isKept));
+    }
+    return isEmpty;
+  }
+
+  /** Keeps a node that gets its first text, and the nodes that only wrap it, or releases them. */
+  void setKept(Node node, boolean isKept) {
+    for (Node kept : listWithWrappers(node)) {
+      if (isKept) {
+        keepNode(kept, node.id);
+      } else {
+        releaseNode(kept, node.id);
+      }
+    }
+  }
+
+  /** Keeps the text of {@code node} from being joined to a predecessor that it no longer has. */
+  void keepText(@Nullable Node node, long owner) {
+    if (node != null
+        && node.state == NodeState.LIVE
+        && !NodeText.of(edit.nodes, node).getCharacters().isEmpty()) {
+      keepNode(node, owner);
+    }
+  }
+
+  /** Removes the markers of {@code owner}, unless this author has seen them override a deletion. */
+  void releaseNode(@Nullable Node node, long owner) {
+    if (node == null || !node.listOverriddenMarkers().isEmpty()) {
+      return;
+    }
+    for (Entry.KeepMarker marker : node.<Entry.KeepMarker>getList(EntryKind.KEEP)) {
+      if (marker.owner() == owner) {
+        edit.removeEntry(node.id, marker.id());
+      }
+    }
+  }
+
+  /** Returns the node directly after {@code node}, if both are visible. */
+  @Nullable Node findNextSibling(Node node) {
+    if (!node.state.isVisible()) {
+      return null;
+    }
+    Node parent = edit.nodes.getOwner(node.placement);
+    int index = ChildLists.findChild(edit.nodes, parent, node.id) + 1;
+    return index < parent.getChildCount()
+        ? edit.nodes.findVisibleNode(parent.getChild(index))
+        : null;
+  }
+
+  private List<Node> listWithWrappers(Node innermost) {
+    List<Node> path = new ArrayList<>();
+    Node node = innermost;
+    while (node != null
+        && node.state == NodeState.LIVE
+        && node.getChildCount() <= 1
+        && NodeViews.getLabel(node).isEmpty()) {
+      Node parent = edit.nodes.getParent(node);
+      if (parent != null) {
+        path.add(node);
+      }
+      node = parent;
+    }
+    return path;
+  }
+}
