@@ -89,7 +89,7 @@ example : (resolveTree (replayLog splitAndMove)).getKey part = [3] ++ boundary.a
     (by decide +kernel) (by decide +kernel) rfl (by decide +kernel) (by decide +kernel)
     (by decide +kernel)).1
 
-example : IsTogether (replayLog splitAndMove) c := by decide +kernel
+example : IsTogether (replayLog splitAndMove) .childBoundary c := by decide +kernel
 
 /-! ## One site moves `a` into `c` and deletes `c`, while another moves `b` -/
 

@@ -37,12 +37,18 @@ def getStoredText (s : State) (member : Id) : Text :=
 def listHeads (s : State) (member : Id) : List Entry :=
   listKind (listFamilyEntries s member) .textHead
 
-/-- The family has no join and no pruned tombstone, and its heads agree on its paragraph breaks. -/
+/-- The family of `member` has no join and no pruned tombstone. -/
+def isPlainFamily (s : State) (member : Id) : Bool :=
+  (listFamilyEntries s member).all fun e => e.kind ≠ .join && e.kind ≠ .textGap
+
+/-- The heads also agree on the paragraph breaks, present or removed, around and in `member`. -/
 def isPlainText (s : State) (member : Id) : Bool :=
   let heads := listHeads s member
-  (listFamilyEntries s member).all fun e => e.kind ≠ .join && e.kind ≠ .textGap &&
-    (e.kind = .textBoundary ∨ e.kind = .tombstone ∧ e.value = [] →
-      heads.all (·.hasSeen e.id) ∨ !heads.any (·.hasSeen e.id) : Bool)
+  let breaks := (listFamilyEntries s member).filter fun e =>
+    e.kind = .textBoundary ∨ e.kind = .tombstone ∧ e.value = []
+  let starts := breaks.filter fun e => (findStart breaks member).any (·.key = e.key)
+  isPlainFamily s member && (starts ++ selectParagraph s member breaks).all fun e =>
+    heads.all (·.hasSeen e.id) || !heads.any (·.hasSeen e.id)
 
 /-- Each stored or removed copy of a character, with the ids of the tombstones that remove it. -/
 def listLifetimes (entries : List Entry) : List (Entry × List Id) :=

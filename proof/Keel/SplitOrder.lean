@@ -11,7 +11,7 @@ ordered like their children, and the same argument applies to them, one level up
 
 namespace Keel
 
-variable {root family : Id} {s : State} {history log : List Edit}
+variable {root family : Id} {s : State} {history log : List Edit} {division : EntryKind}
 
 /-- A balanced key continues no other with a closing bracket, so brackets keep their order. -/
 theorem append_closing_lt {first second : Key} {depth : Nat} (h₁ : isBalanced depth first)
@@ -34,15 +34,15 @@ theorem append_closing_lt {first second : Key} {depth : Nat} (h₁ : isBalanced 
 
 /-- Distinct owners of two keys are ordered like the keys. -/
 theorem findOwner_ordered {first second : Key} (hs : Sorted s) (lt : first < second)
-    (distinct : findOwner (listKind s .childBoundary) family first ≠
-      findOwner (listKind s .childBoundary) family second) :
-    ∃ b ∈ listKind s .childBoundary, b.node = family ∧
-      findOwner (listKind s .childBoundary) family second = b.reference ∧
-      (findOwner (listKind s .childBoundary) family first = family ∨
-        ∃ a ∈ listKind s .childBoundary, a.node = family ∧
-          findOwner (listKind s .childBoundary) family first = a.reference ∧ a.key < b.key) := by
-  have sorted : Sorted (listKind s .childBoundary) := hs.filter _
-  generalize listKind s .childBoundary = boundaries at *
+    (distinct : findOwner (listKind s division) family first ≠
+      findOwner (listKind s division) family second) :
+    ∃ b ∈ listKind s division, b.node = family ∧
+      findOwner (listKind s division) family second = b.reference ∧
+      (findOwner (listKind s division) family first = family ∨
+        ∃ a ∈ listKind s division, a.node = family ∧
+          findOwner (listKind s division) family first = a.reference ∧ a.key < b.key) := by
+  have sorted : Sorted (listKind s division) := hs.filter _
+  generalize listKind s division = boundaries at *
   have last {test : Entry → Bool} {x} (h : (boundaries.filter test).getLast? = some x) :
       x ∈ boundaries ∧ test x ∧ ∀ y ∈ boundaries, test y → y = x ∨ y < x := by
     obtain ⟨earlier, eq⟩ := List.getLast?_eq_some_iff.1 h
@@ -71,24 +71,24 @@ theorem findOwner_ordered {first second : Key} (hs : Sorted s) (lt : first < sec
       grind only
     exact Std.lt_of_lt_of_le testA.2 this
 
-/-- Nobody has moved a part of `family` away from the others. -/
-abbrev IsTogether (s : State) (family : Id) : Prop :=
-  ∀ boundary ∈ listKind s .childBoundary, boundary.node = family →
+/-- Nobody has moved a part of `family` away from the others. `division` is a kind of boundary. -/
+abbrev IsTogether (s : State) (division : EntryKind) (family : Id) : Prop :=
+  ∀ boundary ∈ listKind s division, boundary.node = family →
     ∀ head ∈ (resolveForest s).findPlacement family,
       ∃ part ∈ (resolveForest s).findPlacement boundary.reference,
         part.family = head.family ∧ part.key = head.key ++ boundary.anchor
 
 theorem IsManualHistory.isTogether_of_unmoved (manual : IsManualHistory root history)
-    (h : IsLog history log)
-    (unmoved : ∀ boundary ∈ listKind (replayLog log) .childBoundary, boundary.node = family →
+    (h : IsLog history log) (divides : division.isBoundary)
+    (unmoved : ∀ boundary ∈ listKind (replayLog log) division, boundary.node = family →
       ∀ member ∈ [family, boundary.reference], ∀ e ∈ replayLog log, e.kind.isPlacement →
         e.AppliesTo (replayLog log) member → e.kind = .initial) :
-    IsTogether (replayLog log) family := by
+    IsTogether (replayLog log) division family := by
   intro boundary mem holder placement current
   have unmoved := unmoved boundary mem holder
   obtain ⟨held, kind⟩ := mem_listKind.1 mem
   obtain ⟨-, head, isHead, first, part, isPart, second, derived⟩ :=
-    ((manual.structured h).closed boundary held).2.1 (kind ▸ rfl)
+    ((manual.structured h).closed boundary held).2.1 (kind ▸ divides)
   have atHead := manual.findPlacement_of_unmoved h isHead (unmoved _ (by simp [first, holder]))
   have atPart := manual.findPlacement_of_unmoved h isPart (unmoved _ (by simp [second]))
   rw [first, holder, Option.mem_def.1 current] at atHead
@@ -117,26 +117,52 @@ theorem IsManualHistory.findStart_eq (manual : IsManualHistory root history) (h 
   simp [Entry.anchor] at key
 
 theorem IsManualHistory.isTogether_of_moved (manual : IsManualHistory root history)
-    (h : IsLog history log) {move : Edit} {target : Entry} (mem : move ∈ log)
+    (h : IsLog history log) (divides : division.isBoundary)
+    {move : Edit} {target : Entry} (mem : move ∈ log)
     (inserted : target ∈ listInsertions move.changes) (kind : target.kind = .target)
     (whole : target.childEnd = [] ∧ target.textEnd = [])
     (uncontended : ∀ member, target.AppliesTo (replayLog log) member →
       IsUncontended log move target member ∧ (createForest (replayLog log)).IsAcyclicAbove member) :
-    IsTogether (replayLog log) target.node := by
+    IsTogether (replayLog log) division target.node := by
   intro boundary isBoundary holder placement current
   have placed {member suffix}
       (found : findSuffix (listBoundaries (replayLog log)) target member = some suffix) :=
     have own := uncontended member ⟨suffix, found⟩
     (findPlacement_of_acyclic own.2).trans
       (manual.first_of_uncontended h mem inserted kind found own.1)
-  obtain ⟨held, isChild⟩ := mem_listKind.1 isBoundary
+  obtain ⟨held, sameKind⟩ := mem_listKind.1 isBoundary
   obtain ⟨other, start, isPart, family, anchor⟩ :=
-    manual.findStart_eq h (List.mem_filter.2 ⟨held, isChild ▸ rfl⟩)
+    manual.findStart_eq h (List.mem_filter.2 ⟨held, sameKind ▸ divides⟩)
   have found :=
     findSuffix_of_extent (e := target) isPart (family.trans holder).symm (holder ▸ other)
   rw [if_pos (by simp [Entry.getEnd, whole]), anchor] at found
   obtain rfl : target = placement := by simpa [placed findSuffix_self] using current
   exact ⟨_, placed found, rfl, rfl⟩
+
+/-- Two parts that are together have placements in one family, in the order of what they hold. -/
+theorem Structured.owners_ordered (structured : Structured root s) (hs : Sorted s)
+    (divides : division.isBoundary) (isNode : family ∈ listNodes s)
+    (together : IsTogether s division family) {first second : Key} (lt : first < second)
+    (distinct : findOwner (listKind s division) family first ≠
+      findOwner (listKind s division) family second) :
+    ∃ p ∈ (resolveForest s).findPlacement (findOwner (listKind s division) family first),
+    ∃ q ∈ (resolveForest s).findPlacement (findOwner (listKind s division) family second),
+      p.family = q.family ∧ p.key < q.key := by
+  obtain ⟨head, atHead⟩ := Structured.has_placement hs isNode
+  obtain ⟨b, hb, holder, owner₂, earlier⟩ := findOwner_ordered hs lt distinct
+  obtain ⟨right, atRight, rightFamily, rightKey⟩ := together b hb holder head atHead
+  rcases earlier with owner₁ | ⟨a, ha, holder, owner₁, before⟩ <;> rw [owner₁, owner₂]
+  · refine ⟨head, atHead, right, atRight, rightFamily.symm, ?_⟩
+    simpa [rightKey, Entry.anchor] using
+      List.append_left_lt (l₁ := head.key) (List.nil_lt_cons _ _)
+  obtain ⟨left, atLeft, leftFamily, leftKey⟩ := together a ha holder head atHead
+  obtain ⟨ha, kindA⟩ := mem_listKind.1 ha
+  obtain ⟨hb, kindB⟩ := mem_listKind.1 hb
+  refine ⟨left, atLeft, right, atRight, leftFamily.trans rightFamily.symm, ?_⟩
+  rw [leftKey, rightKey]
+  exact List.append_left_lt (List.cons_lt_cons_iff.2 (.inr ⟨by rw [kindA, kindB],
+    append_closing_lt ((structured.closed a ha).2.1 (kindA ▸ divides)).1
+      ((structured.closed b hb).2.1 (kindB ▸ divides)).1 before⟩))
 
 theorem Structured.isLeftOf_of_lt (structured : Structured root s) (hs : Sorted s)
     (valid : (resolveTree s).IsValid root) {first second : Id} {p q : Entry}
@@ -144,7 +170,8 @@ theorem Structured.isLeftOf_of_lt (structured : Structured root s) (hs : Sorted 
     (h₂ : (resolveForest s).findPlacement second = some q) (same : p.family = q.family)
     (lt : p.key < q.key)
     (together : ∀ member, Within (resolveTree s).parents first member →
-      ∀ e ∈ (resolveForest s).findPlacement member, ∀ family ∈ e.family, IsTogether s family) :
+      ∀ e ∈ (resolveForest s).findPlacement member, ∀ family ∈ e.family,
+        IsTogether s .childBoundary family) :
     (resolveTree s).IsLeftOf first second := by
   induction depth : (resolveTree s).getDepth first using Nat.strongRecOn
     generalizing first second p q with | _ _ ih
@@ -164,27 +191,9 @@ theorem Structured.isLeftOf_of_lt (structured : Structured root s) (hs : Sorted 
         findOwner (listKind s .childBoundary) family q.key
     · exact ⟨first, second, _, .self, .self, parent₁, siblings ▸ parent₂,
         by simpa [resolveTree, h₁, h₂]⟩
-    have above {second p q} (h₁ h₂ same lt) := @ih _
-      (by have := valid.depth_child parent₁; omega)
-      (findOwner (listKind s .childBoundary) family _) second p q h₁ h₂ same lt
-      (fun member h => together member (.step parent₁ h)) rfl
-    obtain ⟨head, atHead⟩ := Structured.has_placement hs ((closed h₁).2.1 family named)
-    have parts (b mem holder) := together first .self p h₁ family named b mem holder head atHead
-    obtain ⟨b, hb, holder, owner₂, earlier⟩ := findOwner_ordered hs lt siblings
-    obtain ⟨right, atRight, rightFamily, rightKey⟩ := parts b hb holder
-    refine Tree.IsLeftOf.children ?_ parent₁ parent₂
-    rcases earlier with owner₁ | ⟨a, ha, holder, owner₁, before⟩
-    · refine above (owner₁.symm ▸ atHead) (owner₂.symm ▸ atRight) rightFamily.symm ?_
-      simpa [rightKey, Entry.anchor] using
-        List.append_left_lt (l₁ := head.key) (List.nil_lt_cons _ _)
-    obtain ⟨left, atLeft, leftFamily, leftKey⟩ := parts a ha holder
-    obtain ⟨ha, kindA⟩ := mem_listKind.1 ha
-    obtain ⟨hb, kindB⟩ := mem_listKind.1 hb
-    refine above (owner₁.symm ▸ atLeft) (owner₂.symm ▸ atRight)
-      (leftFamily.trans rightFamily.symm) ?_
-    rw [leftKey, rightKey]
-    exact List.append_left_lt (List.cons_lt_cons_iff.2 (.inr ⟨by rw [kindA, kindB],
-      append_closing_lt ((structured.closed a ha).2.1 (kindA ▸ rfl)).1
-        ((structured.closed b hb).2.1 (kindB ▸ rfl)).1 before⟩))
+    obtain ⟨_, left, _, right, same, lt⟩ := structured.owners_ordered hs rfl
+      ((closed h₁).2.1 family named) (together first .self p h₁ family named) lt siblings
+    exact (ih _ (by have := valid.depth_child parent₁; omega) left right same lt
+      (fun member h => together member (.step parent₁ h)) rfl).children parent₁ parent₂
 
 end Keel

@@ -46,9 +46,9 @@ def checkUndoneSplit (history : List Edit) (split undo : Edit) :
   throw s!"split {split.id} and its undo leave {(c.insertions.filter (·.kind.isStructural)).map
     (describeChange true) ++ (c.removals.filter (·.kind.isStructural)).map (describeChange false)}"
 
-/-- Each head of each plain text in `s` meets the hypothesis of `version_is_authors_text`. -/
+/-- Each head of each plain family in `s` meets the hypothesis of `version_is_authors_text`. -/
 def checkVersions (log : List Edit) (s : State) : Except String Unit := do
-  for head in (listKind s .textHead).filter (isPlainText s ·.node) do
+  for head in (listKind s .textHead).filter (isPlainFamily s ·.node) do
     let some author :=
       log.find? (head ∈ listInsertions ·.changes) | throw s!"no edit wrote {head.id}"
     let view := log.filter (·.id ∈ author.id :: author.seen)

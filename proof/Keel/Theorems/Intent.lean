@@ -96,28 +96,45 @@ theorem splits_keep_document_order (manual : IsManualHistory root history) (h : 
     (same : p.family = q.family) (smaller : p.key < q.key)
     (together : ∀ member, Within (resolveTree (replayLog log)).parents first member →
       ∀ e ∈ (resolveForest (replayLog log)).findPlacement member, ∀ family ∈ e.family,
-        IsTogether (replayLog log) family) :
+        IsTogether (replayLog log) .childBoundary family) :
     [first, second].Sublist ((resolveTree (replayLog log)).listSubtree root) :=
   have valid := manual.isValid_resolveTree h
   valid.sublist_of_isLeftOf
     ((manual.structured h).isLeftOf_of_lt (sorted_replayLog log) valid h₁ h₂ same smaller together)
 
+/-- So do the characters of a split paragraph: the part that holds the smaller key comes first. -/
+theorem splits_keep_text_order (manual : IsManualHistory root history) (h : IsLog history log)
+    {first second : Key} (smaller : first < second) (isNode : node ∈ listNodes (replayLog log)) :
+    let s := replayLog log
+    let findPart := findOwner (listKind s .textBoundary) node
+    findPart first ≠ findPart second → IsTogether s .textBoundary node →
+    (∀ member, Within (resolveTree s).parents (findPart first) member →
+      ∀ e ∈ (resolveForest s).findPlacement member, ∀ family ∈ e.family,
+        IsTogether s .childBoundary family) →
+    [findPart first, findPart second].Sublist ((resolveTree s).listSubtree root) :=
+  fun distinct together =>
+    have ⟨_, left, _, right, same, lt⟩ := (manual.structured h).owners_ordered
+      (sorted_replayLog log) rfl isNode together smaller distinct
+    splits_keep_document_order manual h left right same lt
+
 /-- Only a move can separate the parts of a section. -/
 theorem unmoved_parts_stay_together (manual : IsManualHistory root history) (h : IsLog history log)
-    (unmoved : ∀ boundary ∈ listKind (replayLog log) .childBoundary, boundary.node = node →
+    {division : EntryKind} (divides : division.isBoundary)
+    (unmoved : ∀ boundary ∈ listKind (replayLog log) division, boundary.node = node →
       ∀ member ∈ [node, boundary.reference], ∀ e ∈ replayLog log, e.kind.isPlacement →
         e.AppliesTo (replayLog log) member → e.kind = .initial) :
-    IsTogether (replayLog log) node :=
-  manual.isTogether_of_unmoved h unmoved
+    IsTogether (replayLog log) division node :=
+  manual.isTogether_of_unmoved h divides unmoved
 
 /-- A move of the whole section does not separate them, whoever splits it before or after. -/
 theorem moved_parts_stay_together (manual : IsManualHistory root history) (h : IsLog history log)
+    {division : EntryKind} (divides : division.isBoundary)
     {target : Entry} (mem : move ∈ log) (inserted : target ∈ listInsertions move.changes)
     (kind : target.kind = .target) (whole : target.childEnd = [] ∧ target.textEnd = [])
     (uncontended : ∀ member, target.AppliesTo (replayLog log) member →
       IsUncontended log move target member ∧ (createForest (replayLog log)).IsAcyclicAbove member) :
-    IsTogether (replayLog log) target.node :=
-  manual.isTogether_of_moved h mem inserted kind whole uncontended
+    IsTogether (replayLog log) division target.node :=
+  manual.isTogether_of_moved h divides mem inserted kind whole uncontended
 
 /-- Whatever the edits in `log` did meanwhile, a split and its undo change nothing in the manual's
 tree, and no node's state. -/
