@@ -15,11 +15,10 @@ structure Id where
 /-- An order key, compared lexicographically. The theorems hold for any choice of keys. -/
 abbrev Key := List Int
 
+/-- The kinds that some definition reads. All others are `other`. -/
 inductive EntryKind
-  | target | origin | initial | label | attribute | delete | skip | split | dismissal
-  | childBoundary | textBoundary | mark | join | joinMarker | wordChange
-  | textHead | tombstone | textGap | textSide | undo | nextSibling | textMerge | joinContext
-  | markTombstone | character
+  | target | origin | initial | label | attribute | delete | skip | undo | childBoundary
+  | textBoundary | mark | join | textHead | tombstone | textGap | character | other
   deriving DecidableEq, Inhabited
 
 def EntryKind.isPlacement (kind : EntryKind) : Bool :=
@@ -37,6 +36,8 @@ structure Entry where
   kind : EntryKind
   /-- The id spent on the entry. A character of a node's initial text has the node's id. -/
   id : Id
+  /-- The position of the entry's Java kind among the kinds of its list. -/
+  kindOrdinal : Nat := 0
   timestamp : Nat := 0
   key : Key := []
   /-- The family that a placement names, or `none` for the root. For a join, the next member. -/
@@ -83,19 +84,20 @@ def positionKey (e : Entry) : List (List Int) :=
   match e.kind with
   | .target | .origin | .initial => [[], latestFirst]
   | .label | .attribute => [e.name, latestFirst]
-  | .childBoundary | .textBoundary | .wordChange => [e.key, e.id.encode]
+  | .childBoundary | .textBoundary => [e.key, e.id.encode]
   | .character => [e.key, e.reference.encode]
   | _ => [[], e.id.encode]
 
 /-- Makes the order total on all values. It never decides between entries with distinct ids. -/
 def fieldsKey (e : Entry) : List (List Int) :=
-  e.node.encode :: e.id.encode :: [(e.timestamp : Int), (e.moveTimestamp : Int)] :: e.key ::
-    (e.family.map Id.encode).getD [] :: e.reference.encode :: e.textFamily.encode ::
+  e.node.encode :: e.id.encode :: [(e.timestamp : Int), (e.moveTimestamp : Int), e.kindOrdinal] ::
+    e.key :: (e.family.map Id.encode).getD [] :: e.reference.encode :: e.textFamily.encode ::
     e.moveId.encode :: e.name :: e.value :: e.childEnd :: e.textEnd ::
     e.descendants.flatMap Id.encode :: e.context.map Id.encode
 
 def sortKey (e : Entry) : List (List Int) :=
-  [(e.kind.ctorIdx : Int)] :: (e.positionKey ++ e.fieldsKey)
+  let ordinal : Int := if e.kind.isPlacement ∨ e.kind = .character then -1 else e.kindOrdinal
+  [ordinal, e.kind.ctorIdx] :: (e.positionKey ++ e.fieldsKey)
 
 instance : LT Entry := ⟨fun a b => a.listKey :: a.sortKey < b.listKey :: b.sortKey⟩
 
@@ -109,7 +111,8 @@ theorem sortKey_inj {a b : Entry} (h : a.sortKey = b.sortKey) : a = b := by
   have length (e : Entry) : e.positionKey.length = 2 := by unfold positionKey; split <;> rfl
   obtain ⟨kind, rest⟩ := List.cons.inj h
   have kind : a.kind = b.kind := by
-    rw [← a.kind.ofNat_ctorIdx, ← b.kind.ofNat_ctorIdx, Int.ofNat.inj (List.cons.inj kind).1]
+    rw [← a.kind.ofNat_ctorIdx, ← b.kind.ofNat_ctorIdx,
+      Int.ofNat.inj (List.cons.inj (List.cons.inj kind).2).1]
   have fields := (List.append_inj rest (by rw [length, length])).2
   have family (x y : Option Id) :
       (x.map Id.encode).getD [] = (y.map Id.encode).getD [] ↔ x = y := by

@@ -20,13 +20,14 @@ def parseIds : List Int → List Id
 
 /-- The fields of a change are lists of numbers between bars. -/
 def parseChange (edit : Id) (text : String) : Except String Change := do
-  let [[isInsert, kind, timestamp, moveTimestamp], ids, family, key, name, value, context,
-    descendants, childEnd, textEnd] ← (text.splitOn "|").mapM parseNumbers
+  let [[isInsert, kind, kindOrdinal, timestamp, moveTimestamp], ids, family, key, name, value,
+    context, descendants, childEnd, textEnd] ← (text.splitOn "|").mapM parseNumbers
     | throw s!"'{text}' is not a change"
   let [node, id, reference, textFamily, moveId] := parseIds ids | throw s!"'{text}' needs five ids"
   return ⟨edit, isInsert = 1, {
     node, id, reference, textFamily, moveId, key, name, value, childEnd, textEnd
-    kind := .ofNat kind.toNat, timestamp := timestamp.toNat, moveTimestamp := moveTimestamp.toNat
+    kind := .ofNat kind.toNat, kindOrdinal := kindOrdinal.toNat
+    timestamp := timestamp.toNat, moveTimestamp := moveTimestamp.toNat
     family := (parseIds family).head?, context := parseIds context
     descendants := parseIds descendants }⟩
 

@@ -28,6 +28,26 @@ record LeanEncoder(SiteTable sites) {
   /** Makes the signed numbers of a segment positive, so that none reads as a bracket. */
   private static final long BIAS = 1 << 30;
 
+  /** The constructors of Lean's {@code EntryKind}, without the last one. */
+  private static final List<EntryKind> MODELLED_KINDS =
+      List.of(
+          EntryKind.TARGET,
+          EntryKind.ORIGIN,
+          EntryKind.INITIAL,
+          EntryKind.LABEL,
+          EntryKind.ATTRIBUTE,
+          EntryKind.DELETE,
+          EntryKind.SKIP,
+          EntryKind.UNDO,
+          EntryKind.CHILD_BOUNDARY,
+          EntryKind.TEXT_BOUNDARY,
+          EntryKind.MARK,
+          EntryKind.JOIN,
+          EntryKind.TEXT_HEAD,
+          EntryKind.TOMBSTONE,
+          EntryKind.TEXT_GAP,
+          EntryKind.CHARACTER);
+
   /** The fields that only some kinds have. */
   private static final class Fields {
     long timestamp;
@@ -52,7 +72,8 @@ record LeanEncoder(SiteTable sites) {
         "|",
         joinWords(
             step.isInsert() ? 1 : 0,
-            step.entry().kind().ordinal(),
+            encodeKind(step.entry().kind()),
+            step.entry() instanceof Entry.CodeUnit ? 0 : step.entry().kind().ordinal(),
             fields.timestamp,
             fields.moveTimestamp),
         encodeIds(
@@ -65,6 +86,10 @@ record LeanEncoder(SiteTable sites) {
         encodeIds(fields.descendants),
         joinWords(encodeKey(extent.childEnd()).toArray()),
         joinWords(encodeKey(extent.textEnd()).toArray()));
+  }
+
+  static int encodeKind(EntryKind kind) {
+    return MODELLED_KINDS.contains(kind) ? MODELLED_KINDS.indexOf(kind) : MODELLED_KINDS.size();
   }
 
   /** Returns the id by which a version vector tells whether it contains the step's entry. */

@@ -31,7 +31,7 @@ record LeanFormat(SiteTable sites) {
     return (step.isInsert() ? "+" : "-")
         + describeId(sites.unpack(step.node()))
         + " "
-        + step.entry().kind().ordinal()
+        + LeanEncoder.encodeKind(step.entry().kind())
         + " "
         + describeId(sites.unpack(getSpentId(step)))
         + " "
