@@ -139,7 +139,7 @@ paths:
         - { name: node, in: query, description: The root of the exported subtree, schema: { type: string } }
       responses:
         "200":
-          description: In JSON Lines, each line is an ExportedNode.
+          description: In JSON Lines, each line is an ExportedLine.
           headers:
             Keel-Version: { description: The version of the snapshot, schema: { type: string } }
             Keel-Sequence: { description: The last event that the snapshot reflects, schema: { type: integer } }
@@ -633,6 +633,20 @@ components:
         state: { $ref: "#/components/schemas/NodeState" }
         marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
         joinedTo: { type: string }
+    ExportedLine:
+      allOf: [{ $ref: "#/components/schemas/ExportedNode" }]
+      type: object
+      properties:
+        conflicts: { type: array, items: { $ref: "#/components/schemas/ExportedConflict" } }
+    ExportedConflict:
+      type: object
+      required: [kind, values]
+      properties:
+        kind: { $ref: "#/components/schemas/ConflictKind" }
+        attribute: { type: string }
+        from: { type: integer }
+        to: { type: integer }
+        values: { type: array, items: { type: string } }
     Node:
       allOf: [{ $ref: "#/components/schemas/ExportedNode" }]
       type: object

@@ -16,6 +16,11 @@ public interface DocumentView {
     default void leaveNode(NodeView node, int depth) {}
   }
 
+  /** Receives each node with what {@link #getValueConflicts} returns for it. */
+  interface ConflictVisitor {
+    void visitNode(NodeView node, List<Conflict> valueConflicts);
+  }
+
   Id getRootId();
 
   NodeView getNode(Id id);
@@ -43,6 +48,15 @@ public interface DocumentView {
 
   /** Returns the open conflicts that name {@code id}. */
   List<Conflict> getConflicts(Id id);
+
+  /**
+   * Returns the open conflicts over the label, attributes or text of a visible node. Needs no
+   * archive.
+   */
+  List<Conflict> getValueConflicts(Id id);
+
+  /** As {@link #walkSubtree}, and reads no node a second time for its conflicts. */
+  void walkWithConflicts(Id id, ConflictVisitor visitor);
 
   /** Returns all open conflicts, in ascending order of node id. */
   List<Conflict> listConflicts();

@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.xml.ConflictNotes;
 
 /**
  * Writes one line for each node, in preorder, as UTF-8 with line feeds. The memory area follows the
@@ -22,12 +24,15 @@ final class JsonLinesExporter {
     List<Id> memoryRoots = scope == ExportScope.ALL ? document.listMemoryRoots() : List.of();
     try (JsonGenerator json = Json.createGenerator(output)) {
       // The first line has no parent, so that a subtree can be imported too.
-      document.walkSubtree(
+      document.walkWithConflicts(
           root,
-          (node, depth) -> writeLine(json, depth == 0 ? removeParent(node) : node, node.id()));
+          (node, conflicts) ->
+              writeLine(
+                  json, node.id().equals(root) ? removeParent(node) : node, node.id(), conflicts));
       for (Id memoryRoot : memoryRoots) {
         document.walkSubtree(
-            memoryRoot, (node, _) -> writeLine(json, node, document.findTextHost(node.id())));
+            memoryRoot,
+            (node, _) -> writeLine(json, node, document.findTextHost(node.id()), List.of()));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -59,11 +64,13 @@ final class JsonLinesExporter {
   }
 
   /** The text of a joined node is written only in the line of its {@code host}. */
-  private static boolean writeLine(JsonGenerator json, NodeView node, Id host) {
+  private static boolean writeLine(
+      JsonGenerator json, NodeView node, Id host, List<Conflict> conflicts) {
     try {
       json.writeStartObject();
       NodeJson.writeFields(json, host.equals(node.id()) ? node : removeText(node));
       NodeJson.writeHost(json, node, host);
+      DisputeJson.writeDisputes(json, ConflictNotes.listDisputes(conflicts));
       json.writeEndObject();
       json.writeRaw('\n');
       return true;

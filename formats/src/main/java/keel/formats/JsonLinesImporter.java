@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import keel.core.Mark;
 import keel.core.NodeContent;
+import keel.formats.xml.ConflictNotes;
+import keel.formats.xml.InlineContent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonLinesImporter {
   private static final String FIELDS =
-      "id, key, parent, type, label, text, attributes, marks, state, joinedTo";
+      "id, key, parent, type, label, text, attributes, marks, state, joinedTo, conflicts";
 
   private record Line(@Nullable String id, @Nullable String parent, Node node) {}
 
@@ -87,6 +89,7 @@ final class JsonLinesImporter {
     String text = "";
     Map<String, String> attributes = Map.of();
     List<Mark> marks = List.of();
+    List<ConflictNotes.Dispute> disputes = List.of();
     boolean isDeleted = false;
     boolean isJoined = false;
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
@@ -103,6 +106,7 @@ final class JsonLinesImporter {
         case "text" -> text = reader.readOptionalString();
         case "attributes" -> attributes = NodeJson.readAttributes(reader);
         case "marks" -> marks = NodeJson.readMarks(reader);
+        case "conflicts" -> disputes = DisputeJson.readDisputes(reader);
         case "state" -> isDeleted = readIsDeleted(reader);
         case "joinedTo" -> isJoined = !reader.readOptionalString().isEmpty();
         default -> throw reader.createUnknownFieldError(FIELDS);
@@ -110,6 +114,20 @@ final class JsonLinesImporter {
     }
     for (Mark mark : marks) {
       checkMark(mark, text);
+    }
+    if (!disputes.isEmpty()) {
+      for (ConflictNotes.Dispute dispute : disputes) {
+        if (!isBoundary(text, dispute.to())) {
+          throw createError(
+              "a conflict has to=%d; expected 0 to %d, outside surrogate pairs"
+                  .formatted(dispute.to(), text.length()));
+        }
+      }
+      InlineContent annotated =
+          ConflictNotes.annotateText(new InlineContent(text, marks), disputes);
+      text = annotated.text();
+      marks = annotated.marks();
+      label = ConflictNotes.annotateLabel(label, disputes);
     }
     NodeContent content =
         new NodeContent(

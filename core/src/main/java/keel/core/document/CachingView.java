@@ -2,12 +2,12 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import keel.core.DocumentView;
+import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeStore;
@@ -23,13 +23,8 @@ import org.jspecify.annotations.Nullable;
  * thread of its source, and is invalid after the source's next edit.
  */
 public class CachingView extends StateView {
-  /** Receives what {@link #walkTypes} reads of each node. */
-  public interface TypeVisitor {
-    /** Returns whether to visit the children of {@code id}. */
-    boolean enterNode(Id id, String type, Id parent);
-  }
-
-  private record Edge(Id parent, Id child) {}
+  /** A power of 2. */
+  private static final int RECENT_NODE_COUNT = 256;
 
   private final StateView source;
   private final NodeSource nodes;
@@ -49,11 +44,17 @@ public class CachingView extends StateView {
     Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
     nodes =
         new NodeSource(header.sites) {
+          // Reading a view, its children and its conflicts asks for one node three times.
+          private final @Nullable Node[] recentNodes = new Node[RECENT_NODE_COUNT];
+
           @Override
           public @Nullable Node findNode(long id) {
-            Node node = cache.get(id);
+            int slot = (int) Hashes.mix(id) & (RECENT_NODE_COUNT - 1);
+            Node recent = recentNodes[slot];
+            Node node = recent != null && recent.id == id ? recent : cache.get(id);
             if (node == null) {
               node = uncached.findNode(id);
+              recentNodes[slot] = node;
               if (node != null && node.getChildCount() >= minChildCount) {
                 cache.put(id, node);
               }
@@ -83,24 +84,6 @@ public class CachingView extends StateView {
   /** Returns the type of {@code id}, which must be a node, at a fraction of a view's cost. */
   public final String getType(Id id) {
     return nodes.getType(header.sites.pack(id));
-  }
-
-  /** Visits the descendants of {@code root}, and decodes only those whose children it lists. */
-  public final void walkTypes(Id root, TypeVisitor visitor) {
-    new PreorderWalk<Edge>() {
-      @Override
-      public Edge readChild(long id, Edge parent) {
-        return new Edge(parent.child(), header.sites.unpack(id));
-      }
-
-      @Override
-      public LongList enterNode(Edge edge, int depth) {
-        Id id = edge.child();
-        return depth == 0 || visitor.enterNode(id, getType(id), edge.parent())
-            ? listChildren(lookUp(id))
-            : LongList.of();
-      }
-    }.walkFrom(new Edge(root, root));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.DocumentView;
@@ -112,6 +113,25 @@ abstract class StateView implements DocumentView {
 
   @Override
   public void walkSubtree(Id id, Visitor visitor) {
+    walkNodes(id, visitor, _ -> {});
+  }
+
+  @Override
+  public void walkWithConflicts(Id id, ConflictVisitor visitor) {
+    walkNodes(
+        id,
+        (_, _) -> true,
+        viewed ->
+            visitor.visitNode(
+                viewed.view(), ConflictFinder.findOpenValueConflicts(getNodes(), viewed.node())));
+  }
+
+  @Override
+  public List<Conflict> getValueConflicts(Id id) {
+    return ConflictFinder.findOpenValueConflicts(getNodes(), lookUp(id));
+  }
+
+  private void walkNodes(Id id, Visitor visitor, Consumer<ViewedNode> observer) {
     NodeSource nodes = getNodes();
     Node root = lookUp(id);
     new PreorderWalk<ViewedNode>() {
@@ -124,6 +144,7 @@ abstract class StateView implements DocumentView {
       @Override
       public LongList enterNode(ViewedNode viewed, int depth) {
         Node node = viewed.node();
+        observer.accept(viewed);
         return visitor.enterNode(viewed.view(), depth)
                 && (node.getChildCount() > 0 || node.state == NodeState.DELETED)
             ? listChildren(node)

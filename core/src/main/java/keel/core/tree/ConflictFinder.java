@@ -69,6 +69,20 @@ public final class ConflictFinder {
     return conflicts;
   }
 
+  /** Returns those of {@link #findOpen} over the label, attributes or text of a visible node. */
+  public static List<Conflict> findOpenValueConflicts(NodeSource nodes, Node node) {
+    if (!node.state.isVisible()
+        || (node.textFamily == node.id && !mayHaveConflict(node, nodes.sites))) {
+      return List.of();
+    }
+    ConflictFinder finder = new ConflictFinder(nodes, node);
+    finder.addValueConflicts(EntryKind.LABEL);
+    finder.addValueConflicts(EntryKind.ATTRIBUTE);
+    finder.addTextConflicts();
+    finder.conflicts.removeIf(conflict -> isDismissed(node, getFingerprint(conflict)));
+    return finder.conflicts;
+  }
+
   /**
    * Returns true at least if a conflict names {@code node}, a member of its text family, or one of
    * its children for being under a retained node. Reads no other node.

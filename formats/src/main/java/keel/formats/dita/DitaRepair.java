@@ -85,6 +85,9 @@ public final class DitaRepair {
           || child.name.equals("reltable")
           || isResource(child)) {
         result.add(child);
+        pushAll(
+            pending,
+            isResource(child) && !isMapElement(child) ? listMisplacedEntries(child) : List.of());
       } else if (isMetadata
           && (type == null || type.initialState.acceptsName(child.name))
           && !isRepeated(child, result)) {

@@ -81,9 +81,7 @@ public final class ManualIndex {
     for (Conflict conflict : conflicts) {
       allConflicts.computeIfAbsent(conflict.node(), _ -> new ArrayList<>()).add(conflict);
     }
-    presenter =
-        new Presenter(
-            new ManualTree(document, Long.MAX_VALUE, this::annotateNode), this::getTargetIndex);
+    presenter = new Presenter(new ManualTree(document, this::annotateNode), this::getTargetIndex);
     document.walkSubtree(root, (node, _) -> indexNode(node));
     for (Conflict conflict : conflicts) {
       if (isInSubtree(conflict.node())) {

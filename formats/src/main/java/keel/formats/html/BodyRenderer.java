@@ -188,10 +188,13 @@ public final class BodyRenderer {
             context.reuseDepth,
             context.table);
     boolean hasTitle = presentation.labelNode().equals(node.id());
-    pushTasks(
-        List.of(
-            () -> renderOwnContent(node, presentation, hasTitle ? level : 0, inner),
-            () -> renderChildren(node, presentation, inner)));
+    if (!tree.getChildren(node).isEmpty()
+        || presentation.reusedNode() != null
+        || node.state() == NodeState.RETAINED
+        || role == Role.ROW) {
+      tasks.push(() -> renderChildren(node, presentation, inner));
+    }
+    renderOwnContent(node, presentation, hasTitle ? level : 0, inner);
   }
 
   private void renderReused(NodeView source, Context context) throws IOException {
@@ -294,7 +297,12 @@ public final class BodyRenderer {
     Grid.Row row = context.table.rows.get(node.id());
     List<Grid.Cell> cells = row == null ? List.of() : row.cells();
     Set<Id> laidOut = new HashSet<>();
-    cells.forEach(cell -> cell.entries().forEach(entry -> laidOut.add(entry.id())));
+    for (Grid.Cell cell : cells) {
+      for (NodeView entry : cell.entries()) {
+        laidOut.add(entry.id());
+        tree.cacheNode(entry);
+      }
+    }
     // Whatever else a row holds ends its last cell, so that the table stays a rectangle.
     Context restContext = cells.isEmpty() ? context : context.enterTag("td");
     List<Task> rest = new ArrayList<>();

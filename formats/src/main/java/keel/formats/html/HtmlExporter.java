@@ -69,7 +69,14 @@ public final class HtmlExporter implements BodyRenderer.Page {
         && !tree.isSection(node)) {
       return null;
     }
-    for (NodeView step = node; !step.id().equals(root.id()); step = tree.getNode(step.parent())) {
+    // In a whole manual the origin answers for the ancestors.
+    boolean isKnownPrinted =
+        root.parent() == null
+            && tree.getOrigin(node).isPrinted()
+            && presenter.isPrintedContent(node);
+    for (NodeView step = node;
+        !isKnownPrinted && !step.id().equals(root.id());
+        step = tree.getNode(step.parent())) {
       if (step.parent() == null || !presenter.isPrintedContent(step)) {
         return null;
       }

@@ -110,7 +110,7 @@ final class ItemNumbers {
     List<Id> items = new ArrayList<>();
     tree.walkTypes(
         list.id(),
-        (id, type, _) -> {
+        (id, type) -> {
           Role role = Role.fromType(type);
           if (role == Role.ITEM) {
             items.add(id);
@@ -158,7 +158,7 @@ final class ItemNumbers {
         _ -> {
           List<Id> lists = new ArrayList<>();
           tree.walkTypes(
-              ancestor, (id, type, _) -> Role.fromType(type) != Role.STEPS || !lists.add(id));
+              ancestor, (id, type) -> Role.fromType(type) != Role.STEPS || !lists.add(id));
           return lists;
         });
   }

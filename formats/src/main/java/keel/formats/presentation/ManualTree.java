@@ -3,9 +3,11 @@ package keel.formats.presentation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import keel.core.ArchiveUnavailableException;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManualTree {
   private static final int CHILD_IDS_PER_READ = 16;
-  private static final int MAX_CACHE_SIZE = 30_000;
+  private static final int MAX_CACHE_SIZE = 2048;
 
   /** Reading a node reads its parent, which is slow if that has a long child list. */
   private static final int MIN_CACHED_CHILD_COUNT = 64;
@@ -40,22 +42,46 @@ public final class ManualTree {
     }
   }
 
+  /**
+   * The types of recently read sections, for successive trees on one thread. A node's type never
+   * changes, and a chapter's number needs the types of all chapters, which lie far apart in
+   * storage.
+   */
+  public static final class TypeCache {
+    private final Map<Id, String> sectionTypes = createCache();
+  }
+
   private final CachingView document;
+  private final Map<Id, String> sectionTypes;
   private final UnaryOperator<NodeView> annotator;
   private final Map<Id, NodeView> nodes = createCache();
   private final Map<Id, List<Id>> children = createCache();
   private final Map<Id, Origin> origins = createCache();
   private long remainingReadCount;
 
-  /** {@code annotator} may change each node as it is read. */
-  public ManualTree(DocumentView document, long readLimit, UnaryOperator<NodeView> annotator) {
+  private ManualTree(
+      DocumentView document,
+      long readLimit,
+      UnaryOperator<NodeView> annotator,
+      Map<Id, String> sectionTypes) {
     this.document = new CachingView(document, MIN_CACHED_CHILD_COUNT);
     this.annotator = annotator;
+    this.sectionTypes = sectionTypes;
     remainingReadCount = readLimit;
   }
 
+  /** Reading more than {@code readLimit} nodes throws {@link ReadLimitException}. */
+  public ManualTree(DocumentView document, long readLimit, TypeCache types) {
+    this(document, readLimit, UnaryOperator.identity(), types.sectionTypes);
+  }
+
+  /** {@code annotator} may change each node as it is read. */
+  public ManualTree(DocumentView document, UnaryOperator<NodeView> annotator) {
+    this(document, Long.MAX_VALUE, annotator, createCache());
+  }
+
   public ManualTree(DocumentView document) {
-    this(document, Long.MAX_VALUE, UnaryOperator.identity());
+    this(document, UnaryOperator.identity());
   }
 
   /** Returns a map that forgets its least recently used entries, so that an export stays small. */
@@ -82,9 +108,9 @@ public final class ManualTree {
     return node;
   }
 
-  /** Spares a later read of {@code node}. */
+  /** Spares a later read of {@code node}, which is as the document returned it. */
   public void cacheNode(NodeView node) {
-    nodes.put(node.id(), node);
+    nodes.put(node.id(), annotator.apply(node));
   }
 
   /** Returns null if this peer does not hold the node, or not yet. */
@@ -109,7 +135,14 @@ public final class ManualTree {
 
   public String getType(Id id) {
     countReads(1);
-    return document.getType(id);
+    String type = sectionTypes.get(id);
+    if (type == null) {
+      type = document.getType(id);
+      if (Profile.SECTIONS.contains(type)) {
+        sectionTypes.put(id, type);
+      }
+    }
+    return type;
   }
 
   /** Returns the nodes from the root to {@code node}, both included. */
@@ -158,6 +191,11 @@ public final class ManualTree {
     }
     return (Profile.SECTIONS.contains(type) || DitaReferences.isTopicOrMap(type, node.attributes()))
         && !isReferencedTopic(node);
+  }
+
+  /** Returns whether a child of {@code parent} is a section by its {@code type} alone. */
+  public boolean isSectionType(NodeView parent, String type) {
+    return Profile.SECTIONS.contains(type) && !isDita(parent);
   }
 
   /** Returns the nearest section that is or contains {@code node}. */
@@ -218,13 +256,18 @@ public final class ManualTree {
   }
 
   /** Visits the descendants of {@code root}, and reads only the type of most. */
-  void walkTypes(Id root, CachingView.TypeVisitor visitor) {
-    document.walkTypes(
-        root,
-        (id, type, parent) -> {
-          countReads(1);
-          return visitor.enterNode(id, type, parent);
-        });
+  void walkTypes(Id root, BiPredicate<Id, String> entersNode) {
+    Deque<Iterator<Id>> pending = new ArrayDeque<>(List.of(document.getChildren(root).iterator()));
+    while (!pending.isEmpty()) {
+      if (!pending.getFirst().hasNext()) {
+        pending.pop();
+        continue;
+      }
+      Id id = pending.getFirst().next();
+      if (entersNode.test(id, getType(id))) {
+        pending.push(document.getChildren(id).iterator());
+      }
+    }
   }
 
   /** Visits {@code root} and the children of each node for which {@code visitor} returns true. */

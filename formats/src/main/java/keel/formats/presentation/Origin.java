@@ -44,6 +44,9 @@ public record Origin(
 
   /** Returns the origin of {@code node}, whose parent has this one. */
   Origin enterNode(NodeView node) {
+    if (node.attributes().isEmpty() && Role.fromType(node.type()).isPlainContent()) {
+      return this;
+    }
     String type = node.type();
     Map<String, String> attributes = node.attributes();
     Vocabulary declared = Vocabulary.findDeclared(attributes);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
@@ -186,7 +187,10 @@ final class ReferencePresenter {
       return createWords(keyText, null);
     }
     Targets.Target target = targets.findTarget(element);
-    Link link = target != null ? Link.toNode(target.node()) : Link.BROKEN;
+    Link link =
+        target != null
+            ? Link.toNode(target.node())
+            : findOtherFile(element) != null ? null : Link.BROKEN;
     if (ModuleCodes.isReference(type)) {
       // The code itself is shown, so a repository that was not imported hides nothing.
       String text =
@@ -206,15 +210,18 @@ final class ReferencePresenter {
     String text =
         endTerm != null
             ? formatContent(endTerm)
-            : target != null ? describeTarget(target) : describeExternal(element);
+            : target != null
+                ? describeTarget(target)
+                : Objects.requireNonNullElseGet(
+                    findOtherFile(element), () -> describeMissing(element));
     return createWords(isBranch ? " Go to " + text : text, link);
   }
 
-  /** A link to a file that is no part of a manual, such as a PDF, reads as its path. */
-  private String describeExternal(Markup link) {
+  /** Returns the path in a link to a file that is no part of a manual, such as a PDF. */
+  private static @Nullable String findOtherFile(Markup link) {
     String path = link.findAttribute("url", "href", "xlink:href");
     return path == null || path.startsWith("#") || DitaReferences.isLocalTopic(link.attributes())
-        ? describeMissing(link)
+        ? null
         : path;
   }
 

@@ -37,6 +37,11 @@ public enum Role {
     return ROLES_BY_TYPE.getOrDefault(type, OTHER);
   }
 
+  /** Returns whether a node of this role is printed, and is no section or file. */
+  boolean isPlainContent() {
+    return this != OTHER && this != COMMENT && this != HIDDEN;
+  }
+
   public boolean isAdmonition() {
     return this == NOTE || this == CAUTION || this == WARNING;
   }

@@ -180,7 +180,7 @@ final class SectionNumbers {
     boolean isRoot = owner.parent() == null;
     tree.walkTypes(
         owner.id(),
-        (id, type, _) -> {
+        (id, type) -> {
           if (!(isDita ? tree.isSection(tree.getNode(id)) : isSectionType(id, type))) {
             return Profile.BODIES.contains(type) || (isDita && groupsEntries(tree.getNode(id)));
           }
@@ -225,7 +225,7 @@ final class SectionNumbers {
     Map<String, Integer> counts = new HashMap<>();
     tree.walkTypes(
         scope.id(),
-        (id, type, _) -> {
+        (id, type) -> {
           String word = Profile.CAPTION_WORDS.get(type);
           if (word != null && titles.hasTitle(tree.getNode(id))) {
             ordinals.put(id, counts.merge(word, 1, Integer::sum));

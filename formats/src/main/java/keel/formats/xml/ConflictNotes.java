@@ -33,6 +33,9 @@ public final class ConflictNotes {
 
   /** Returns those of {@code conflicts} that hide a value which an author wrote. */
   public static List<Dispute> listDisputes(List<Conflict> conflicts) {
+    if (conflicts.isEmpty()) {
+      return List.of();
+    }
     return conflicts.stream()
         .filter(ConflictNotes::hidesValue)
         .map(

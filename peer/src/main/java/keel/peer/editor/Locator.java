@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import keel.core.ArchiveUnavailableException;
 import keel.core.Id;
-import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.NodeJson;
 import keel.formats.presentation.ManualTree;
@@ -69,11 +67,6 @@ final class Locator {
   }
 
   private boolean hasDisputedWords(NodeView node) {
-    try {
-      return node.state() != NodeState.DELETED
-          && !ConflictNotes.listDisputes(tree.getDocument().getConflicts(node.id())).isEmpty();
-    } catch (ArchiveUnavailableException e) {
-      return false; // The outline must work while a join still fetches the memory area.
-    }
+    return !ConflictNotes.listDisputes(tree.getDocument().getValueConflicts(node.id())).isEmpty();
   }
 }

@@ -50,7 +50,8 @@ final class OutlineRows {
         continue;
       }
       Id child = pending.getFirst().next();
-      Role role = Role.fromType(tree.getType(child));
+      String type = tree.getType(child);
+      Role role = tree.isSectionType(parent, type) ? Role.SECTION : Role.fromType(type);
       if (role == Role.OTHER
           ? hasRow(tree.getNode(child))
           : role != Role.COMMENT && role != Role.HIDDEN) {

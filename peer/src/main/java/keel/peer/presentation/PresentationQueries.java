@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import keel.core.DocumentView;
 import keel.core.document.Document;
 import keel.formats.presentation.ManualTree;
@@ -35,6 +34,9 @@ public final class PresentationQueries {
   private final Executor requestWorker;
   private final BackgroundIndex<TargetIndex> targets;
 
+  /** Owned by the event loop. */
+  private final ManualTree.TypeCache types = new ManualTree.TypeCache();
+
   public PresentationQueries(ApiContext context) {
     replica = context.replica();
     requestWorker = context.requestWorker();
@@ -59,7 +61,7 @@ public final class PresentationQueries {
     try {
       Presenter presenter =
           new Presenter(
-              new ManualTree(view, EVENT_LOOP_READ_LIMIT, UnaryOperator.identity()),
+              new ManualTree(view, EVENT_LOOP_READ_LIMIT, types),
               () -> {
                 if (targets.isAwaited(document)) {
                   throw new ManualTree.ReadLimitException();

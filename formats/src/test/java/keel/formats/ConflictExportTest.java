@@ -1,0 +1,121 @@
+package keel.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import keel.core.Edit;
+import keel.core.MemoryNodeStore;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import keel.core.document.PendingEdit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every export marks a text with an open conflict, and keeps the side that the manual hides. */
+class ConflictExportTest {
+  private static final String TEXT = "Torque to 60 [CONFLICT: also written as “55”] Nm.";
+  private static final String TITLE = "Studs [CONFLICT: also written as “Nuts”]";
+
+  @TempDir Path directory;
+  private final Document first = Document.open(MemoryNodeStore.EMPTY, 1, new SplittableRandom(1));
+  private final Document second = Document.open(MemoryNodeStore.EMPTY, 2, new SplittableRandom(2));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<section><title>Bolts</title><para>Torque to 50 Nm.</para></section>",
+        "<topic id='t'><title>Bolts</title><body><p>Torque to 50 Nm.</p></body></topic>",
+        "<dmodule><levelledPara><title>Bolts</title><para>Torque to 50 Nm.</para></levelledPara></dmodule>"
+      })
+  void bothSidesSurviveExportAndImport(String xml) throws IOException {
+    createConflicts(xml);
+    assertThat(XmlFixture.listPrintedLines(XmlFixture.exportText(first, ExportFormat.HTML)))
+        .contains(TEXT)
+        .anyMatch(line -> line.endsWith(TITLE));
+    assertThat(String.join("", XmlFixture.exportFiles(first).values()))
+        .contains(TITLE, "[CONFLICT: also written as “55”]");
+    for (ExportFormat format : List.of(ExportFormat.XML, ExportFormat.JSONL)) {
+      String export = XmlFixture.exportText(first, format);
+      assertThat(export).isEqualTo(XmlFixture.exportText(second, format));
+      List<NodeView> nodes =
+          XmlFixture.listNodes(
+              XmlFixture.importDocument(Files.writeString(directory.resolve("export"), export)));
+      assertThat(nodes).as("%s", format).extracting(NodeView::text).contains(TEXT);
+      assertThat(nodes).as("%s", format).extracting(NodeView::label).contains(TITLE);
+    }
+  }
+
+  @Test
+  void jsonLinesKeepTheTextExactAndListTheSides() throws IOException {
+    createConflicts("<section><title>Bolts</title><para>Torque to 50 Nm.</para></section>");
+    assertThat(XmlFixture.exportText(first, ExportFormat.JSONL).replace('"', '\''))
+        .contains(
+            "'text':'Torque to 60 Nm.'",
+            "'conflicts':[{'kind':'concurrent_text','from':10,'to':12,'values':['60','55']}]");
+    first
+        .listConflicts()
+        .forEach(conflict -> XmlFixture.applyEdit(first, new Operation.Dismiss(conflict.id())));
+    for (ExportFormat format : ExportFormat.values()) {
+      assertThat(XmlFixture.exportText(first, format)).doesNotContain("CONFLICT", "\"conflicts\"");
+    }
+  }
+
+  @Test
+  void conflictOutsideItsTextIsRefused() throws IOException {
+    String line =
+        "{'id':1,'type':'para','text':'50','conflicts':[{'kind':'concurrent_text','from':0,'to':3,'values':['50','55']}]}";
+    Path file = Files.writeString(directory.resolve("manual.jsonl"), line.replace('\'', '"'));
+    assertThatThrownBy(() -> Formats.importFile(file))
+        .hasMessageContainingAll("manual.jsonl:1: ", "to=3");
+  }
+
+  @Test
+  void wordDocumentThroughPandocShowsTheConflict() throws Exception {
+    createConflicts(
+        "<article xmlns='http://docbook.org/ns/docbook' version='5.0'><title>Tug</title>"
+            + "<section><title>Bolts</title><para>Torque to 50 Nm.</para></section></article>");
+    Path xml =
+        Files.write(
+            directory.resolve("export.xml"), XmlFixture.exportBytes(first, ExportFormat.XML));
+    XmlFixture.assertValidDocBook(5, List.of(xml));
+    String docx = directory.resolve("export.docx").toString();
+    XmlFixture.runProgram(List.of("pandoc", "--from", "docbook", xml.toString(), "-o", docx));
+    assertThat(XmlFixture.runProgram(List.of("pandoc", "--to", "plain", docx)))
+        .contains(TEXT, TITLE);
+  }
+
+  private void createConflicts(String xml) throws IOException {
+    NodeContent root =
+        Formats.importFile(Files.writeString(directory.resolve("source.xml"), xml)).root();
+    second.integrate(
+        List.of(XmlFixture.applyEdit(first, new Operation.Insert(null, Position.LAST, root))));
+    Edit earlier = changeValues(first, "55", "Nuts", 1000);
+    first.integrate(List.of(changeValues(second, "60", "Studs", 2000)));
+    second.integrate(List.of(earlier));
+  }
+
+  private static Edit changeValues(
+      Document document, String torque, String title, long timeMillis) {
+    PendingEdit pending =
+        document.prepareEdit(
+            "",
+            List.of(
+                new Operation.Splice(
+                    XmlFixture.findNode(document, "Torque to 50 Nm.").id(), 10, 2, torque, null),
+                new Operation.Relabel(XmlFixture.findNode(document, "Bolts").id(), title)),
+            timeMillis);
+    Edit edit = pending.getEdit();
+    pending.commit();
+    return edit;
+  }
+}
