@@ -70,7 +70,7 @@ class OpenApiTest {
       String lastEdit = callCommands(client, edit, ids, data);
       checkEvents(client, events.body(), lastEdit);
       for (String line : first.getExport("all").lines().toList()) {
-        assertThat(client.listViolations("ExportedNode", line)).isEmpty();
+        assertThat(client.listViolations("ExportedLine", line)).isEmpty();
       }
       revokeOtherDevice(client, key);
       assertThat(client.listUnusedRoutes()).isEmpty();

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -147,8 +148,45 @@ class PageApiTest {
   @Test
   void anchorsResolveXmlIds() throws Exception {
     String node = insertSection("{'type':'para','attributes':{'xml:id':'pump'}}").get(1);
+    PeerFixture.waitUntil(
+        "a current index", () -> !peer.sendGet("/anchors?names=pump").getJson().has("isIndexing"));
     assertThat(parseJson(peer.sendGet("/anchors?names=pump,absent").body()).get("items"))
         .isEqualTo(parseExpected("[{'name':'pump','node':'%s'}]".formatted(node)));
+  }
+
+  @Test
+  void referenceResolvesOnceItsTargetIsAdded() throws Exception {
+    String section =
+        insertSection(
+                "{'type':'para','text':'\uFFFC','marks':[{'from':0,'to':1,'type':'xref',"
+                    + "'attributes':{'keel-object':'','linkend':'late'}}]}")
+            .getFirst();
+    Callable<String> readReference =
+        () ->
+            peer.sendGet("/pages/" + section)
+                .getJson()
+                .at("/presentations/1/marks/0/text")
+                .asText();
+    assertThat(readReference.call()).isEqualTo("[missing: late]");
+    insertSection("{'type':'para','text':'Close the valve.','attributes':{'xml:id':'late'}}");
+    PeerFixture.waitUntil("the new index", () -> readReference.call().equals("Close the valve."));
+  }
+
+  @Test
+  void windowIntoALongProcedureHasTheNumbersOfItsSteps() throws Exception {
+    // More nodes than the event loop may read.
+    List<String> ids =
+        insertSection(
+            "{'type':'procedure','children':[{'type':'warning'}"
+                + ",{'type':'step'}".repeat(5000)
+                + "]}");
+    JsonNode presentations =
+        peer.sendGet("/pages/" + ids.getFirst() + "?focus=" + ids.getLast())
+            .getJson()
+            .get("presentations");
+    JsonNode last = presentations.get(presentations.size() - 1);
+    assertThat(last.get("node").asText()).isEqualTo(ids.getLast());
+    assertThat(last.get("number").asText()).isEqualTo("5000");
   }
 
   private static List<String> insertSection(String children) throws Exception {

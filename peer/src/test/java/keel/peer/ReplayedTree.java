@@ -24,8 +24,12 @@ final class ReplayedTree {
     }
   }
 
+  /** Leaves out the conflicts, which events do not describe. */
   static List<JsonNode> parseExport(String export) {
-    return export.lines().map(PeerFixture::parseJson).toList();
+    return export
+        .lines()
+        .<JsonNode>map(line -> ((ObjectNode) PeerFixture.parseJson(line)).without("conflicts"))
+        .toList();
   }
 
   void applyChange(JsonNode change) {
