@@ -60,7 +60,9 @@ for (const { ann, bo, sides, chosen = sides[0], result = sides[1] } of CASES) {
       await pair.retypeText(pair.bo, bo[0]!, bo[1]!);
     });
     await pair.expectText(`Torque to ${result} now`);
-    await expect(pair.bo.locator(".page-conflict")).toHaveText(sides[1]!);
+    // The other person's caret can divide the mark.
+    const marks = pair.bo.locator(".page-conflict");
+    await expect.poll(async () => (await marks.allTextContents()).join("")).toBe(sides[1]);
 
     const panel = await openPanel(pair.ann, "Conflicts 1");
     await expect(panel.locator("q")).toHaveText(sides.toReversed());

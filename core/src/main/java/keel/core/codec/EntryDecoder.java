@@ -149,7 +149,7 @@ abstract class EntryDecoder {
       case TOMBSTONE ->
           new Entry.Tombstone(
               id, input.readInt(Integer.MAX_VALUE), readKey(), readContent(), readId());
-      case TEXT_GAP -> new Entry.TextGap(id, readKey(), readKey(), readContext());
+      case TEXT_GAP -> new Entry.TextGap(id, readKey(), readKey(), readId(), readContext());
       case TEXT_SIDE -> readTextSide(id);
       case TEXT_MERGE -> new Entry.TextMerge(id, readId());
       case JOIN_CONTEXT -> new Entry.JoinContext(id, readId(), readContext());

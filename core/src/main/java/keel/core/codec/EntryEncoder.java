@@ -219,6 +219,7 @@ abstract class EntryEncoder {
         Entry.TextGap gap = (Entry.TextGap) entry;
         writeKey(gap.first());
         writeKey(gap.last());
+        writeId(gap.firstInsertion());
         writeContext(gap.context());
       }
       case TEXT_SIDE -> writeTextSide((Entry.TextSide) entry);

@@ -229,6 +229,7 @@ final class NodeTranscoder {
       case TEXT_GAP -> {
         otherKeys.copyKey(id, 0, id);
         otherKeys.copyKey(id, 0, id);
+        fields.copyId(otherIds, id);
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
       case TEXT_SIDE -> copyTextSide(id);

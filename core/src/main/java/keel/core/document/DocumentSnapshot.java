@@ -1,5 +1,6 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,6 +41,8 @@ public final class DocumentSnapshot extends StateView {
   /** A power of 2. A parent has its whole child list, and often many deleted children. */
   private static final int CACHED_PARENT_COUNT = 256;
 
+  private static final int CACHED_TEXT_FAMILY_COUNT = 64;
+
   /** Scanning this many changed records counts as one further lookup. */
   private static final int CHANGES_PER_LOOKUP = 64;
 
@@ -65,6 +68,8 @@ public final class DocumentSnapshot extends StateView {
     nodes =
         new NodeSource(header.sites) {
           private final @Nullable Node[] parents = new Node[CACHED_PARENT_COUNT];
+          private final Long2ObjectLinkedOpenHashMap<Node> textFamilies =
+              new Long2ObjectLinkedOpenHashMap<>(1);
 
           @Override
           public @Nullable Node getParent(Node node) {
@@ -88,7 +93,17 @@ public final class DocumentSnapshot extends StateView {
 
           @Override
           public @Nullable Node findNode(long id) {
-            return records.loadNode(id);
+            Node node = textFamilies.getAndMoveToLast(id);
+            if (node == null) {
+              node = records.loadNode(id);
+              if (node != null && node.isLargeTextFamily()) {
+                textFamilies.put(id, node);
+              }
+              if (textFamilies.size() > CACHED_TEXT_FAMILY_COUNT) {
+                textFamilies.removeFirst();
+              }
+            }
+            return node;
           }
 
           @Override

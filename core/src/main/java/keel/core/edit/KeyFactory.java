@@ -80,15 +80,23 @@ public final class KeyFactory {
   }
 
   /**
-   * Returns a key after {@code left} and before every result of {@link #createKey} for these
-   * neighbours, so that what others type before {@code right} follows it into the new part.
+   * Returns a key after {@code left} and before another device's result of {@link #createKey} for
+   * these neighbours, so that what others type before {@code right} follows it into the new part.
+   * It extends an own run if it can, so typing one paragraph after another lengthens no key.
    */
   int[] createTextBoundaryKey(int @Nullable [] left, int @Nullable [] right, int counter) {
-    int[] prefix = left == null ? NO_KEY : left;
     int offset = OrderKeys.OFFSET_STEP * counter;
+    int[] shortest = createShortestKey(left, right, offset);
+    if (left != null && isOwn(getId(left))) {
+      int[] extension = extendRun(left, offset);
+      if (isOrdered(left, extension) && isOrdered(extension, shortest)) {
+        return extension;
+      }
+    }
+    int[] prefix = left == null ? NO_KEY : left;
     int[] key =
         OrderKeys.appendSegment(prefix, prefix.length, TEXT_BOUNDARY_DIGIT, siteIndex, offset);
-    return isOrdered(key, right) ? key : createShortestKey(left, right, offset);
+    return isOrdered(key, right) ? key : shortest;
   }
 
   int[] createShortestKey(int @Nullable [] left, int @Nullable [] right, int offset) {

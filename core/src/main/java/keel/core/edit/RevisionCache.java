@@ -19,7 +19,7 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
   private static final long PART_BYTES = 100;
 
   /** The tree nodes that one edit of a long text replaces. */
-  private static final long TREE_VERSION_BYTES = 2000;
+  private static final long TREE_VERSION_BYTES = 3000;
 
   private final SiteTable sites;
   private final LinkedHashMap<String, Revision> revisions = new LinkedHashMap<>(16, 0.75f, true);

@@ -14,7 +14,7 @@ final class TextContext {
   private final Int2LongMap idsBySite = new Int2LongOpenHashMap(4);
 
   void addFamily(Node family) {
-    for (Run run : family.text.getRuns()) {
+    for (Run run : family.text.listRecentRuns(_ -> true)) {
       run.forEachId(this::addId);
     }
     for (Entry entry : family.getEntries()) {

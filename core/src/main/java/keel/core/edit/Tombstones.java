@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +9,8 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
 
 /**
  * Bounds what a text keeps of its past. The oldest tombstones give way to a few {@link
@@ -21,14 +24,19 @@ final class Tombstones {
   /** A longer text may keep one more tombstone for this many characters. */
   private static final int CHARACTERS_PER_TOMBSTONE = 16;
 
-  /** A tombstone counts once more for this many of its characters. */
-  private static final int CHARACTERS_PER_COUNT = 64;
+  /** The weight of a tombstone, to which each of its characters adds 1. */
+  private static final int TOMBSTONE_WEIGHT = 64;
+
+  /** The same if it adjoins the previous tombstone, as when Backspace is held. */
+  private static final int CONTINUATION_WEIGHT = 8;
 
   private static final int MAX_GAP_COUNT = 8;
 
-  /** The keys from {@code first} to {@code last} of the tombstone or gap {@code id}. */
+  /** A tombstone or a gap, with the fields of {@link Entry.TextGap}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Removal(int[] first, int[] last, long id) {}
+  private record Removal(long id, int[] first, int[] last, long firstInsertion) {}
+
+  private record Weighted(Entry.Tombstone tombstone, int weight) {}
 
   private Tombstones() {}
 
@@ -40,44 +48,91 @@ final class Tombstones {
     return generation;
   }
 
-  /** Above the limit, keeps the latest tombstones up to half of it. */
+  /**
+   * Corrections, which remove what this site typed, go first and get gaps of their own. Those do
+   * not affect an author who never saw that typing.
+   */
   static void prune(EditContext edit, Node family) {
-    int limit =
-        Math.min(
-            MAX_COUNT_LIMIT, MIN_COUNT_LIMIT + family.text.length() / CHARACTERS_PER_TOMBSTONE);
+    int count = MIN_COUNT_LIMIT + family.text.length() / CHARACTERS_PER_TOMBSTONE;
+    int maxWeight = Math.min(MAX_COUNT_LIMIT, count) * TOMBSTONE_WEIGHT;
     List<Entry.Tombstone> tombstones = family.getList(EntryKind.TOMBSTONE);
-    int count = 0;
-    for (Entry.Tombstone tombstone : tombstones) {
-      count += getWeight(tombstone);
+    long weight = (long) family.getList(EntryKind.TEXT_MERGE).size() * TOMBSTONE_WEIGHT;
+    for (int index = 0; index < tombstones.size(); index++) {
+      weight += getWeight(tombstones, index);
     }
-    if (count + family.getList(EntryKind.TEXT_MERGE).size() <= limit) {
+    if (weight <= maxWeight) {
       return;
     }
-    List<Removal> removals = new ArrayList<>();
-    for (Entry.Tombstone tombstone :
-        tombstones.stream().sorted(Comparator.comparingInt(Entry.Tombstone::generation)).toList()) {
-      if (count <= limit / 2) {
-        break;
-      }
-      count -= getWeight(tombstone);
-      int length = tombstone.characters().length();
-      if (length == 0) {
+    List<Removal> corrections = new ArrayList<>();
+    List<Removal> others = new ArrayList<>();
+    for (Entry.Tombstone tombstone : selectExcess(edit, tombstones, maxWeight)) {
+      Run run = tombstone.toRun();
+      if (run.length() == 0) {
         edit.removeEntry(family.id, tombstone.id());
+        continue;
+      }
+      int[] last = run.getKey(run.length() - 1);
+      long firstId = run.getNewestId() - run.length() + 1;
+      if (isCorrection(edit, tombstone)) {
+        corrections.add(new Removal(tombstone.id(), run.key(), last, firstId));
       } else {
-        int[] last = OrderKeys.addOffset(tombstone.key(), OrderKeys.OFFSET_STEP * (length - 1));
-        removals.add(new Removal(tombstone.key(), last, tombstone.id()));
+        others.add(new Removal(tombstone.id(), run.key(), last, PackedIds.NONE));
       }
     }
-    for (Entry.TextGap gap : family.<Entry.TextGap>getList(EntryKind.TEXT_GAP)) {
-      removals.add(new Removal(gap.first(), gap.last(), gap.id()));
-    }
-    removals.sort((a, b) -> OrderKeys.compare(a.first, b.first, edit.sites));
-    insertGaps(edit, family, removals);
+    mergeGaps(edit, family, corrections, true);
+    mergeGaps(edit, family, others, false);
     removeMergeRecords(edit, family);
   }
 
-  private static int getWeight(Entry.Tombstone tombstone) {
-    return 1 + tombstone.characters().length() / CHARACTERS_PER_COUNT;
+  /**
+   * Keeps the latest up to a quarter of the limit, then up to three quarters but no corrections.
+   */
+  private static List<Entry.Tombstone> selectExcess(
+      EditContext edit, List<Entry.Tombstone> tombstones, int maxWeight) {
+    int[] indexes = IntStream.range(0, tombstones.size()).toArray();
+    IntArrays.stableSort(
+        indexes, (a, b) -> tombstones.get(b).generation() - tombstones.get(a).generation());
+    List<Entry.Tombstone> excess = new ArrayList<>();
+    int keptWeight = 0;
+    for (int index : indexes) {
+      int limit = maxWeight / 4 * (isCorrection(edit, tombstones.get(index)) ? 1 : 3);
+      if (getWeight(tombstones, index) <= limit - keptWeight) {
+        keptWeight += getWeight(tombstones, index);
+      } else {
+        excess.add(tombstones.get(index));
+      }
+    }
+    return excess;
+  }
+
+  private static boolean isCorrection(EditContext edit, Entry.Tombstone tombstone) {
+    return !tombstone.characters().isEmpty() && edit.isOwnSite(KeyFactory.getId(tombstone.key()));
+  }
+
+  private static int getWeight(List<Entry.Tombstone> tombstones, int index) {
+    Run run = tombstones.get(index).toRun();
+    Run previous = tombstones.get(Math.max(0, index - 1)).toRun();
+    boolean adjoins =
+        run.length() > 0
+            && run.getSiteIndex() == previous.getSiteIndex()
+            && (run.getEndOffset() == previous.getOffset()
+                || previous.getEndOffset() == run.getOffset());
+    return run.length() + (adjoins ? CONTINUATION_WEIGHT : TOMBSTONE_WEIGHT);
+  }
+
+  private static void mergeGaps(
+      EditContext edit, Node family, List<Removal> removals, boolean areCorrections) {
+    boolean hasTombstone = !removals.isEmpty();
+    for (Entry.TextGap gap : family.<Entry.TextGap>getList(EntryKind.TEXT_GAP)) {
+      if (edit.isOwnSite(gap.firstInsertion()) == areCorrections) {
+        long firstInsertion = areCorrections ? gap.firstInsertion() : PackedIds.NONE;
+        removals.add(new Removal(gap.id(), gap.first(), gap.last(), firstInsertion));
+      }
+    }
+    if (hasTombstone || removals.size() > MAX_GAP_COUNT) {
+      removals.sort((a, b) -> OrderKeys.compare(a.first, b.first, edit.sites));
+      insertGaps(edit, family, removals);
+    }
   }
 
   /** Divides the {@code sorted} removals where the most characters lie between two of them. */
@@ -113,9 +168,11 @@ final class Tombstones {
       context.addId(removal.id);
       edit.removeEntry(family.id, removal.id);
     }
+    int[] first = removals.getFirst().first;
+    long firstInsertion = removals.stream().mapToLong(Removal::firstInsertion).min().orElseThrow();
     edit.insertEntry(
         family.id,
-        new Entry.TextGap(edit.createId(), removals.getFirst().first, last, context.toIds()));
+        new Entry.TextGap(edit.createId(), first, last, firstInsertion, context.toIds()));
   }
 
   /** These only spare a concurrent author a second conflict, or keep the marks of their side. */

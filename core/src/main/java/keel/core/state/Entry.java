@@ -338,14 +338,21 @@ public sealed interface Entry {
     public EntryKind kind() {
       return EntryKind.TOMBSTONE;
     }
+
+    /** Returns the keys of the characters. */
+    public Run toRun() {
+      return new Run(key, characters.length(), Run.ORIGINAL_ONLY);
+    }
   }
 
   /**
    * Replaces pruned tombstones, whose keys lay from {@code first} to {@code last}.
    *
+   * @param firstInsertion the earliest of the characters if one site typed them all, or none
    * @param context covers their ids; ascending
    */
-  record TextGap(long id, int[] first, int[] last, long[] context) implements Entry {
+  record TextGap(long id, int[] first, int[] last, long firstInsertion, long[] context)
+      implements Entry {
     @Override
     public EntryKind kind() {
       return EntryKind.TEXT_GAP;

@@ -1,6 +1,7 @@
 package keel.core.state;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -59,8 +60,8 @@ final class FlatText extends Text {
   }
 
   @Override
-  public ListCursor<Run> openRunCursor() {
-    return ListCursor.open(getRuns(), Run::length);
+  public RunCursor openRunCursor() {
+    return RunCursor.open(getRuns());
   }
 
   @Override
@@ -137,6 +138,11 @@ final class FlatText extends Text {
   }
 
   @Override
+  public List<Run> listRecentRuns(LongPredicate isOld) {
+    return Arrays.asList(getRuns());
+  }
+
+  @Override
   public Text slice(int from, int to) {
     if (to - from == length()) {
       return this;
@@ -172,7 +178,7 @@ final class FlatText extends Text {
   public long hashIdentities(SiteTable sites) {
     long hash = 0;
     for (Run run : getRuns()) {
-      hash += hashRun(run, sites);
+      hash += hashRun(run.getSiteIndex(), run.getOffset(), run.length(), sites);
     }
     return hash;
   }

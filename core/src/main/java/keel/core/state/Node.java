@@ -20,6 +20,8 @@ public final class Node {
   /** Up to this many children, the first change in a transaction copies the whole child list. */
   public static final int MAX_FLAT_CHILD_COUNT = 512;
 
+  private static final int MAX_UNCACHED_BOUNDARY_COUNT = 8;
+
   private static final long[] NO_CHILDREN = {};
   private static final int[][] NO_KEYS = {};
 
@@ -183,6 +185,11 @@ public final class Node {
   /** Returns false if each member of this text family shows just its range of the stored text. */
   public boolean hasDerivedText() {
     return hasKind(EntryKind.JOIN) || getList(EntryKind.TEXT_HEAD).size() > 1;
+  }
+
+  /** Returns whether so many paragraphs read this node's text that it is worth caching. */
+  public boolean isLargeTextFamily() {
+    return getList(EntryKind.TEXT_BOUNDARY).size() > MAX_UNCACHED_BOUNDARY_COUNT;
   }
 
   /** Returns whether the open transaction has created this node. */

@@ -1,12 +1,23 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
 import keel.core.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one state, by packed id. */
 public abstract class NodeSource {
+  /** The {@linkplain #getStateVersion version} of a state that may change at any time. */
+  static final long CHANGING = -1;
+
+  private static final int MAX_DERIVED_TEXT_COUNT = 16;
+
   public final SiteTable sites;
+
+  private final Long2ObjectLinkedOpenHashMap<Object> derivedTexts =
+      new Long2ObjectLinkedOpenHashMap<>(1);
+  private long derivedVersion;
 
   private final NodeOutline scratchOutline = new NodeOutline();
 
@@ -16,6 +27,35 @@ public abstract class NodeSource {
 
   /** Returns the node with {@code id}, or null. May throw {@link ArchiveUnavailableException}. */
   public abstract @Nullable Node findNode(long id);
+
+  /** Returns a number that changes with the state, or {@link #CHANGING}. */
+  long getStateVersion() {
+    return 0;
+  }
+
+  /**
+   * Returns the result of {@code derivation} for the text of {@code family}, which must be the same
+   * function at each call. Reading the many paragraphs of one family thus derives it once.
+   */
+  @SuppressWarnings("unchecked")
+  public final <T> T deriveText(long family, Supplier<T> derivation) {
+    long version = getStateVersion();
+    if (version != derivedVersion) {
+      derivedTexts.clear();
+      derivedVersion = version;
+    }
+    T derived = (T) derivedTexts.getAndMoveToLast(family);
+    if (derived == null) {
+      derived = derivation.get();
+      if (version != CHANGING) {
+        derivedTexts.put(family, derived);
+      }
+      if (derivedTexts.size() > MAX_DERIVED_TEXT_COUNT) {
+        derivedTexts.removeFirst();
+      }
+    }
+    return derived;
+  }
 
   /** Returns the node that an entry or a child list names. */
   public final Node getNode(long id) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ public final class NodeTable extends NodeSource {
   private int transactionNumber;
   private int unsavedCount;
   private int visitStamp;
+  private long stateVersion;
+  private boolean isFrozen;
 
   public NodeTable(SiteTable sites, NodeBacking backing) {
     super(sites);
@@ -83,14 +86,32 @@ public final class NodeTable extends NodeSource {
     return key != null ? key : super.getPlacementKey(id);
   }
 
+  @Override
+  long getStateVersion() {
+    return isFrozen || (touchedNodes.isEmpty() && pendingStates.isEmpty())
+        ? stateVersion
+        : CHANGING;
+  }
+
+  /** Runs {@code query}, which changes nothing, within the open transaction. */
+  public <T> T queryFrozen(Supplier<T> query) {
+    stateVersion++;
+    isFrozen = true;
+    try {
+      return query.get();
+    } finally {
+      isFrozen = false;
+    }
+  }
+
   private @Nullable Node findUncachedNode(long id) {
     Node node = cache.get(id);
     if (node == null) {
       node = backing.loadNode(id);
       if (node != null
-          && node.getChildCount() > Node.MAX_FLAT_CHILD_COUNT
+          && (node.getChildCount() > Node.MAX_FLAT_CHILD_COUNT || node.isLargeTextFamily())
           && !pendingStates.contains(id)) {
-        // An open page reads its long table again after each keystroke.
+        // An open page reads its long table after each keystroke, and a family for each member.
         cache.put(id, node);
         enqueueNode(node, protectedQueue);
       } else if (node != null) {
@@ -116,12 +137,17 @@ public final class NodeTable extends NodeSource {
     return parent;
   }
 
-  /** Returns the current state as a source that leaves only long child lists on the heap. */
+  /** Returns the current state as a source that leaves only large nodes on the heap. */
   public NodeSource createUncachedSource() {
     return new NodeSource(sites) {
       @Override
       public @Nullable Node findNode(long id) {
         return findUncachedNode(id);
+      }
+
+      @Override
+      long getStateVersion() {
+        return NodeTable.this.getStateVersion();
       }
 
       @Override
@@ -270,6 +296,7 @@ public final class NodeTable extends NodeSource {
   }
 
   private void evictNodes(ArrayDeque<Node> queue, int capacity) {
+    stateVersion++; // Also if the state is the same, as what was derived from it refers to nodes.
     while (queue.size() > capacity) {
       Node node = queue.removeFirst();
       if (node.lastUse != node.queuedAt) {

@@ -77,20 +77,6 @@ final class PersistentList<E> {
         fromArray(elements, middle + 1, to, weigher));
   }
 
-  E get(int index) {
-    PersistentList<E> tree = this;
-    int rest = Objects.checkIndex(index, size);
-    while (rest != tree.left.size) {
-      if (rest < tree.left.size) {
-        tree = tree.left;
-      } else {
-        rest -= tree.left.size + 1;
-        tree = tree.right;
-      }
-    }
-    return tree.element;
-  }
-
   /** Returns the element that holds the character at {@code offset}. */
   Location<E> findByOffset(int offset) {
     Objects.checkIndex(offset, weight);
@@ -129,21 +115,6 @@ final class PersistentList<E> {
     return last == null
         ? null
         : new Location<>(last.element, count - 1, end - last.getElementWeight());
-  }
-
-  /**
-   * Returns the first index from {@code from} on whose element's summary passes {@code test}, or
-   * {@link #size}. A combined summary must pass exactly if one of its parts does.
-   */
-  <S> int findFirst(int from, Summarizer<E, S> summarizer, Predicate<S> test) {
-    if (from >= size || !test.test(getSummary(summarizer))) {
-      return size;
-    }
-    int index = left.findFirst(from, summarizer, test);
-    if (index < left.size || (from <= index && test.test(summarizer.summarize(element)))) {
-      return index;
-    }
-    return index + 1 + right.findFirst(Math.max(0, from - index - 1), summarizer, test);
   }
 
   /** Computes only the subtrees that no other version has summarized. The list is not empty. */

@@ -79,9 +79,19 @@ public record Run(int[] key, int length, long[] copies) {
   /** Returns whether {@code next} continues this run. */
   boolean isContinuedBy(Run next) {
     return next.getOffset() == getOffset() + OrderKeys.OFFSET_STEP * length
-        && next.key.length == key.length
-        && OrderKeys.sharesRunPrefix(key, next.key)
-        && Arrays.equals(copies, next.copies);
+        && hasSamePrefixAndCopies(next);
+  }
+
+  /** Returns whether {@code other} differs from this run at most in its offset and length. */
+  boolean hasSamePrefixAndCopies(Run other) {
+    return other.key.length == key.length
+        && OrderKeys.sharesRunPrefix(key, other.key)
+        && Arrays.equals(copies, other.copies);
+  }
+
+  /** Returns whether this run has a copy other than the one that was typed. */
+  public boolean isRestored() {
+    return copies.length > 1 || copies[0] != ORIGINAL;
   }
 
   /** Returns this run with the characters of {@code next}, which continues it. */

@@ -1,71 +1,68 @@
 package keel.core.state;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Collection;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import keel.core.state.Text.Piece;
 import org.jspecify.annotations.Nullable;
 
-/** The runs of one {@link TreeText} by site and offset, which is how a removal names them. */
-final class RunIndex {
-  private final Int2ObjectOpenHashMap<TreeMap<Long, Run>> runsBySite =
-      new Int2ObjectOpenHashMap<>();
-
-  void addRun(Run run) {
-    TreeMap<Long, Run> runs = runsBySite.get(run.getSiteIndex());
-    if (runs == null) {
-      runs = new TreeMap<>();
-      runsBySite.put(run.getSiteIndex(), runs);
-    }
-    runs.put((long) run.getOffset(), run);
+/** Runs of one {@link TreeText} by site and offset, which is how a removal names them. */
+record RunIndex(RunList runs) {
+  static RunIndex of(Stream<Run> runs) {
+    Run[] sorted = runs.toArray(Run[]::new);
+    Arrays.sort(
+        sorted, Comparator.comparingInt(Run::getSiteIndex).thenComparingInt(Run::getOffset));
+    return new RunIndex(RunList.of(sorted));
   }
 
-  void removeRun(Run run) {
-    TreeMap<Long, Run> runs = runsBySite.get(run.getSiteIndex());
-    if (runs != null && runs.remove((long) run.getOffset()) != null && runs.isEmpty()) {
-      runsBySite.remove(run.getSiteIndex());
-    }
+  RunIndex addRun(Run run) {
+    int index = countBefore(run.getSiteIndex(), run.getOffset());
+    return new RunIndex(runs.replace(index, index, run));
+  }
+
+  RunIndex removeRun(Run run) {
+    int index = countBefore(run.getSiteIndex(), run.getOffset());
+    return new RunIndex(runs.replace(index, index + run.length()));
   }
 
   /** Returns the run of a site that holds {@code offset}, or else its next one. */
   @Nullable Run findRun(int siteIndex, long offset) {
-    TreeMap<Long, Run> runs = runsBySite.get(siteIndex);
-    if (runs == null) {
-      return null;
-    }
-    Map.Entry<Long, Run> entry = runs.floorEntry(offset);
-    if (entry == null || entry.getValue().getEndOffset() <= offset) {
-      entry = runs.higherEntry(offset);
-    }
-    return entry == null ? null : entry.getValue();
+    int index = countBefore(siteIndex, offset);
+    Run run = index < runs.length() ? runs.findRun(index).run() : null;
+    return run != null && run.getSiteIndex() == siteIndex ? run : null;
   }
 
-  /** Implements {@link Text#hasRecentId}. */
-  boolean hasRecentId(IntPredicate siteFilter, int count, LongPredicate test) {
-    for (Int2ObjectMap.Entry<TreeMap<Long, Run>> site : runsBySite.int2ObjectEntrySet()) {
-      // The newest runs have the highest offsets, or the lowest if they were typed backwards.
-      if (siteFilter.test(site.getIntKey())
-          && (hasId(site.getValue().tailMap(0L, true).descendingMap().values(), count, test)
-              || hasId(site.getValue().headMap(0L).values(), count, test))) {
-        return true;
+  /**
+   * Visits the runs that each site typed forwards, and those that it typed backwards, from the
+   * newest on. Each of these sequences gets a new visitor, and ends when that returns false.
+   */
+  void visitNewestRuns(Supplier<Predicate<Run>> visitors) {
+    for (int end = runs.length(); end > 0; ) {
+      int start = countBefore(runs.findRun(end - 1).run().getSiteIndex(), Long.MIN_VALUE);
+      Predicate<Run> visitor = visitors.get();
+      for (int index = end; index > start; ) {
+        Piece piece = runs.findRun(index - 1);
+        index = piece.run().getOffset() >= 0 && visitor.test(piece.run()) ? piece.index() : start;
       }
+      visitor = visitors.get();
+      for (int index = start; index < end; ) {
+        Run run = runs.findRun(index).run();
+        index = run.getOffset() < 0 && visitor.test(run) ? index + run.length() : end;
+      }
+      end = start;
     }
-    return false;
   }
 
-  private static boolean hasId(Collection<Run> runs, int maxCount, LongPredicate test) {
-    int count = 0;
-    for (Run run : runs) {
-      if (count++ == maxCount) {
-        break;
-      }
-      if (test.test(run.getNewestId())) {
-        return true;
-      }
-    }
-    return false;
+  /** Counts the characters of the runs that end at or before {@code offset} of a site. */
+  private int countBefore(int siteIndex, long offset) {
+    Piece last =
+        runs.findLast(
+            run ->
+                run.getSiteIndex() == siteIndex
+                    ? run.getEndOffset() <= offset
+                    : run.getSiteIndex() < siteIndex);
+    return last == null ? 0 : last.index() + last.run().length();
   }
 }

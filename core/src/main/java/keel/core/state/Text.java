@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -63,7 +64,7 @@ public abstract sealed class Text permits FlatText, TreeText {
     }
   }
 
-  public abstract ListCursor<Run> openRunCursor();
+  public abstract RunCursor openRunCursor();
 
   /** Returns the key of the character at {@code index}. */
   public abstract int[] getKey(int index);
@@ -90,6 +91,12 @@ public abstract sealed class Text permits FlatText, TreeText {
    */
   public abstract boolean hasRecentId(IntPredicate siteFilter, int count, LongPredicate test);
 
+  /**
+   * Returns runs in any order: at least the restored ones, the newest of each site, and those whose
+   * newest id fails {@code isOld}. If an id passes that, so must all earlier ones of its site.
+   */
+  public abstract List<Run> listRecentRuns(LongPredicate isOld);
+
   /** Returns the characters from {@code from} (inclusive) to {@code to} (exclusive). */
   public abstract Text slice(int from, int to);
 
@@ -111,8 +118,8 @@ public abstract sealed class Text permits FlatText, TreeText {
   abstract int countKeys(int[] bound, boolean isInclusive, SiteTable sites);
 
   /** The terms of adjacent runs cancel, so a sum does not depend on where runs are divided. */
-  static long hashRun(Run run, SiteTable sites) {
-    long seed = Hashes.mix(sites.getSite(run.getSiteIndex()));
-    return Hashes.mix(seed + run.getEndOffset()) - Hashes.mix(seed + run.getOffset());
+  static long hashRun(int siteIndex, long offset, int length, SiteTable sites) {
+    long start = Hashes.mix(sites.getSite(siteIndex)) + offset;
+    return Hashes.mix(start + (long) OrderKeys.OFFSET_STEP * length) - Hashes.mix(start);
   }
 }

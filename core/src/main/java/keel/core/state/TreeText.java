@@ -1,16 +1,20 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import keel.core.state.PersistentList.Location;
 import org.jspecify.annotations.Nullable;
 
 /** A long text as two balanced trees, of characters and of runs, that its versions share. */
 final class TreeText extends Text {
-  private record IdentityHasher(SiteTable sites) implements PersistentList.Summarizer<Run, Long> {
+  private record IdentityHasher(SiteTable sites)
+      implements PersistentList.Summarizer<RunBlock, Long> {
     @Override
-    public Long summarize(Run run) {
-      return hashRun(run, sites);
+    public Long summarize(RunBlock block) {
+      return block.hashIdentities(sites);
     }
 
     @Override
@@ -19,21 +23,29 @@ final class TreeText extends Text {
     }
   }
 
-  private final Rope characters;
-  private final PersistentList<Run> runs;
-  private final Lineage lineage;
+  /** The offsets of the {@code restored} runs do not tell how new their copies are. */
+  private record Indexes(RunIndex all, RunIndex restored) {
+    Indexes addRun(Run run) {
+      return new Indexes(all.addRun(run), run.isRestored() ? restored.addRun(run) : restored);
+    }
 
-  /**
-   * Mutable, so {@link #replace} hands it over to the next version. Only the newest version needs
-   * it; after a rollback it is built again.
-   */
-  private @Nullable RunIndex runIndex;
-
-  TreeText(String characters, Run[] runs) {
-    this(new Rope(characters), createList(runs), new Lineage(characters.length()));
+    Indexes removeRun(Run run) {
+      return new Indexes(all.removeRun(run), run.isRestored() ? restored.removeRun(run) : restored);
+    }
   }
 
-  private TreeText(Rope characters, PersistentList<Run> runs, Lineage lineage) {
+  private final Rope characters;
+  private final RunList runs;
+  private final Lineage lineage;
+
+  /** Built on demand; later versions then derive theirs from it. */
+  private @Nullable Indexes indexes;
+
+  TreeText(String characters, Run[] runs) {
+    this(new Rope(characters), RunList.of(runs), new Lineage(characters.length()));
+  }
+
+  private TreeText(Rope characters, RunList runs, Lineage lineage) {
     this.characters = characters;
     this.runs = runs;
     this.lineage = lineage;
@@ -41,7 +53,7 @@ final class TreeText extends Text {
 
   @Override
   public int length() {
-    return runs.weight;
+    return runs.length();
   }
 
   @Override
@@ -61,30 +73,30 @@ final class TreeText extends Text {
 
   @Override
   public Run[] getRuns() {
-    return getRuns(0, runs.size);
+    return runs.listRuns(0, length());
   }
 
   @Override
-  public ListCursor<Run> openRunCursor() {
-    return ListCursor.open(runs);
+  public RunCursor openRunCursor() {
+    return RunCursor.open(runs);
   }
 
   @Override
   public int[] getKey(int index) {
-    Location<Run> location = runs.findByOffset(index);
-    return location.element().getKey(index - location.offset());
+    Piece piece = runs.findRun(index);
+    return piece.run().getKey(index - piece.index());
   }
 
   @Override
   int countKeys(int[] bound, boolean isInclusive, SiteTable sites) {
     int limit = isInclusive ? 1 : 0;
-    Location<Run> last = runs.findLast(run -> OrderKeys.compare(run.key(), bound, sites) < limit);
-    return last == null ? 0 : last.offset() + last.element().countKeys(bound, isInclusive);
+    Piece last = runs.findLast(run -> OrderKeys.compare(run.key(), bound, sites) < limit);
+    return last == null ? 0 : last.index() + last.run().countKeys(bound, isInclusive);
   }
 
   @Override
   public @Nullable Piece findPiece(int siteIndex, long start, long end, SiteTable sites) {
-    Run run = start < end ? getRunIndex().findRun(siteIndex, start) : null;
+    Run run = start < end ? getIndexes().all.findRun(siteIndex, start) : null;
     return run == null || run.getOffset() >= end
         ? null
         : run.findPiece(getRank(run.key(), sites), start, end);
@@ -92,7 +104,29 @@ final class TreeText extends Text {
 
   @Override
   public boolean hasRecentId(IntPredicate siteFilter, int count, LongPredicate test) {
-    return getRunIndex().hasRecentId(siteFilter, count, test);
+    LongList ids = new LongArrayList();
+    getIndexes()
+        .all
+        .visitNewestRuns(
+            () -> {
+              int maxSize = ids.size() + count;
+              return run ->
+                  ids.size() < maxSize
+                      && siteFilter.test(run.getSiteIndex())
+                      && ids.add(run.getNewestId());
+            });
+    return ids.longStream().anyMatch(test);
+  }
+
+  @Override
+  public List<Run> listRecentRuns(LongPredicate isOld) {
+    RunList restored = getIndexes().restored.runs();
+    List<Run> recent = new ArrayList<>(List.of(restored.listRuns(0, restored.length())));
+    getIndexes()
+        .all
+        .visitNewestRuns(
+            () -> run -> run.isRestored() || (recent.add(run) && !isOld.test(run.getNewestId())));
+    return recent;
   }
 
   @Override
@@ -100,71 +134,42 @@ final class TreeText extends Text {
     if (to - from == length()) {
       return this;
     }
-    if (from == to) {
-      return new FlatText("", new Run[0]);
-    }
-    Location<Run> first = runs.findByOffset(from);
-    Location<Run> last = runs.findByOffset(to - 1);
-    int runCount = last.index() - first.index() + 1;
-    if (runCount < 2 || (runCount <= FlatText.MAX_RUN_COUNT && to - from <= FlatText.MAX_LENGTH)) {
-      Run[] parts =
-          Runs.slice(
-              getRuns(first.index(), last.index() + 1), from - first.offset(), to - first.offset());
-      return to - from <= FlatText.MAX_LENGTH
-          ? new FlatText(substring(from, to), parts)
-          : new TreeText(characters.slice(from, to), createList(parts), lineage);
-    }
-    Run head = first.element().slice(from - first.offset(), first.element().length());
-    Run tail = last.element().slice(0, to - last.offset());
-    return new TreeText(
-        characters.slice(from, to),
-        runs.slice(first.index(), last.index() + 1)
-            .replace(0, 1, createList(head))
-            .replace(runCount - 1, runCount, createList(tail)),
-        lineage);
+    boolean isFlat =
+        to - from <= FlatText.MAX_RUN_COUNT
+            || (to - from <= FlatText.MAX_LENGTH
+                && runs.estimateRunCount(from, to) <= FlatText.MAX_RUN_COUNT);
+    return isFlat
+        ? new FlatText(substring(from, to), runs.listRuns(from, to))
+        : new TreeText(characters.slice(from, to), runs.slice(from, to), lineage);
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality")
   public Text replace(int index, int count, @Nullable Run run, String replacement) {
-    if (runs.size == 0) {
+    if (length() == 0) {
       return EMPTY.replace(index, count, run, replacement);
     }
     // The runs of the characters on both sides are rewritten too, as they may be joined.
-    Location<Run> first = runs.findByOffset(Math.max(0, index - 1));
-    int end = runs.findByOffset(Math.min(length() - 1, index + count)).index() + 1;
-    Run[] removed = getRuns(first.index(), end);
-    int from = index - first.offset();
-    Run[] added = Runs.replace(removed, from, from + count, run);
-    int start = 0;
-    int keptTailCount = 0;
-    int commonCount = Math.min(removed.length, added.length);
-    while (start < commonCount && removed[start] == added[start]) {
-      start++;
-    }
-    while (start + keptTailCount < commonCount
-        && removed[removed.length - 1 - keptTailCount] == added[added.length - 1 - keptTailCount]) {
-      keptTailCount++;
-    }
-    int addedEnd = added.length - keptTailCount;
+    int start = runs.findRun(Math.max(0, index - 1)).index();
+    Piece last = runs.findRun(Math.min(length() - 1, index + count));
+    int end = last.index() + last.run().length();
+    Run[] removed = runs.listRuns(start, end);
+    Run[] added = Runs.replace(removed, index - start, index - start + count, run);
     TreeText result =
         new TreeText(
             characters.replace(index, index + count, replacement),
-            runs.replace(
-                first.index() + start,
-                end - keptTailCount,
-                PersistentList.fromArray(added, start, addedEnd, Run::length)),
+            runs.replace(start, end, added),
             lineage);
-    RunIndex movedIndex = runIndex;
-    if (movedIndex != null) {
-      runIndex = null;
-      result.runIndex = movedIndex;
-      for (int at = start; at < removed.length - keptTailCount; at++) {
-        movedIndex.removeRun(removed[at]);
+    Indexes updated = indexes;
+    if (updated != null) {
+      List<Run> unmatched = new ArrayList<>(List.of(added));
+      for (Run old : removed) {
+        updated = unmatched.removeIf(each -> each == old) ? updated : updated.removeRun(old);
       }
-      for (int at = start; at < addedEnd; at++) {
-        movedIndex.addRun(added[at]);
+      for (Run each : unmatched) {
+        updated = updated.addRun(each);
       }
+      result.indexes = updated;
     }
     return result;
   }
@@ -181,7 +186,7 @@ final class TreeText extends Text {
 
   @Override
   public long hashIdentities(SiteTable sites) {
-    return runs.size == 0 ? 0 : runs.getSummary(new IdentityHasher(sites));
+    return length() == 0 ? 0 : runs.blocks().getSummary(new IdentityHasher(sites));
   }
 
   @Override
@@ -189,21 +194,12 @@ final class TreeText extends Text {
     return lineage;
   }
 
-  private Run[] getRuns(int from, int to) {
-    return runs.copyTo(from, to, new Run[to - from], 0);
-  }
-
-  private RunIndex getRunIndex() {
-    if (runIndex == null) {
-      runIndex = new RunIndex();
-      for (Run run : getRuns()) {
-        runIndex.addRun(run);
-      }
+  private Indexes getIndexes() {
+    if (indexes == null) {
+      List<Run> all = List.of(getRuns());
+      indexes =
+          new Indexes(RunIndex.of(all.stream()), RunIndex.of(all.stream().filter(Run::isRestored)));
     }
-    return runIndex;
-  }
-
-  private static PersistentList<Run> createList(Run... runs) {
-    return PersistentList.fromArray(runs, 0, runs.length, Run::length);
+    return indexes;
   }
 }

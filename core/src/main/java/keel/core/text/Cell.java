@@ -29,13 +29,15 @@ final class Cell {
   /** Whether the stored state has this cell. */
   final boolean isStored;
 
-  /** The removals of the gaps in whose key range this cell lies. */
-  final List<Change> gaps = new ArrayList<>(0);
+  /** The lifetimes of the gaps in whose key range this cell lies. */
+  final List<Lifetime> gaps = new ArrayList<>(0);
 
   private final List<Lifetime> copies;
 
   /** Each hides a break while it exists. */
   private final List<Lifetime> joins;
+
+  private final boolean isCommon;
 
   // The result of the merge.
   boolean isShown;
@@ -54,6 +56,7 @@ final class Cell {
     this.isStored = isStored;
     this.copies = copies;
     this.joins = joins;
+    isCommon = joins.isEmpty() && copies.contains(Lifetime.COMMON);
   }
 
   /** Returns the characters of those {@code cells} that {@code branch} has. */
@@ -76,7 +79,12 @@ final class Cell {
   }
 
   boolean isIn(Branch branch) {
-    return exists(change -> change.isSeenBy(branch.head()));
+    return isCommon || exists(change -> change.isSeenBy(branch.head()));
+  }
+
+  /** Returns whether {@code branch} may have unknown characters beside this cell. */
+  boolean isInGapOf(Branch branch) {
+    return Lifetime.hasCopy(gaps, change -> change.isSeenBy(branch.head()));
   }
 
   /** Returns whether the changes that both branches have seen give this cell. */
@@ -93,6 +101,9 @@ final class Cell {
   }
 
   int countHolders(List<Branch> branches) {
+    if (isCommon) {
+      return branches.size();
+    }
     int count = 0;
     for (Branch branch : branches) {
       count += isIn(branch) ? 1 : 0;

@@ -1,5 +1,5 @@
 package keel.core.text;
 
-/** The keys from {@code first} to {@code last}, where a head without {@code removal} had more. */
+/** The keys from {@code first} to {@code last}, where there was more during a lifetime. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Gap(int[] first, int[] last, Change removal) {}
+public record Gap(int[] first, int[] last, Lifetime lifetime) {}

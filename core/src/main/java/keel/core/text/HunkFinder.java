@@ -86,15 +86,16 @@ final class HunkFinder {
   private boolean isCommonSpace(Cell cell) {
     return !cell.isWordPart()
         && cell.countHolders(branches) == branches.size()
-        && cell.gaps.stream()
-            .allMatch(gap -> branches.stream().allMatch(branch -> gap.isSeenBy(branch.head())));
+        && (cell.gaps.isEmpty() || branches.stream().noneMatch(cell::isInGapOf));
   }
 
   private void addBlock(int from, int to) {
     List<Cell> block = cells.subList(from, to);
-    if (block.stream().anyMatch(cell -> cell.countHolders(branches) % branches.size() != 0)) {
-      addChangedBlock(from, to);
-      return;
+    for (Cell cell : block) {
+      if (cell.countHolders(branches) % branches.size() != 0) {
+        addChangedBlock(from, to);
+        return;
+      }
     }
     String word = Cell.renderView(block, branches.getFirst());
     if (!word.isEmpty()) {

@@ -89,6 +89,8 @@ final class HunkMerger {
     hunk.forEach(cell -> changes.addAll(cell.listChanges()));
     List<Branch> remaining = new ArrayList<>(branches);
     removeBranches(remaining, (branch, other) -> other.hasSeenAllOf(branch, changes));
+    // A tree edit has overridden the removal of a break, so the word across it must not stay whole.
+    removeBranches(remaining, (branch, other) -> lacksOnlyStoredBreaks(hunk, branch, other));
     // The version is their common base, as after an edit and its undo.
     removeBranches(
         remaining,
@@ -98,6 +100,14 @@ final class HunkMerger {
     changes.removeIf(change -> !change.isAuthored());
     removeBranches(remaining, (branch, other) -> other.hasSeenAllOf(branch, changes));
     return remaining;
+  }
+
+  private static boolean lacksOnlyStoredBreaks(List<Cell> hunk, Branch branch, Branch other) {
+    List<Cell> different =
+        hunk.stream().filter(cell -> cell.isIn(branch) != cell.isIn(other)).toList();
+    return !different.isEmpty()
+        && different.stream()
+            .allMatch(cell -> cell.kind == Cell.Kind.BREAK && cell.isStored && cell.isIn(other));
   }
 
   /** Of two branches that supersede each other, the later remains. */

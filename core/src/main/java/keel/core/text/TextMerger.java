@@ -65,8 +65,7 @@ public final class TextMerger {
             range.containsKey(gap.first(), sites)
                 ? OrderKeys.getBoundAfter(gap.first())
                 : OrderKeys.getBoundAfter(range.lower());
-        Lifetime lifetime = new Lifetime(gap.removal().id(), Change.COMMON, gap.removal());
-        queue.add(new Piece(Piece.Kind.GAP, key, lifetime));
+        queue.add(new Piece(Piece.Kind.GAP, key, gap.lifetime()));
       }
     }
     int firstCell = cells.size();
@@ -167,7 +166,7 @@ public final class TextMerger {
   private void markSpaces(Gap gap, List<Cell> rangeCells) {
     for (Cell cell : rangeCells) {
       if (cell.kind == Cell.Kind.SPACE && overlaps(gap, cell.getFirstKey(), cell.getLastKey())) {
-        cell.gaps.add(gap.removal());
+        cell.gaps.add(gap.lifetime());
       }
     }
   }

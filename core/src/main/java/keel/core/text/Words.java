@@ -54,7 +54,12 @@ public final class Words {
 
   /** Also counts full-width digits and fractions such as {@code ½}. */
   public static boolean hasDigit(String word) {
-    return word.chars().anyMatch(Words::isDigit);
+    for (int index = 0; index < word.length(); index++) {
+      if (isDigit(word.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static boolean endsSentence(String word) {

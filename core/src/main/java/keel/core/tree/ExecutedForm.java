@@ -58,6 +58,10 @@ public final class ExecutedForm {
 
   /** Returns the executed form of the open transaction of {@code nodes}, which is resolved. */
   public static List<TreeChange> compute(NodeTable nodes, RevisionIssuer revisions) {
+    return nodes.queryFrozen(() -> listChanges(nodes, revisions));
+  }
+
+  private static List<TreeChange> listChanges(NodeTable nodes, RevisionIssuer revisions) {
     ExecutedForm form = new ExecutedForm(nodes, revisions);
     // Loading a node with a pending state touches it. A deleted one needs no change of its own.
     nodes.pendingStates.listLiveNodes().forEach(nodes::getNode);

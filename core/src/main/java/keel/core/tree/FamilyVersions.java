@@ -37,19 +37,22 @@ final class FamilyVersions {
     this.heads = heads;
     sites = nodes.sites;
     boundaries = family.getBoundaries(EntryKind.TEXT_BOUNDARY);
-    int start = 0;
-    for (Run run : family.text.getRuns()) {
-      for (long copy : run.copies()) {
-        if (run.copies().length > 1 || !getInsertion(run, copy).isCommon()) {
+    List<Run> disputed = new ArrayList<>();
+    for (Run run : family.text.listRecentRuns(id -> heads.isSeenByAll(family, id))) {
+      if (run.copies().length > 1 || !getInsertion(run, run.copies()[0]).isCommon()) {
+        int start = family.text.getRank(run.key(), sites);
+        for (long copy : run.copies()) {
           addRun(run, family.text.substring(start, start + run.length()), copy, null);
         }
+        if (run.isRestored()) {
+          disputed.add(run);
+        }
       }
-      start += run.length();
     }
     for (Entry.Boundary boundary : family.<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY)) {
       addElement(startsByMember, boundary.member(), createLifetime(boundary.id(), null));
     }
-    family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE).forEach(this::addTombstone);
+    addTombstones(disputed);
     heads.overriddenJoins.forEach(
         (markerId, end) -> addElement(endsByJoin, markerId, createLifetime(markerId, end)));
     for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
@@ -60,7 +63,8 @@ final class FamilyVersions {
     for (Entry.TextGap gap : family.<Entry.TextGap>getList(EntryKind.TEXT_GAP)) {
       for (long id : gap.context()) {
         if (!getChange(id).isCommon()) {
-          gaps.add(new Gap(gap.first(), gap.last(), getChange(id)));
+          Lifetime lifetime = new Lifetime(id, getChange(gap.firstInsertion()), getChange(id));
+          gaps.add(new Gap(gap.first(), gap.last(), lifetime));
         }
       }
     }
@@ -100,6 +104,35 @@ final class FamilyVersions {
     }
   }
 
+  /** A removal that all heads have seen matters only for characters with a disputed change. */
+  private void addTombstones(List<Run> disputed) {
+    List<Entry.Tombstone> settled = new ArrayList<>();
+    for (Entry.Tombstone tombstone : family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE)) {
+      if (!tombstone.characters().isEmpty() && getChange(tombstone.id()).isCommon()) {
+        settled.add(tombstone);
+      } else {
+        addTombstone(tombstone);
+        disputed.add(tombstone.toRun());
+      }
+    }
+    for (Entry.Tombstone tombstone : settled) {
+      if (overlapsAny(tombstone.toRun(), disputed)) {
+        addTombstone(tombstone);
+      }
+    }
+  }
+
+  private static boolean overlapsAny(Run run, List<Run> others) {
+    for (Run other : others) {
+      if (run.getSiteIndex() == other.getSiteIndex()
+          && run.getOffset() < other.getEndOffset()
+          && other.getOffset() < run.getEndOffset()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void addTombstone(Entry.Tombstone tombstone) {
     Change removal = getChange(tombstone.id());
     int[] key = tombstone.key();
@@ -107,8 +140,7 @@ final class FamilyVersions {
     if (Arrays.equals(key, TextRange.MIN_KEY)) {
       addElement(endsByJoin, tombstone.copy(), createLifetime(tombstone.copy(), removal));
     } else if (!characters.isEmpty()) {
-      Run run = new Run(key, characters.length(), Run.ORIGINAL_ONLY);
-      addRun(run, characters, tombstone.copy(), removal);
+      addRun(tombstone.toRun(), characters, tombstone.copy(), removal);
     } else {
       Lifetime lifetime = createLifetime(tombstone.copy(), removal);
       int index = boundaries.countBefore(key, sites);

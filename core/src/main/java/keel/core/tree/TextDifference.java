@@ -2,9 +2,8 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.List;
-import keel.core.state.ListCursor;
 import keel.core.state.OrderKeys;
-import keel.core.state.Run;
+import keel.core.state.RunCursor;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 
@@ -73,7 +72,7 @@ public record TextDifference(int oldIndex, int deleteCount, int newIndex, int in
   }
 
   private static final class Cursor {
-    private final ListCursor<Run> runs;
+    private final RunCursor runs;
     private int indexInRun;
     private int index;
 

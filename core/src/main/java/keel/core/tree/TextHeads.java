@@ -16,6 +16,7 @@ import keel.core.state.EntryOrder;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
 import keel.core.text.Change;
 import keel.core.text.Heads;
 
@@ -110,7 +111,8 @@ final class TextHeads implements Heads {
   @Override
   public Change getChange(Node family, long id) {
     Int2LongMap common = commonIds.get(family.id);
-    if (id <= common.get(PackedIds.getSiteIndex(id))) {
+    int site = PackedIds.getSiteIndex(id);
+    if (site == SiteTable.INITIAL_SITE || id <= common.get(site)) {
       return Change.COMMON;
     }
     BitSet seenBy = new BitSet();
@@ -118,12 +120,18 @@ final class TextHeads implements Heads {
       seenBy.set(head, versions.get(head).get(family.id).test(id));
     }
     if (seenBy.cardinality() == heads.size()) {
-      common.put(PackedIds.getSiteIndex(id), id);
+      common.put(site, id);
       return Change.COMMON;
     }
     return seenBy.isEmpty()
         ? Change.COMMON
         : new Change(id, seenBy, merges.stream().noneMatch(merge -> merge.contains(id)));
+  }
+
+  boolean isSeenByAll(Node family, long id) {
+    return PackedIds.getSiteIndex(id) == SiteTable.INITIAL_SITE
+        || (getChange(family, id).isCommon()
+            && id <= commonIds.get(family.id).get(PackedIds.getSiteIndex(id)));
   }
 
   /**

@@ -56,7 +56,9 @@ public final class TextResolution {
   }
 
   public static TextResolution of(NodeSource nodes, Node family) {
-    return new TextResolution(nodes, family);
+    return family.hasDerivedText()
+        ? nodes.deriveText(family.id, () -> new TextResolution(nodes, family))
+        : new TextResolution(nodes, family);
   }
 
   /** Returns whether the merge ends {@code join}, which a concurrent edit has overridden. */

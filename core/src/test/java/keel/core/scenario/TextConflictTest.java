@@ -245,7 +245,7 @@ class TextConflictTest {
     Peer pruner = peers.getFirst();
     pruner.replaceText("p", "1", "");
     for (int count = 0; count < 100; count++) {
-      pruner.undoEdit(pruner.spliceText("p", 10, 0, "x"));
+      pruner.undoEdit(pruner.spliceText("p", 0, 3, ""));
       peers.getLast().undoEdit(peers.getLast().relabelNode("P", "Q")); // Advances its clock.
     }
     peers.getLast().replaceText("p", "0", "5");
@@ -253,6 +253,72 @@ class TextConflictTest {
     Peer.synchronize(peers);
     assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm and then stop");
     assertThat(listSides(pruner)).containsExactly("50", "[…]55");
+  }
+
+  @Test
+  void correctionsOfOwnTypingDisplaceNoSide() {
+    Consumer<Peer> typist =
+        peer -> {
+          peer.replaceText("p", "1", "");
+          for (int count = 0; count < 1000; count++) {
+            peer.spliceText("p", count % 9, 0, "x");
+            peer.spliceText("p", count % 9, 1, "");
+          }
+        };
+    assertConflict("to 150 Nm", typist, createSplice(5, 1, "5", true), "50", "155");
+  }
+
+  @Test
+  void paragraphRemovedKeyByKeyLeavesTheOtherSideWhole() {
+    String rest = " Nm" + " and wait".repeat(60);
+    assertConflict(
+        "50" + rest,
+        createSplice(0, 2 + rest.length(), "Skip", true),
+        createSplice(0, 1, "6", true),
+        "Skip",
+        "60" + rest);
+  }
+
+  @Test
+  void joinThatAMoveOverridesLeavesEachWordInItsParagraph() {
+    Scenario.parseTree("P(s'Close it.' t'Drain it.' D)")
+        .editOffline(peer -> peer.joinText("t", "s"))
+        .editOffline(peer -> peer.moveNode("t", "D", 0))
+        .assertConvergesTo("P(s'Close it.' D(t'Drain it.'))");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, ''", "1, tail", "2, ''", "2, tail"})
+  void editsStaySmallInAChainOfParagraphs(int authorCount, String tail) {
+    List<Peer> peers = Scenario.createPeers("P(p'" + tail + "')", authorCount);
+    for (int count = 0; count < 1000; count++) {
+      Peer peer = peers.get(count % authorCount);
+      Id last = peer.document.getChildren(peer.document.getRootId()).getLast();
+      peer.apply(new Operation.Splice(last, 0, 0, "Go. ", null));
+      peer.apply(new Operation.SplitText(last, 4, null));
+      assertThat(peer.log.getLast().bytes().length).isLessThan(250);
+      List<Edit> edits = List.copyOf(peer.log.subList(peer.log.size() - 2, peer.log.size()));
+      peers.get((count + 1) % authorCount).receiveEdits(edits);
+    }
+  }
+
+  @Test
+  void paragraphsThatTwoAuthorsAppendDoNotInterleave() {
+    List<Peer> peers = Scenario.createPeers("P(p'A. ')", 2);
+    peers.getFirst().spliceText("p", 3, 0, "B. ");
+    Peer.synchronize(peers);
+    for (String text : List.of("C. ", "D. ", "x. ", "y. ")) {
+      Peer peer = peers.get(Character.isUpperCase(text.charAt(0)) ? 0 : 1);
+      Id last = peer.document.getChildren(peer.getId("P")).getLast();
+      peer.apply(new Operation.SplitText(last, peer.document.getNode(last).text().length(), null));
+      last = peer.document.getChildren(peer.getId("P")).getLast();
+      peer.apply(new Operation.Splice(last, 0, 0, text, null));
+    }
+    Peer.synchronize(peers);
+    Peer peer = peers.getFirst();
+    assertThat(peer.document.getChildren(peer.getId("P")))
+        .extracting(id -> peer.document.getNode(id).text())
+        .containsExactly("A. B. ", "x. ", "y. ", "C. ", "D. ");
   }
 
   @Test

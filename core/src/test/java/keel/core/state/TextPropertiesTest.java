@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongPredicate;
 import keel.core.edit.KeyFactory;
 import keel.core.tree.TextDifference;
 import org.junit.jupiter.api.Test;
@@ -133,7 +134,10 @@ class TextPropertiesTest {
     assertThat(text.hashIdentities(sites))
         .isEqualTo(
             keys.stream()
-                .mapToLong(key -> Text.hashRun(new Run(key, 1, Run.ORIGINAL_ONLY), sites))
+                .mapToLong(
+                    key ->
+                        Text.hashRun(
+                            OrderKeys.getSiteIndex(key), OrderKeys.getOffset(key), 1, sites))
                 .sum());
   }
 
@@ -155,6 +159,14 @@ class TextPropertiesTest {
     checkPiece(
         version, OrderKeys.getSiteIndex(key), OrderKeys.getOffset(key) - 2 * random.nextInt(9));
     checkRecentIds(text, 1 + random.nextInt(SITE_COUNT));
+    int minCounter = random.nextInt(nextCounters[1]);
+    LongPredicate isOld = id -> PackedIds.getCounter(id) < minCounter;
+    assertThat(listNewIds(text.listRecentRuns(isOld), isOld))
+        .isEqualTo(listNewIds(List.of(text.getRuns()), isOld));
+  }
+
+  private static long[] listNewIds(List<Run> runs, LongPredicate isOld) {
+    return runs.stream().mapToLong(Run::getNewestId).filter(isOld.negate()).sorted().toArray();
   }
 
   private void checkPiece(Version version, int site, int start) {
