@@ -46,8 +46,9 @@ class PageApiTest {
 
   @Test
   void editStartNamesTheInsertedCharacters() throws Exception {
-    String node = insertSection("{'type':'para'}").get(1);
-    JsonNode reply = peer.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'xy'}", node);
+    String node = insertSection("{'type':'para','text':'ab'}").get(1);
+    JsonNode reply =
+        peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':2,'insert':'xy'}", node);
     JsonNode page = readPage(node + "?edit=" + reply.get("edit").asText());
     JsonNode run = findNode(page, node).at("/runs/0");
     assertThat(run.get("source")).isEqualTo(page.at("/editStart/source"));

@@ -37,6 +37,9 @@ public final class EditDecoder extends EntryDecoder {
   /** Only a text head or a word change may share the id of a character that its edit typed. */
   private long lastTypedId;
 
+  /** The ids below the lowest so far are reserved for the characters of the first operation. */
+  private long lowestId;
+
   /**
    * Creates a decoder of the edits that {@code version} includes; a reference to anything outside
    * it is malformed. Without a version, unknown sites are added to {@code sites}.
@@ -63,6 +66,7 @@ public final class EditDecoder extends EntryDecoder {
     input.advance(input.readCount()); // The author.
     lastEntryId = firstId - 1;
     lastTypedId = lastEntryId;
+    lowestId = lastId + 1;
     siteIndexes[1] = siteIndex;
     siteCount = 2;
     symbols.clear();
@@ -127,8 +131,8 @@ public final class EditDecoder extends EntryDecoder {
     if (copy == Run.ORIGINAL) {
       long newestId = Run.getNewestId(key, characters.length());
       long oldestId = newestId - characters.length() + 1;
-      checkIdAfter(Math.max(lastEntryId, lastTypedId), oldestId);
-      lastTypedId = checkIdAfter(oldestId - 1, newestId);
+      checkIdAfter(newestId < lowestId ? firstId - 1 : Math.max(lastEntryId, lastTypedId), oldestId);
+      lastTypedId = Math.max(lastTypedId, checkIdAfter(oldestId - 1, newestId));
     } else {
       checkNewId(copy);
     }
@@ -145,6 +149,7 @@ public final class EditDecoder extends EntryDecoder {
       throw createError(
           "creates counter " + PackedIds.getCounter(id) + " out of order or outside its range");
     }
+    lowestId = Math.min(lowestId, id);
     return id;
   }
 

@@ -72,6 +72,9 @@ public final class EditBuilder {
 
   /** Applies {@code operations}. After an exception, the caller rolls the transaction back. */
   public void applyOperations(String author, List<Operation> operations) {
+    if (!operations.isEmpty() && operations.getFirst() instanceof Operation.Splice splice) {
+      texts.reserveIds(splice.insert());
+    }
     for (Operation operation : operations) {
       applyOperation(author, operation);
     }

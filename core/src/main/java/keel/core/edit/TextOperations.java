@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import keel.core.state.PackedIds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -26,6 +27,8 @@ final class TextOperations {
   /** The text of each family as a client that names a revision sees it within this edit. */
   private final Map<ClientView, Text> clientTexts = new HashMap<>();
 
+  private long reservedId = PackedIds.NONE;
+
   TextOperations(
       EditContext edit, EditRevisions revisions, MarkOperations marks, SideOperations sides) {
     this.edit = edit;
@@ -46,6 +49,11 @@ final class TextOperations {
       return cursor;
     }
     return findCursor(now.text(), Words.findEnd(now.text(), now.offset()));
+  }
+
+  /** Gives the next insertion the next ids, by which a client recognizes its characters. */
+  void reserveIds(String insert) {
+    reservedId = insert.isEmpty() ? PackedIds.NONE : edit.createIds(insert.length());
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -140,7 +148,12 @@ final class TextOperations {
     }
     Text removed = part.familyText().slice(start, part.getIndex(to));
     edit.texts.removeCharacters(family, removed);
-    Run run = insert.isEmpty() ? null : edit.texts.insertCharacters(family, left, right, insert);
+    Run run = null;
+    if (!insert.isEmpty()) {
+      long firstId = reservedId == PackedIds.NONE ? edit.createIds(insert.length()) : reservedId;
+      reservedId = PackedIds.NONE;
+      run = edit.texts.insertCharacters(family, left, right, insert, firstId);
+    }
     if (revisionName != null) {
       ClientView view = new ClientView(revisionName, family.id);
       Text seen = clientTexts.getOrDefault(view, part.familyText());

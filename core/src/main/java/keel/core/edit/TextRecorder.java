@@ -120,12 +120,12 @@ final class TextRecorder {
   }
 
   /** Inserts new characters between two keys, and returns their run. */
-  Run insertCharacters(Node family, int @Nullable [] left, int @Nullable [] right, String text) {
+  Run insertCharacters(Node family, int @Nullable [] left, int @Nullable [] right, String text, long firstId) {
     int[] key =
         edit.keys.createKey(
             left,
             right,
-            PackedIds.getCounter(edit.createIds(text.length())),
+            PackedIds.getCounter(firstId),
             text.length(),
             test ->
                 family.text.hasRecentId(edit.keys::isOwnSite, KeyFactory.RECENT_KEY_COUNT, test));
@@ -218,7 +218,7 @@ final class TextRecorder {
     TextCursor cursor =
         new TextCursor(
             member, TextSlice.of(family, member, edit.sites), family.text.getRank(key, edit.sites));
-    insertCharacters(family, cursor.getLeftKey(), cursor.getRightKey(), text.getCharacters());
+    insertCharacters(family, cursor.getLeftKey(), cursor.getRightKey(), text.getCharacters(), edit.createIds(text.length()));
   }
 
   /** Inserts a side or a mark under a new id. */

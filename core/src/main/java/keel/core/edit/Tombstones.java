@@ -36,8 +36,6 @@ final class Tombstones {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Removal(long id, int[] first, int[] last, long firstInsertion) {}
 
-  private record Weighted(Entry.Tombstone tombstone, int weight) {}
-
   private Tombstones() {}
 
   static int getNextGeneration(Node family) {
