@@ -125,6 +125,8 @@ test("two people who type at one point at once get both sentences whole", async 
 test("two people who type in one title at once both keep their text", async ({ pair }) => {
   const { ann, bo } = pair;
   for (const page of [ann, bo]) await page.locator(".ProseMirror h1").click();
+  // ProseMirror reverts a move to the start of the page within 200 ms of getting the focus.
+  await ann.waitForTimeout(250);
   await ann.keyboard.press("Home");
   await bo.keyboard.press("End");
   await Promise.all([

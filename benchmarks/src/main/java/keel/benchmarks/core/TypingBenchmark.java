@@ -114,6 +114,7 @@ public final class TypingBenchmark {
       logBytes += commitEdit(0, new Operation.SplitText(node, end + 40, null)).bytes().length;
       Id part = new CachingView(document).getChildren(document.getRootId()).getLast();
       if (index % SPLITS_PER_JOIN == 0) {
+        logBytes += commitEdit(0, new Operation.Splice(part, 0, 0, "x", null)).bytes().length;
         logBytes += commitEdit(0, new Operation.JoinText(part, node)).bytes().length;
       } else {
         node = part;

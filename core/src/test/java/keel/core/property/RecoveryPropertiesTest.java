@@ -147,9 +147,14 @@ class RecoveryPropertiesTest {
               other -> !other.equals(id) && replica.document.getNode(other).state().isVisible());
       return;
     }
+    List<Id> joined = new TextComposition(new CachingView(replica.document)).listJoinedNodes(id);
+    if (node.state() == NodeState.DELETED && !joined.isEmpty()) {
+      assertThat(node.text()).startsWith(earlier.text()); // Only a live host can be separated.
+      return;
+    }
     assertSameContent(node, earlier);
     List<Mark> marks = replica.document.getNode(id).marks();
-    if (new TextComposition(new CachingView(replica.document)).listJoinedNodes(id).isEmpty()) {
+    if (joined.isEmpty()) {
       assertThat(Set.copyOf(marks)).isEqualTo(Set.copyOf(earlier.marks()));
     } else { // A mark across a join is two adjacent marks.
       assertThat(splitByCharacter(marks)).isEqualTo(splitByCharacter(earlier.marks()));
