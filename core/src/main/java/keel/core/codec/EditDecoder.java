@@ -131,7 +131,8 @@ public final class EditDecoder extends EntryDecoder {
     if (copy == Run.ORIGINAL) {
       long newestId = Run.getNewestId(key, characters.length());
       long oldestId = newestId - characters.length() + 1;
-      checkIdAfter(newestId < lowestId ? firstId - 1 : Math.max(lastEntryId, lastTypedId), oldestId);
+      checkIdAfter(
+          newestId < lowestId ? firstId - 1 : Math.max(lastEntryId, lastTypedId), oldestId);
       lastTypedId = Math.max(lastTypedId, checkIdAfter(oldestId - 1, newestId));
     } else {
       checkNewId(copy);

@@ -1,6 +1,5 @@
 package keel.core.edit;
 
-import keel.core.state.PackedIds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
 import keel.core.text.Words;

@@ -120,7 +120,8 @@ final class TextRecorder {
   }
 
   /** Inserts new characters between two keys, and returns their run. */
-  Run insertCharacters(Node family, int @Nullable [] left, int @Nullable [] right, String text, long firstId) {
+  Run insertCharacters(
+      Node family, int @Nullable [] left, int @Nullable [] right, String text, long firstId) {
     int[] key =
         edit.keys.createKey(
             left,
@@ -218,7 +219,12 @@ final class TextRecorder {
     TextCursor cursor =
         new TextCursor(
             member, TextSlice.of(family, member, edit.sites), family.text.getRank(key, edit.sites));
-    insertCharacters(family, cursor.getLeftKey(), cursor.getRightKey(), text.getCharacters(), edit.createIds(text.length()));
+    insertCharacters(
+        family,
+        cursor.getLeftKey(),
+        cursor.getRightKey(),
+        text.getCharacters(),
+        edit.createIds(text.length()));
   }
 
   /** Inserts a side or a mark under a new id. */

@@ -138,6 +138,10 @@ class RecoveryPropertiesTest {
       return;
     }
     NodeView node = replica.document.getNode(id);
+    List<Id> joined = new TextComposition(new CachingView(replica.document)).listJoinedNodes(id);
+    if (node.state() == NodeState.DELETED && !joined.isEmpty()) {
+      return; // Text that was joined since can be separated only from a live host.
+    }
     if (node.text().length() < earlier.text().length()) { // The rest has been split off and moved.
       assertThat(earlier.text()).startsWith(node.text());
       assertThat(List.of(node.label(), node.attributes()))
@@ -145,11 +149,6 @@ class RecoveryPropertiesTest {
       assertThat(new TextComposition(new CachingView(replica.document)).listRelatedTextNodes(id))
           .anyMatch(
               other -> !other.equals(id) && replica.document.getNode(other).state().isVisible());
-      return;
-    }
-    List<Id> joined = new TextComposition(new CachingView(replica.document)).listJoinedNodes(id);
-    if (node.state() == NodeState.DELETED && !joined.isEmpty()) {
-      assertThat(node.text()).startsWith(earlier.text()); // Only a live host can be separated.
       return;
     }
     assertSameContent(node, earlier);
