@@ -1,11 +1,46 @@
 # How edits travel between peers
 
-## Problem
+## Second design: one tree
+
+Flooding delivered each edit about seven times, 480 to 600 KB/s a peer. For 45 laptops that is most of a shared
+300 Mbit/s before any heal. The target became 75 KB/s, and visibility may take 100 ms.
+
+Both candidates are in the product's code; `-Dkeel.replication.flood=true` selects the second.
+`VisibilityBenchmark 150 1 1000 wifi deaths` (the test kit's test sources) runs them in virtual time: 150 peers, 1,000
+edits a second of 45 incompressible bytes, 1 ms a hop, no CPU cost. Three seeds; rates are for one peer.
+
+| Design | Scenario | p99, ms | Writes/s | Sent, KB/s | A laptop, both ways with headers, KB/s |
+| --- | --- | --- | --- | --- | --- |
+| **Shared tree, lazy repair** | 45 laptops on Wi-Fi | 48-55 | 96-97 | 59 | 77-80 |
+| | all wired, 15 lose power in 5 s | 143-260 | 92-102 | 58-60 | |
+| Flooding on fast links, laptops as leaves | 45 laptops on Wi-Fi | 55 | 185-189 | 134-142 | 77-79 |
+| | all wired, 15 lose power in 5 s | 47-51 | 239-243 | 194-198 | |
+
+Flooding hides every death, but misses the traffic target by a factor of two. The tree meets it, and one seed misses the
+250 ms for deaths by 10 ms; its worst delivery took 2.3 s. Six real peers sent 46 KB/s each with a p99 of 58 ms, on a loaded machine.
+
+- **The first model of a tree, below, was too pessimistic** (80 ms at 15 ms rounds). It batched at every hop. Traffic
+  away from the root is batched already, so only the root waits, 25 ms, and the others forward at once. A leaf then wakes once a
+  batch, and the read throttle is no longer needed.
+- **The tree is routed, not grown by pruning duplicates.** With 150 authors, several peers would prune one cycle at once, and nothing
+  would keep a laptop from becoming a relay. This variant was reasoned about, not built.
+- **A root that judged itself by its latest round trips** could abdicate after one stall. On 150 machines, a change of root made about 1,400 changes of
+  parent in 3 s. Only the least of the last twelve samples counts now.
+- **Repair only at the peer whose parent is silent** gave a p99 of 172 to 909 ms during deaths: near the root, all of a peer's links lead to
+  its own children. The silence is now passed down the subtree as a flag.
+- Each link has a DEFLATE context, after site ids, counters and timestamps are replaced by differences. The JDK frees an abandoned
+  context, which zstd-jni leaves to its caller. Their ratios were not compared.
+
+## First design: flooding
+
+The rest of this file describes commit `6d6e3ac`, which has its code and `OverlayBenchmark`.
+
+### Problem
 
 An edit must be visible everywhere within 50 ms (p99, 150 peers, 1,000 edits a second), a receiver
 may use 5% of a core, and a catch-up of megabytes must cross several hops within a second.
 
-## Choice
+### Choice
 
 Causal order comes from first-in-first-out links, so edits carry no dependencies. Live edits are
 flooded in rounds. Larger runs are announced and fetched, in batches that are compressed once.
@@ -25,7 +60,7 @@ At 1,000 peers, 15 ms gives a p99 of 59 ms and 323 writes. The first guess was 1
 socket wake-up (see `links-tls-provider.md`) calls for about 200 writes a second, which flooding
 cannot reach within 50 ms. 15 ms is the longest interval tried that meets the latency target.
 
-## Reading once a round
+### Reading once a round
 
 The claim above that flooding cannot get to 200 wake-ups was wrong: it counted writes. A live edit
 waits for the next round anyway, so the receiver need not wake when it arrives. `ReadThrottle`
@@ -42,7 +77,7 @@ The first version kept reading suspended in the round of a local edit, and did n
 there. The peers' rounds then stayed in phase, each hop waited a whole interval, and the simulated p99
 rose to 56 ms in two seeds of five. With the read it is 37 ms in all five.
 
-## More links instead of shorter rounds
+### More links instead of shorter rounds
 
 On 150 machines with round trips of 2 to 3 ms, visibility had a p99 of 59 ms. `VisibilityBenchmark 150 1 2000 uniform`
 (replication's test sources) runs the real replicator in virtual time, with 2 ms a hop for half a round trip and the
@@ -81,7 +116,7 @@ Aligning the heartbeats (`receiver-cpu.md`) exposed a test that had passed by lu
 confirmed all but 2,000 of its edits, and each neighbour then fetched the rest from the laptop. Over 24 seeds and heartbeat phases,
 it uploaded 1.0 to 2.9 times its edits. With the streams waiting 500 ms longer, it is 1.0 to 1.1 times.
 
-## Trees and explicit dependencies
+### Trees and explicit dependencies
 
 `DisseminationBenchmark 150 1 15` (benchmarks module) models each design on one random overlay, and
 checks causal order at every delivery. It is a model, not the product; for flooding it agrees with the
@@ -107,7 +142,7 @@ by another path. A shared tree with 8 ms rounds is the real alternative: half th
 But it has twice the rounds, which are now the wake-ups, and one silent peer delays a whole subtree.
 Only flooding keeps 50 ms while peers die.
 
-## The same designs over real sockets
+### The same designs over real sockets
 
 The model's trees were ideal and its authors uniform. `SocketBenchmark 150 1000 4 3` runs each design
 as a protocol: 150 threads with loopback TCP links and 15 ms rounds, in real time on four cores. Authors follow
@@ -133,7 +168,7 @@ Dependencies buy flooding nothing for 39% more bytes. The model had overstated t
 because its ids are 11 bytes and the prototype's 6. The first run saturated the cores before the JIT
 compiler had caught up (p99 10 s), so the benchmark now warms up.
 
-## Pushing or pulling bulk edits
+### Pushing or pulling bulk edits
 
 `OverlayBenchmark catch-up` (replication's test sources) runs the real replicator in virtual time: one
 of 150 peers returns with 0.96 MB of incompressible edits, over round trips of 50 ms with unlimited
@@ -158,7 +193,7 @@ last two pulls on Wi-Fi ran after the pushes, because slow pushes had made them 
 | laptop on 50 ms, 2% loss, 20 Mbit/s, 1,448-byte segments | **announce and fetch** | 6.0, 6.8, 6.0 | 87-93 |
 | | push | 16.3, 18.5, 14.4 | 426-453 |
 
-## Fetching from all neighbours
+### Fetching from all neighbours
 
 With 50 ms round trips and 2% loss, the Mathis formula gives a TCP connection about 250 KB a second,
 and 60,000 edits compress to 3.3 MB. A batch was fetched from whoever announced it first, so one or two
@@ -172,7 +207,7 @@ links carried most of them. Now a link has at most two runs of 192 KB outstandin
 
 The 3 s target for poor Wi-Fi thus needs more links or smaller edits.
 
-## When the merge is slower than the links
+### When the merge is slower than the links
 
 A laptop that starts merging late finds the whole backlog on every link. Each neighbour has merged the
 other laptops' edits in another order, so a batch from one link holds parts of several from the next.
@@ -190,7 +225,7 @@ that differ threefold. Five seeds; bytes are relative to the laptops' edits, and
 The guess was that a laptop's upload would wait too long behind a relay's other work. The median peer's time moved by at most 20 ms
 without the exception for it, so that was dropped. `slow-links` is unchanged, at 4240 to 4425 ms.
 
-## Considered, not built
+### Considered, not built
 
 - Relaying a batch before merging it saves a merge a hop, but spreads an invalid edit to every peer.
   Batches of 32 KB that are relayed after their merge pipeline almost as well.

@@ -48,3 +48,17 @@ other paths; see `replication-dissemination.md`.
 - **Counting pending probes as future neighbours.** After a third of the peers lost power, about
   four in ten survivors stayed at three links, and the mean probe rate was 2.2 a second. Only
   attempts that are likely to succeed count now.
+
+## Refusals and the order of probes
+
+The figures above are those of commit `6d6e3ac`, which has `OverlayBenchmark`. It had two faults.
+
+- **A full peer refused links,** so the 13th firewalled laptop of a workstation never joined. No rule at the door can know
+  whether the caller has another route. Now every link is accepted, and a spare one is closed later, only if it is outside the
+  tree. The first version spared links only to neighbours with more than 4, and the inviter of 150 peers kept 116. It now also closes those to
+  neighbours with exactly 4, which stay away for a minute.
+- **Probes chose at random,** which took up to 51 s with 148 of 150 members off. Now a sweep starts at 100 probes a second after a wake or an address change,
+  and `ReachabilityTest` finds the survivor within 5 s. With one group for given addresses and former neighbours, a given one took
+  1.1 s; with its own turn it takes under 0.5 s. An isolated peer backs off from 8 probes a second to 1, or from 17 to 10 with unsent edits.
+- **Redialing every link that was reset** made a laptop on a 1 Mbit/s link collect links to nearly all 11 other peers. Their handshakes and
+  heartbeats cut its upload from 900 to 740 KB in 8 s. Only a link with a transfer in progress is redialed now.

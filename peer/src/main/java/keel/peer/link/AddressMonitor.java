@@ -1,6 +1,8 @@
 package keel.peer.link;
 
+import java.net.InetAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 
 /**
@@ -32,14 +34,14 @@ public final class AddressMonitor implements AutoCloseable {
 
   private static void pollAddresses(Runnable onChange) {
     try {
-      var previous = Addresses.listInterfaceAddresses();
+      List<InetAddress> previous = List.of();
       while (true) {
-        Thread.sleep(POLL_INTERVAL);
         var current = Addresses.listInterfaceAddresses();
         if (!current.equals(previous)) {
           onChange.run();
         }
         previous = current;
+        Thread.sleep(POLL_INTERVAL);
       }
     } catch (InterruptedException | RejectedExecutionException e) {
       // The peer is stopping.

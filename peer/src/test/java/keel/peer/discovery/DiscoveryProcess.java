@@ -7,10 +7,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.UUID;
 import keel.peer.link.AccessPolicy;
+import keel.peer.link.AddressMonitor;
+import keel.peer.link.Addresses;
+import keel.replication.PeerAddress;
 
 /**
  * Runs one discovery for each argument {@code MANUAL,HOST,PORT} until standard input ends, and
- * prints {@code PORT found ADDRESS} for each result. For use inside a network namespace only.
+ * prints {@code PORT found ADDRESS} for each result, and the first own address after each change.
+ * For use inside a network namespace only.
  */
 final class DiscoveryProcess {
   private DiscoveryProcess() {}
@@ -25,6 +29,12 @@ final class DiscoveryProcess {
           new InetSocketAddress(InetAddress.ofLiteral(fields[1]), Integer.parseInt(fields[2])),
           address -> System.out.println(fields[2] + " found " + address));
     }
+    PeerAddress wildcard = new PeerAddress("0.0.0.0", 1);
+    new AddressMonitor(
+            () ->
+                System.out.println(
+                    "invites to " + Addresses.listReachableAddresses(wildcard).getFirst()))
+        .start();
     System.out.println("started");
     System.in.readAllBytes();
     System.exit(0);

@@ -47,6 +47,22 @@ class MulticastDiscoveryTest {
     assertThat(outputLines).noneMatch(line -> line.contains("7002") || line.contains("7003"));
   }
 
+  @Test
+  void addressChangeIsReportedAndTheLanAddressPrecedesVirtualOnes() throws Exception {
+    assumeTrue(canCreateNamespace(), "needs Linux, iproute2 and the privilege to unshare");
+    long process = startNamespace();
+    runIp(process, "link add name docker0 type veth peer name lan");
+    runIp(process, "link add name virbr0 type veth peer name vboxnet0");
+    int subnet = 0;
+    for (String name : List.of("docker0", "virbr0", "lan", "vboxnet0")) {
+      runIp(process, "address add 10.9." + subnet++ + ".1/24 dev " + name);
+    }
+    for (String name : List.of("virbr0", "vboxnet0", "docker0", "lan")) {
+      runIp(process, "link set " + name + " up");
+    }
+    waitForLine("invites to 10.9.2.1:1");
+  }
+
   private static boolean canCreateNamespace() throws InterruptedException {
     try {
       String command = "unshare --net nsenter --version && unshare --net ip link add type veth";

@@ -220,7 +220,8 @@ class ScenarioTest extends ProcessFixture {
       awaitMemoryArea(survivor);
       String pumps = author.getNode("root").get("children").get(0).asText();
       survivor.setOnline(false);
-      survivor.postEdit(createInsert(pumps, "Retains the chapter"));
+      String valves = survivor.getNode("root").get("children").get(1).asText();
+      survivor.postEdit(Map.of("op", "move", "node", valves, "parent", pumps));
       author.postEdit(Map.of("op", "delete", "node", pumps));
       survivor.setOnline(true);
       PeerClient.awaitSameVersion(List.of(author, survivor));
@@ -230,6 +231,7 @@ class ScenarioTest extends ProcessFixture {
       PeerClient joiner = joinPeer("joiner", listProxyOptions(addresses, 2)).createClient();
       source.kill();
       assertThat(joiner.getStatus().get("hasMemoryArea").asBoolean()).isFalse();
+      assertThat(joiner.getNode(pumps).get("state").asText()).isEqualTo("retained");
       for (String path :
           List.of(
               "/export?format=jsonl",

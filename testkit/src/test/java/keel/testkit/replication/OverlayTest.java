@@ -91,6 +91,20 @@ class OverlayTest {
   }
 
   @Test
+  void editsKeepArrivingWhileTheRootIsReplaced() {
+    SimulatedCluster cluster = new SimulatedCluster(2, 40);
+    cluster.runLoad(500, 5);
+    cluster.killPeer(cluster.peers.getFirst());
+    for (int index = 0; index < 12; index++) {
+      Edit edit = cluster.pickPeer().makeEdit(30);
+      cluster.runLoad(700, 5);
+      assertThat(cluster.peers)
+          .as("edit %d", index)
+          .allMatch(peer -> peer.replica.version.contains(edit.getId()));
+    }
+  }
+
+  @Test
   void idlePeersSendTheirHeartbeatsTogether() {
     SimulatedCluster cluster = new SimulatedCluster(2, 30);
     int activeIntervalCount = 0;

@@ -1,0 +1,54 @@
+# Catch-up on slow and shared links
+
+## Problem
+
+On 150 machines, 45 laptops behind 300 Mbit/s took 15 and 21 s to heal 20,000 edits against 60,000. At 1 or 2 Mbit/s
+some transfers never ended: only a whole frame of 256 KB was a sign of life, and a reset lost the transfer. Senders
+offered backlogs unasked, so gates and checkpoint advice had to hold them back. That design is in commit `6d6e3ac`.
+
+## Choice
+
+A sender only says what it has, as markers in its stream. The receiver requests the rest from one source, through one protocol
+for state, checkpoints and history.
+
+There are no priority queues on a link. They cannot reorder what the kernel or an access point has buffered, and cannot see other
+laptops' traffic. Instead the receiver keeps the queue short, with a window that follows the delay, and history has a lower
+target delay than state.
+
+## Figures
+
+`HealBenchmark 150 45 20000` (the test kit's test sources) runs the real replicator in virtual time, under 1,000 live edits a second. Its replica is a fake:
+a composition has 15 bytes an edit, and takes 5 µs an edit to build and 2 µs plus 10 ms to merge. The Wi-Fi is a queue without loss. A laptop
+needs 1.2 MB, so 45 leaves need 1.5 s with headers. Four seeds:
+
+| While away, the laptops are | Identical, ms | With history, s | Received by a laptop, MB | Sent to the desks by all, MB |
+| --- | --- | --- | --- | --- |
+| each alone | 1858-1887 | 8.6 | 1.34-1.35 | 2.8-3.1 |
+| one crew | 1608-1650, once 2396 | 9.3-10.7 | 1.15-1.19, once 1.73 | 5.5-9.0 |
+
+A crew's edits are 1.2 MB with their history, so they are still uploaded several times, not once.
+
+| Change | Before | After |
+| --- | --- | --- |
+| History waits eight times as long as the catch-up took, and starts with a small window | 2241-2261 ms, 1.7 MB | 1871-1876 ms, 1.36 MB |
+| A crew's parents start at random times, for history too | 18-37 MB uploaded | 5.5-9.0 MB |
+
+A 5 MB edit crosses 1 Mbit/s with a reset every 8 s in about 45 s of virtual time; its bytes need 40.
+
+## What failed
+
+- **A window from the recent rate.** Through a first-in-first-out queue a window arrives as one burst, so the rate looked high, and
+  round trips grew to 400 ms. The window now follows the time from a credit to its first byte.
+- **A lower target delay alone did not keep history out of the way.** Early laptops finished in 0.4 s, and their history, starting with the window of
+  the state, took 60% of the link.
+- **Repairing after 100 ms whatever the cause.** It was harmless in virtual time, where CPU is free. On 150 machines the backlog was made at
+  14,000 edits a second, and the tree ran late. Each desk then made about 25 requests a second and got compositions of a few hundred edits, which
+  it later served as they came. A laptop merged about 300 of them, and the heals took 10.8 and 9.6 s. Now a repair needs a silent link, and a lagging desk gets edits.
+- **Two preferences for a source.** The parent took a download over from other links, and a fast link from a slow one. A laptop whose parent measured
+  slow changed its source at every part. Only the second rule remains.
+- **Refusing a joiner's second request.** Its memory area waited behind 145 other joiners, so it did not become a source, and 149 joins took 25 s.
+
+## Dropped
+
+- Witnesses of a join. A joiner can now send its live state to a survivor, so it need not wait for them.
+- Fetching one backlog over all links, which helped under packet loss. Two sources cut their compositions differently, so their parts would overlap.
