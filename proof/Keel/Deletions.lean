@@ -16,10 +16,12 @@ def deletionCovers (markers : List Entry) (id : Id) : Bool := markers.any (cover
 def Entry.supersedes (target : Entry) (id : Id) : Bool :=
   if id.site = target.id.site then id.counter < target.id.counter else covers target.context id
 
-/-- The delete markers among the entries of one node that none of its movers had seen. -/
+/-- The delete markers among the entries of one node that none of its movers had seen. A weak one
+must also have seen each keep marker. -/
 def listMarkers (entries : List Entry) : List Entry :=
   (listKind entries .delete).filter fun marker =>
-    marker.id = marker.node || !(listKind entries .target).any (·.supersedes marker.id)
+    (marker.id = marker.node || !(listKind entries .target).any (·.supersedes marker.id)) &&
+      (!marker.isWeak || (listKind entries .keep).all (covers marker.context ·.id))
 
 /-- The deleters saw all moves among the entries of one node, and saw it under `placement`. -/
 def isObserved (entries markers : List Entry) (placement : Option Entry) : Bool :=

@@ -17,8 +17,8 @@ abbrev Key := List Int
 
 /-- The kinds that some definition reads. All others are `other`. -/
 inductive EntryKind
-  | target | origin | initial | label | attribute | delete | skip | undo | childBoundary
-  | textBoundary | mark | join | textHead | tombstone | textGap | character | other
+  | target | origin | initial | label | attribute | retraction | delete | skip | undo | keep
+  | childBoundary | textBoundary | mark | join | textHead | tombstone | textGap | character | other
   deriving DecidableEq, Inhabited
 
 def EntryKind.isPlacement (kind : EntryKind) : Bool :=
@@ -26,7 +26,7 @@ def EntryKind.isPlacement (kind : EntryKind) : Bool :=
 
 /-- The kinds that decide the parent of a node, or whether it is deleted. -/
 def EntryKind.isRanged (kind : EntryKind) : Bool :=
-  kind.isPlacement || kind = .delete || kind = .skip || kind = .undo
+  kind.isPlacement || kind = .delete || kind = .skip || kind = .undo || kind = .keep
 
 def EntryKind.isBoundary (kind : EntryKind) : Bool := kind = .childBoundary || kind = .textBoundary
 
@@ -43,7 +43,8 @@ structure Entry where
   /-- The family that a placement names, or `none` for the root. For a join, the next member. -/
   family : Option Id := none
   /-- The child family of an initial placement's node, the member of a boundary or join, the
-  placement that a skip marker retires, the node of an undo marker, or the copy of a character. -/
+  placement that a skip marker retires, the node of an undo marker, the origin of a value or
+  retraction, or the copy of a character. -/
   reference : Id := default
   /-- The text family of an initial placement's node, or of a join's target. -/
   textFamily : Id := default
@@ -58,6 +59,8 @@ structure Entry where
   context : List Id := []
   /-- The descendants that a delete marker names. -/
   descendants : List Id := []
+  /-- Whether a delete marker removes no content: it is of a join, or of an empty node. -/
+  isWeak : Bool := false
   /-- With `textEnd`, the extent: where the node ended for the author. Empty means unbounded. -/
   childEnd : Key := []
   textEnd : Key := []
@@ -91,7 +94,8 @@ def positionKey (e : Entry) : List (List Int) :=
 /-- Makes the order total on all values. It never decides between entries with distinct ids. -/
 def fieldsKey (e : Entry) : List (List Int) :=
   e.node.encode :: e.id.encode :: [(e.timestamp : Int), (e.moveTimestamp : Int), e.kindOrdinal] ::
-    e.key :: (e.family.map Id.encode).getD [] :: e.reference.encode :: e.textFamily.encode ::
+    [if e.isWeak then 1 else 0] :: e.key ::
+    (e.family.map Id.encode).getD [] :: e.reference.encode :: e.textFamily.encode ::
     e.moveId.encode :: e.name :: e.value :: e.childEnd :: e.textEnd ::
     e.descendants.flatMap Id.encode :: e.context.map Id.encode
 
@@ -126,6 +130,7 @@ theorem sortKey_inj {a b : Entry} (h : a.sortKey = b.sortKey) : a = b := by
       · cases a; cases b; simp [Id.encode, ← ih, Int.natCast_inj, and_assoc]
   simp [fieldsKey, family, ids, List.map_inj_right fun _ _ => Id.encode_inj.1, Int.natCast_inj]
     at fields
+  have weak : a.isWeak = b.isWeak := by clear rest h; grind
   cases a; cases b; simp_all
 
 theorem lt_irrefl (a : Entry) : ¬a < a := List.lt_irrefl (a.listKey :: a.sortKey)

@@ -70,10 +70,9 @@ instance (e : Entry) (s node) : Decidable (e.AppliesTo s node) :=
 def Entry.adapt (e : Entry) (node : Id) (suffix : Key) : Entry :=
   { e with node, key := e.key ++ suffix }
 
-/-- The marker of a join deletes only the joined node. -/
-def isInheritable (s : State) (e : Entry) : Bool :=
-  e.kind.isRanged && e.kind ≠ .initial &&
-    !(e.kind = .delete && s.any fun join => join.kind = .join ∧ join.moveId = e.id)
+/-- A weak marker deletes only its own node, and a keep marker keeps only that. -/
+def isInheritable (e : Entry) : Bool :=
+  e.kind.isRanged && e.kind ≠ .initial && e.kind ≠ .keep && !(e.kind = .delete && e.isWeak)
 
 /-- For an initial placement, the first node of the family that its node was split from. -/
 def Entry.splitFamily (initial : Entry) : Id :=
@@ -92,7 +91,7 @@ def createUndoneMarker (s : State) (part : Id) : Entry :=
 /-- The placements and markers that apply to each node: its own and the inherited ones. -/
 def listEffective (s : State) : State :=
   let boundaries := listBoundaries s
-  let inheritable := s.filter (isInheritable s)
+  let inheritable := s.filter isInheritable
   let inherited := (boundaries.map (·.reference)).eraseDups.flatMap fun part =>
     inheritable.filterMap fun e => (findSuffix boundaries e part).map (e.adapt part)
   applyChanges (s.filter (·.kind.isRanged))
@@ -129,7 +128,7 @@ theorem Sorted.listEffective (hs : Sorted s) : Sorted (listEffective s) :=
 
 theorem mem_listEffective (hs : Sorted s) : x ∈ listEffective s ↔
     (x ∈ s ∧ x.kind.isRanged) ∨ (∃ part ∈ listUndoneParts s, x = createUndoneMarker s part) ∨
-      ∃ e ∈ s, isInheritable s e ∧ ∃ node suffix,
+      ∃ e ∈ s, isInheritable e ∧ ∃ node suffix,
         findSuffix (listBoundaries s) e node = some suffix ∧ x = e.adapt node suffix := by
   rw [listEffective, mem_applyChanges_createChanges (hs.filter _)]
   simp only [List.mem_append, List.mem_flatMap, List.mem_eraseDups, List.mem_map,
@@ -162,16 +161,17 @@ theorem source_of_mem_listEffective (hs : Sorted s) (mem : x ∈ listEffective s
   · exact .inl ⟨rfl, undone⟩
   · exact .inr ⟨e, held, _, found, rfl⟩
 
-theorem adapt_mem_listEffective (hs : Sorted s) (mem : e ∈ s) (inheritable : isInheritable s e)
+theorem adapt_mem_listEffective (hs : Sorted s) (mem : e ∈ s) (inheritable : isInheritable e)
     (found : findSuffix (listBoundaries s) e n = some suffix) :
     e.adapt n suffix ∈ listEffective s :=
   (mem_listEffective hs).2 (.inr (.inr ⟨e, mem, inheritable, n, suffix, found, rfl⟩))
 
 /-- Every placement but the initial one is inherited, and so is every skip or undo marker. -/
 theorem inherited_mem_listEffective (hs : Sorted s) (ranged : x.kind.isRanged)
-    (kind : x.kind ≠ .initial ∧ x.kind ≠ .delete) : x ∈ listEffective s ↔ ∃ e ∈ s, ∃ suffix,
+    (kind : x.kind ≠ .initial ∧ x.kind ≠ .keep ∧ x.kind ≠ .delete) :
+    x ∈ listEffective s ↔ ∃ e ∈ s, ∃ suffix,
       findSuffix (listBoundaries s) e x.node = some suffix ∧ x = e.adapt x.node suffix := by
-  refine ⟨fun mem => (source_of_mem_listEffective hs mem).resolve_left (kind.2 ·.1), ?_⟩
+  refine ⟨fun mem => (source_of_mem_listEffective hs mem).resolve_left (kind.2.2 ·.1), ?_⟩
   rintro ⟨e, mem, suffix, found, eq⟩
   have same : e.kind = x.kind := (congrArg Entry.kind eq).symm
   rw [eq]

@@ -14,7 +14,7 @@ namespace Keel
 
 /-- The kinds that the tree is a function of. -/
 def EntryKind.isStructural (kind : EntryKind) : Bool :=
-  kind.isRanged || kind.isBoundary || kind = .join
+  kind.isRanged || kind.isBoundary
 
 /-- The net effect on the tree's entries is to create one part, with the placement `initial`. -/
 abbrev Composition.IsUndoneSplit (c : Composition) (initial : Entry) : Prop :=
@@ -71,22 +71,16 @@ theorem mem_listUndoneParts :
 
 theorem effective_eq : listEffective s = (listEffective t).filter (·.node ≠ initial.node) := by
   refine h.sorted.1.listEffective.ext (h.sorted.2.listEffective.filter _) fun x => ?_
-  have inheritable (e) : isInheritable t e = isInheritable s e := by
-    have same := congrArg (·.any fun _ => true) (h.filter_eq
-      (test := fun join => join.kind = .join ∧ join.moveId = e.id)
-      (by simp +contextual [EntryKind.isStructural]) (by simp [h.kind]))
-    simp only [List.any_filter, Bool.and_true] at same
-    simp only [isInheritable, same]
   have marker (part) (other : part ≠ initial.node) :
       createUndoneMarker t part = createUndoneMarker s part := by
     unfold createUndoneMarker
     rw [h.filter_eq (by simp +contextual [EntryKind.isStructural]) (by simp [other.symm])]
   have entries (e : Entry) (ranged : e.kind.isRanged) :=
     h.entries e (by simp [EntryKind.isStructural, ranged])
-  have ranged {e} (test : isInheritable s e) : e.kind.isRanged ∧ e ≠ initial := by
+  have ranged {e} (test : isInheritable e) : e.kind.isRanged ∧ e ≠ initial := by
     have := h.kind; grind [isInheritable]
   simp only [List.mem_filter, mem_listEffective h.sorted.1, mem_listEffective h.sorted.2,
-    h.boundaries_eq, inheritable, h.mem_listUndoneParts, decide_eq_true_eq]
+    h.boundaries_eq, h.mem_listUndoneParts, decide_eq_true_eq]
   constructor
   · rintro (⟨mem, kind⟩ | ⟨part, undone, rfl⟩ | ⟨e, mem, test, node, suffix, found, rfl⟩)
     · exact ⟨.inl ⟨(entries x kind).2 (.inl mem), kind⟩, h.node_ne mem kind⟩

@@ -66,7 +66,8 @@ def getSlice (policy : Id → Text) (s : State) (members : List Id) (index : Nat
 
 def getContent (policy : Id → Text) (s : State) (liveNodes : List Id) (joins : List Entry)
     (node : Id) : NodeContent :=
-  let entries := s.filter (·.node = node)
+  let own := selectNode s node
+  let entries := own.filter fun e => !(listKind own .retraction).any (·.reference = e.reference)
   let groups := (listSegments s joins node joins.length node).splitBy (findNextMember s · = some ·)
   let (text, marks) := (groups.mapIdx fun index members => getSlice policy s members index).foldl
     (fun (text, marks) (moreText, moreMarks) => (text ++ moreText, marks ++ moreMarks.map

@@ -20,8 +20,8 @@ def parseIds : List Int → List Id
 
 /-- The fields of a change are lists of numbers between bars. -/
 def parseChange (edit : Id) (text : String) : Except String Change := do
-  let [[isInsert, kind, kindOrdinal, timestamp, moveTimestamp], ids, family, key, name, value,
-    context, descendants, childEnd, textEnd] ← (text.splitOn "|").mapM parseNumbers
+  let [[isInsert, kind, kindOrdinal, timestamp, moveTimestamp, isWeak], ids, family, key, name,
+    value, context, descendants, childEnd, textEnd] ← (text.splitOn "|").mapM parseNumbers
     | throw s!"'{text}' is not a change"
   let [node, id, reference, textFamily, moveId] := parseIds ids | throw s!"'{text}' needs five ids"
   return ⟨edit, isInsert = 1, {
@@ -29,7 +29,7 @@ def parseChange (edit : Id) (text : String) : Except String Change := do
     kind := .ofNat kind.toNat, kindOrdinal := kindOrdinal.toNat
     timestamp := timestamp.toNat, moveTimestamp := moveTimestamp.toNat
     family := (parseIds family).head?, context := parseIds context
-    descendants := parseIds descendants }⟩
+    descendants := parseIds descendants, isWeak := isWeak = 1 }⟩
 
 instance : ToString Id := ⟨fun id => s!"{id.site}:{id.counter}"⟩
 

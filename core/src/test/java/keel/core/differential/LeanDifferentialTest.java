@@ -39,6 +39,8 @@ class LeanDifferentialTest {
             "insert TEXT_BOUNDARY",
             "insert JOIN",
             "insert UNDO",
+            "insert KEEP",
+            "insert RETRACTION",
             "remove TARGET",
             "remove DELETE",
             "remove CHILD_BOUNDARY",

@@ -36,9 +36,11 @@ record LeanEncoder(SiteTable sites) {
           EntryKind.INITIAL,
           EntryKind.LABEL,
           EntryKind.ATTRIBUTE,
+          EntryKind.RETRACTION,
           EntryKind.DELETE,
           EntryKind.SKIP,
           EntryKind.UNDO,
+          EntryKind.KEEP,
           EntryKind.CHILD_BOUNDARY,
           EntryKind.TEXT_BOUNDARY,
           EntryKind.MARK,
@@ -52,6 +54,7 @@ record LeanEncoder(SiteTable sites) {
   private static final class Fields {
     long timestamp;
     long moveTimestamp;
+    boolean isWeak;
     long moveId;
     long family;
     long reference;
@@ -75,7 +78,8 @@ record LeanEncoder(SiteTable sites) {
             encodeKind(step.entry().kind()),
             step.entry() instanceof Entry.CodeUnit ? 0 : step.entry().kind().ordinal(),
             fields.timestamp,
-            fields.moveTimestamp),
+            fields.moveTimestamp,
+            fields.isWeak ? 1 : 0),
         encodeIds(
             step.node(), getSpentId(step), fields.reference, fields.textFamily, fields.moveId),
         fields.family == PackedIds.NONE ? "" : encodeIds(fields.family),
@@ -163,6 +167,7 @@ record LeanEncoder(SiteTable sites) {
       }
       case Entry.Value value -> {
         fields.timestamp = value.timestamp();
+        fields.reference = value.origin();
         fields.name = encodeText(value.name());
         fields.value = encodeText(value.value());
       }
@@ -183,7 +188,9 @@ record LeanEncoder(SiteTable sites) {
       case Entry.DeleteMarker marker -> {
         fields.context = marker.context();
         fields.descendants = marker.nodes();
+        fields.isWeak = marker.isWeak();
       }
+      case Entry.Retraction retraction -> fields.reference = retraction.origin();
       case Entry.Skip skip -> fields.reference = skip.placementId();
       case Entry.UndoMarker marker -> fields.reference = marker.node();
       case Entry.Join join -> {
