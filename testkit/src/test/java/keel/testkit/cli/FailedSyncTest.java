@@ -2,16 +2,13 @@ package keel.testkit.cli;
 
 import static keel.testkit.cli.Workspace.createInsert;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
-import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,42 +18,21 @@ import org.junit.jupiter.api.io.TempDir;
  * disk.
  */
 class FailedSyncTest {
-  private static final Path STRACE = Path.of("/usr/bin/strace");
 
   @Test
   void editIsNotAcknowledgedUnlessItsSyncSucceeds(@TempDir Path directory) throws Exception {
-    assumeTrue(Files.isExecutable(STRACE), "strace is installed");
+
     try (Workspace workspace = new Workspace(directory)) {
       PeerProcess peer = workspace.startPeer(workspace.createManual("peer"));
       peer.createClient().postEdit(createInsert("root", "acknowledged"));
-      Path log = directory.resolve("strace.log");
-      Process tracer =
-          new ProcessBuilder(
-                  STRACE.toString(),
-                  "-f",
-                  "-e",
-                  "trace=fsync,fdatasync",
-                  "-e",
-                  "inject=fsync,fdatasync:error=EIO",
-                  "-p",
-                  Long.toString(peer.getPid()))
-              .redirectErrorStream(true)
-              .redirectOutput(log.toFile())
-              .start();
-      try {
-        Polling.waitUntil(
-            "strace attaches or exits",
-            () -> !tracer.isAlive() || Files.readString(log).contains(" attached"));
-        assumeTrue(
-            Files.readString(log).contains(" attached"), "this user may trace its own processes");
+      try (SystemCallFault fault = SystemCallFault.inject(peer, "fsync,fdatasync", "EIO")) {
         try {
           assertThat(sendEdit(peer.createClient()).statusCode()).isEqualTo(500);
         } catch (IOException exitedBeforeReply) {
           // A client gets no acknowledgement either way.
         }
         assertThat(peer.awaitExit()).isEqualTo(1);
-      } finally {
-        tracer.destroyForcibly().waitFor();
+        fault.awaitFailedCall();
       }
 
       peer.restart();

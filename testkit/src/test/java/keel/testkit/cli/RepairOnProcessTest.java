@@ -3,6 +3,7 @@ package keel.testkit.cli;
 import static keel.testkit.cli.Workspace.createInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -90,9 +91,56 @@ class RepairOnProcessTest extends ProcessFixture {
   }
 
   @Test
+  void readErrorInATableIsRepaired() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    String expected = peer.createClient().getExport("all");
+
+    try (SystemCallFault fault =
+        SystemCallFault.inject(peer, "pread64", "EIO", findFile("*.live"))) {
+      awaitRepair(peer, expected);
+      fault.awaitFailedCall();
+    }
+  }
+
+  @Test
+  void mirrorFillsTheGapThatAFullDiskLeft() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    PeerClient client = peer.createClient();
+    client.postEdit(createInsert("root", "first"));
+    client.postEdit(createInsert("root", "second"));
+    Path mirror = findFile("*.mirror");
+    try (SystemCallFault fault = SystemCallFault.inject(peer, "pwrite64", "ENOSPC", mirror)) {
+      for (int index = 0; index < 25; index++) {
+        client.postEdit(createInsert("root", "step " + index));
+      }
+      fault.awaitFailedCall();
+    }
+    String expected = client.getExport("all");
+
+    Polling.waitUntil(
+        "the mirror has every edit",
+        () -> Files.readString(mirror, StandardCharsets.ISO_8859_1).contains("step 24"));
+
+    peer.kill();
+    Path log = findFile("*.wal");
+    Files.writeString(
+        log,
+        Files.readString(log, StandardCharsets.ISO_8859_1).replace("step 5", "step 4"),
+        StandardCharsets.ISO_8859_1);
+    peer.restart();
+    assertThat(peer.createClient().getExport("all")).isEqualTo(expected);
+  }
+
+  @Test
   void differentLabelRaisesAnAlarmThatRejoinEnds() throws Exception {
     PeerClient colleague = workspace.startPeer(data).createClient();
     PeerProcess laptop = joinPeer("laptop");
+    Polling.waitUntil(
+        "the join has written its last checkpoint",
+        () -> {
+          JsonNode status = laptop.createClient().getStatus();
+          return status.get("hasHistory").asBoolean() && status.get("hasMemoryArea").asBoolean();
+        });
     laptop.createClient().postEdit(Map.of("op", "relabel", "node", "root", "label", "Torque 50"));
     PeerClient.awaitSameVersion(List.of(colleague, laptop.createClient()));
     laptop.stop();
@@ -134,6 +182,7 @@ class RepairOnProcessTest extends ProcessFixture {
                 .getLast()
                 .number());
     Path log = dataDirectory.resolve(format.getFileName());
+    assertThat(log).content(StandardCharsets.ISO_8859_1).contains(text);
     long endOffset = LogContent.parse(Files.readAllBytes(log), format).endOffset();
     byte[] bytes =
         Files.readString(log, StandardCharsets.ISO_8859_1)
@@ -143,6 +192,12 @@ class RepairOnProcessTest extends ProcessFixture {
       offset += format.replaceChecksum(bytes, offset);
     }
     Files.write(log, bytes);
+  }
+
+  private Path findFile(String glob) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(data, glob)) {
+      return paths.iterator().next();
+    }
   }
 
   private static void damageFiles(Path dataDirectory, String glob) throws IOException {
