@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeSet;
 import keel.core.RecordScan;
 import keel.core.Version;
+import keel.core.document.StoredTreeHash;
 import keel.storage.Manifest;
 import keel.storage.StorageException;
 import keel.storage.archive.ArchiveSegment;
@@ -135,17 +136,44 @@ public final class Repair {
       return;
     }
     addNotes(nodeProblems, "rebuilt from the edit archive");
-    if (!nodeProblems.isEmpty() || !damagedTables.isEmpty() || !archive.problems.isEmpty()) {
+    TableStore corrected = nodeProblems.isEmpty() ? correctTreeHash(store, archive, version) : null;
+    if (corrected != null
+        || !nodeProblems.isEmpty()
+        || !damagedTables.isEmpty()
+        || !archive.problems.isEmpty()) {
       // Recovery deletes the tables that the new checkpoint does not name.
       for (String name : damagedTables) {
         if (disk.listFiles().contains(name)) {
           quarantine.copyFile(name);
         }
       }
-      new Checkpoint(store, replyTables, firstLog, archive.listGaps()).commit(disk);
+      new Checkpoint(
+              corrected != null ? corrected : store, replyTables, firstLog, archive.listGaps())
+          .commit(disk);
       archive.replaceFiles(quarantine);
     }
     repairLogs(manifest, firstLog);
+  }
+
+  /**
+   * Returns null if the tables have their tree hash. The cause of a mismatch may be a bug that
+   * every peer has, so it never makes a peer set its manual aside.
+   */
+  private @Nullable TableStore correctTreeHash(
+      TableStore store, ArchiveRepair archive, @Nullable Version version) throws IOException {
+    String problem = Failures.findDamage(() -> Scrubber.checkTreeHash(store));
+    if (problem == null) {
+      return null;
+    }
+    TableStore rebuilt =
+        archive.problems.isEmpty() ? new TableRebuild(disk).replayArchive(archive, version) : null;
+    if (rebuilt != null) {
+      quarantine.addNote(problem + "; rebuilt from the edit archive");
+      return rebuilt;
+    }
+    quarantine.addNote(problem + "; the hash is recomputed, so a real difference raises an alarm");
+    return new TableStore(
+        StoredTreeHash.correctHeader(store), store.liveTables(), store.memorySegments(), true);
   }
 
   /** Returns the checkpoint without its damaged tables, or null if the file itself is lost. */
@@ -157,15 +185,7 @@ public final class Repair {
       damagedTables.add(FileNames.CHECKPOINT);
       return null;
     }
-    Checkpoint checkpoint = read.getFirst();
-    problem =
-        nodeProblems.isEmpty()
-            ? Failures.findDamage(() -> Scrubber.checkTreeHash(checkpoint.store()))
-            : null;
-    if (problem != null) {
-      nodeProblems.add(problem);
-    }
-    return checkpoint;
+    return read.getFirst();
   }
 
   private List<RecordTable> openTable(String name) {

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.core.EditRange;
 import keel.core.Operation;
+import keel.core.RecordScan;
+import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
@@ -27,10 +29,13 @@ import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageException;
 import keel.storage.TestRuntime;
+import keel.storage.checkpoint.Checkpoint;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
 import keel.storage.file.RepairRequest;
+import keel.storage.table.TableStore;
+import keel.storage.table.TableWriter;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -101,6 +106,41 @@ class RepairTest {
         runtime.runAllTasks();
         assertVerifies(damaged);
       }
+    }
+  }
+
+  @Test
+  void recordThatWasWrongBeforeItsChecksumIsRebuiltOrChangesTheTreeHash() throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    join(runtime, replica, joinerDisk);
+    for (MemoryDisk original : List.of(disk, joinerDisk)) {
+      MemoryDisk damaged = original.copyAfterKill();
+      Checkpoint checkpoint = Checkpoint.read(damaged);
+      try (TableWriter writer = new TableWriter(damaged, FileNames.Kind.LIVE, 0)) {
+        for (RecordScan records = checkpoint.store().scanRecords(false); records.advance(); ) {
+          records.bytes =
+              new String(records.bytes, StandardCharsets.ISO_8859_1)
+                  .replace("valve", "value")
+                  .getBytes(StandardCharsets.ISO_8859_1);
+          writer.addRecord(records);
+        }
+        new Checkpoint(
+                new TableStore(checkpoint.store().header(), writer.finish(), List.of(), true),
+                List.of(),
+                checkpoint.firstLog(),
+                checkpoint.gaps())
+            .commit(damaged);
+      }
+      Replica scrubbed = openOrRepair(damaged);
+      assertThatThrownBy(() -> runtime.await(scrubbed.scrubFiles()))
+          .hasMessageContaining("tree hash");
+
+      Document repaired = openOrRepair(damaged.copyAfterKill()).getDocument();
+
+      boolean hasHistory = original.equals(disk);
+      assertThat(dump(repaired).equals(dump(replica.getDocument()))).isEqualTo(hasHistory);
+      assertThat(repaired.getTreeHash() == replica.getDocument().getTreeHash())
+          .isEqualTo(hasHistory);
     }
   }
 

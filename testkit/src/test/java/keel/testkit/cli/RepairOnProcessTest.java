@@ -18,6 +18,7 @@ import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
+import keel.storage.log.LogMirror;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
@@ -192,6 +193,7 @@ class RepairOnProcessTest extends ProcessFixture {
       offset += format.replaceChecksum(bytes, offset);
     }
     Files.write(log, bytes);
+    LogMirror.deleteFiles(new LocalDisk(dataDirectory), format.sequence());
   }
 
   private Path findFile(String glob) throws IOException {

@@ -1,0 +1,24 @@
+# Storage on Windows
+
+Nothing here has run on Windows. The behaviour is that of `MemoryDisk.emulateWindows` and of Jimfs.
+
+## Problem
+
+Storage commits by renaming a file and syncing the directory. Java cannot open a directory on Windows, and
+its atomic move is not written through. A power loss could therefore drop the name of a new log with
+acknowledged edits, or keep the deletion of a table and lose the checkpoint that replaced it.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A fixed set of files with generation numbers inside | Not built. It depends on no name, but tables and archive files would need an allocator within one file. |
+| `MoveFileEx` with write-through and a directory handle, by foreign calls | Not built. No test here could run that code. |
+| Flush each created or renamed file wherever POSIX syncs the directory | Chosen. It assumes that flushing a file stores its metadata, name included. |
+
+The choice is a decorator of `Disk`, so the code above it is the same on all systems, and `CrashTest` and
+the simulator run it. A deletion is a rename, a flush and a removal: that makes it durable, and frees the name
+of a mapped table at once.
+
+`WindowsTest` shows that the model can fail: without the decorator, a power loss undoes the checkpoint's
+rename. The assumption itself is the first thing to test on real hardware.
