@@ -72,10 +72,13 @@ test("search equals a scan of the export after random edits", async ({ startPeer
     await second.submitEdit("Ben", drawItem(operations));
     await waitForConvergence(first, second);
     const visible = await first.exportNodes();
+    const locations = await first.api.getLocations(visible.map(({ id }) => id));
     const sample = drawItem(drawItem(visible.filter((other) => other.text)).text.split(" "));
     for (const query of ["zq", word, sample.toLowerCase().replace(/[^ -~]|"/g, "") || "e"]) {
-      const expected = visible.filter((other) =>
-        `${other.label} ${other.text}`.toLowerCase().includes(query),
+      const expected = visible.filter(
+        (other, index) =>
+          `${other.label} ${other.text}`.toLowerCase().includes(query) ||
+          (locations[index]!.isSection && locations[index]!.number === query),
       );
       const { items } = await first.api.searchManual(query, 1000);
       expect(items.map(({ id }) => id).sort(), query).toEqual(expected.map(({ id }) => id).sort());
