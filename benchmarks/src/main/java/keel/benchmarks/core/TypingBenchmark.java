@@ -70,7 +70,8 @@ public final class TypingBenchmark {
         edits.add(pending.getEdit());
       }
     }
-    return format(
+    return String.format(
+        Locale.ROOT,
         "a keystroke has %.1f bytes in the log, and %.2f composed",
         edits.stream().mapToInt(edit -> edit.bytes().length).average().orElseThrow(),
         (double) CompositionCodec.compress(Composer.composeEdits(edits)).bytes().length / edits.size());
@@ -96,7 +97,8 @@ public final class TypingBenchmark {
       broadcast(edits);
       nanos += getCpuNanos();
     }
-    return format(
+    return String.format(
+        Locale.ROOT,
         "%.1f us a keystroke and peer, %.1f MB of heap a peer, %d conflicts",
         nanos / 1e3 / keyCount / peerCount,
         (measureHeapBytes() - emptyHeapBytes) / 1e6 / peerCount,
@@ -135,7 +137,8 @@ public final class TypingBenchmark {
     document.createSnapshot().listConflicts();
     long conflictNanos = getCpuNanos();
     document.createSnapshot().walkSubtree(document.getRootId(), (_, _) -> true);
-    return format(
+    return String.format(
+        Locale.ROOT,
         "a paragraph: %d bytes of log, typing %d us, page %d us, conflicts %d us, export %d us",
         logBytes / count,
         (typedNanos - startNanos) / 1000 / count,
@@ -193,9 +196,5 @@ public final class TypingBenchmark {
   private static long measureHeapBytes() {
     System.gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-  }
-
-  private static String format(String pattern, Object... values) {
-    return String.format(Locale.ROOT, pattern, values);
   }
 }
