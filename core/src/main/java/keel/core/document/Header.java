@@ -40,6 +40,12 @@ final class Header {
   /** For each site, the last edit of which the state may lack the steps on deleted nodes. */
   long[] partialIds = {};
 
+  /** Shared by a document and its snapshots; not stored. */
+  ConflictCache conflicts = new ConflictCache();
+
+  /** In a copy, the {@link ConflictCache#markPosition} of its state; else -1. Not stored. */
+  long changePosition = -1;
+
   Header(SiteTable sites) {
     this(sites, new SymbolTable(), new VersionVector(sites));
   }
@@ -54,6 +60,8 @@ final class Header {
   Header copy() {
     Header copy = new Header(sites.createView());
     copy.assignFrom(this);
+    copy.conflicts = conflicts;
+    copy.changePosition = conflicts.markPosition();
     return copy;
   }
 

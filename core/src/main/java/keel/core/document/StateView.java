@@ -1,5 +1,6 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -196,15 +197,13 @@ abstract class StateView implements DocumentView {
 
   @Override
   public List<Conflict> listConflicts() {
+    if (header.changePosition >= 0 && header.hasMemoryArea) {
+      return header.conflicts.listConflicts(this, header.changePosition);
+    }
     NodeSource nodes = getNodes();
     LongOpenHashSet candidates = new LongOpenHashSet();
     for (long id : findIndexed(RecordIndex.MAY_HAVE_CONFLICT)) {
-      Node node = nodes.getNode(id);
-      candidates.addAll(TextSlice.listMembers(node));
-      node.getBoundaries(EntryKind.CHILD_BOUNDARY).forEach(end -> candidates.add(end.member()));
-      if (node.state == NodeState.RETAINED) {
-        candidates.addAll(ChildLists.getVisibleChildren(nodes, node));
-      }
+      addConflictCandidates(nodes, nodes.getNode(id), candidates);
     }
     long[] ids = candidates.toLongArray();
     LongArrays.quickSort(ids, header.sites::compareIds);
@@ -214,6 +213,15 @@ abstract class StateView implements DocumentView {
       conflicts.addAll(node == null ? List.of() : findConflicts(node));
     }
     return conflicts;
+  }
+
+  /** Adds the nodes whose conflicts {@link ConflictFinder#mayHaveConflict} of {@code node} covers. */
+  static void addConflictCandidates(NodeSource nodes, Node node, LongSet candidates) {
+    candidates.addAll(TextSlice.listMembers(node));
+    node.getBoundaries(EntryKind.CHILD_BOUNDARY).forEach(end -> candidates.add(end.member()));
+    if (node.state == NodeState.RETAINED) {
+      candidates.addAll(ChildLists.getVisibleChildren(nodes, node));
+    }
   }
 
   @Override

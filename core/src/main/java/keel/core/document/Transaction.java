@@ -103,6 +103,7 @@ final class Transaction {
           NodeHashes.hashChange(NodeTable.getBefore(node), node, header.sites);
     }
     header.summary.treeHash += nodes.pendingStates.getHashChange();
+    header.conflicts.addChanges(nodes);
     header.clock = Math.max(header.clock, timestamp);
     rememberCommittedState();
     previousCounters.clear();
@@ -123,6 +124,7 @@ final class Transaction {
   Transaction fork() {
     nodes.saveNodes();
     Header copy = header.copy();
+    copy.conflicts = new ConflictCache();
     return new Transaction(copy, records.copy(copy), null);
   }
 
@@ -134,6 +136,7 @@ final class Transaction {
     header.assignFrom(fork.header);
     fork.header.assignFrom(own);
     records.exchangeChanges(fork.records);
+    header.conflicts.addUnknownChanges();
     rememberCommittedState();
   }
 

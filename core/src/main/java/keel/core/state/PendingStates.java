@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import keel.core.Hashes;
@@ -25,6 +26,10 @@ public final class PendingStates {
     states.put(node.id, state);
     addStateChange(node.placementId, node.state, state.getNodeState());
     hasRestoredNode |= state == OverlayState.LIVE;
+  }
+
+  public void forEachId(LongConsumer consumer) {
+    states.forEachId(consumer);
   }
 
   public boolean isEmpty() {

@@ -206,6 +206,8 @@ final class History {
                     view.conflicts.stream()
                         .map(this::renderConflict)
                         .collect(Collectors.joining())));
+    Workload.checkEqual(
+        "cached conflicts", view.conflicts, author.document.createSnapshot().listConflicts());
   }
 
   private String renderConflict(Conflict conflict) {

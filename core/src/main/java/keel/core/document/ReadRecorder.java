@@ -1,0 +1,58 @@
+package keel.core.document;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import org.jspecify.annotations.Nullable;
+
+/** Records which nodes and child lists of a snapshot a computation reads. */
+final class ReadRecorder extends NodeSource {
+  private static final int MAX_CACHED_NODE_COUNT = 4096;
+
+  private final NodeSource source;
+
+  /** Consecutive computations read the same ancestors. */
+  private final Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
+
+  private Set<Node> readNodes = new HashSet<>();
+
+  ReadRecorder(NodeSource source) {
+    super(source.sites);
+    this.source = source;
+  }
+
+  @Override
+  public @Nullable Node findNode(long id) {
+    Node node = cache.get(id);
+    if (node == null) {
+      node = source.findNode(id);
+      if (node == null) {
+        return null;
+      }
+      cache.put(id, node);
+    }
+    if (readNodes.add(node)) {
+      node.hasReadChildren = false;
+    }
+    return node;
+  }
+
+  /** Returns the reads since the previous call, in the notation of {@link ChangeLog}. */
+  long[] takeReads() {
+    LongArrayList reads = new LongArrayList(readNodes.size());
+    for (Node node : readNodes) {
+      reads.add(node.id);
+      if (node.hasReadChildren) {
+        reads.add(~node.id);
+      }
+    }
+    readNodes = new HashSet<>();
+    if (cache.size() > MAX_CACHED_NODE_COUNT) {
+      cache.clear();
+    }
+    return reads.toLongArray();
+  }
+}
