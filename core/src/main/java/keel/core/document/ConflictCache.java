@@ -1,11 +1,11 @@
 package keel.core.document;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,7 +53,8 @@ final class ConflictCache {
     }
     for (Node node : nodes.getTouchedNodes()) {
       Node before = NodeTable.getBefore(node);
-      current.addChange(before != null && areEqualExceptChildren(before, node) ? ~node.id : node.id);
+      current.addChange(
+          before != null && areEqualExceptChildren(before, node) ? ~node.id : node.id);
     }
     nodes.pendingStates.forEachId(current::addChange);
   }
@@ -81,7 +82,9 @@ final class ConflictCache {
   synchronized List<Conflict> listConflicts(StateView view, long position) {
     ChangeLog current = log;
     LongSet changes =
-        current == null || resultPosition < 0 ? null : current.listChanges(resultPosition, position);
+        current == null || resultPosition < 0
+            ? null
+            : current.listChanges(resultPosition, position);
     resultPosition = -1; // An exception leaves the results incomplete.
     if (changes == null) {
       searches.clear();

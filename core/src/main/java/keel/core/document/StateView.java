@@ -1,10 +1,10 @@
 package keel.core.document;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -215,7 +215,9 @@ abstract class StateView implements DocumentView {
     return conflicts;
   }
 
-  /** Adds the nodes whose conflicts {@link ConflictFinder#mayHaveConflict} of {@code node} covers. */
+  /**
+   * Adds the nodes whose conflicts {@link ConflictFinder#mayHaveConflict} of {@code node} covers.
+   */
   static void addConflictCandidates(NodeSource nodes, Node node, LongSet candidates) {
     candidates.addAll(TextSlice.listMembers(node));
     node.getBoundaries(EntryKind.CHILD_BOUNDARY).forEach(end -> candidates.add(end.member()));

@@ -1,8 +1,8 @@
 package keel.core.state;
 
-import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.LongConsumer;
 import keel.core.Hashes;
 import keel.core.NodeState;
 
