@@ -76,7 +76,13 @@ final class HistoryRun {
   private void undoAction(Author author, Action action) {
     boolean isImmediate = author.actions.equals(action.after().actions);
     Action undo = history.undoAction(author, action);
-    if (isImmediate) {
+    // Redoing a join whose target is no longer adjacent would reorder text, so it is skipped.
+    boolean isSkippedJoin =
+        undo != null
+            && action.kind() == Action.Kind.UNDO
+            && action.getOriginal().kind() == Action.Kind.JOIN
+            && !author.document.listSkippedNodes(undo.edits().getLast().getId()).isEmpty();
+    if (isImmediate && !isSkippedJoin) {
       Workload.checkEqual(
           "immediate undo of " + action.kind(),
           history.renderView(action.before()),

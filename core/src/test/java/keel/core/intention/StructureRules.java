@@ -9,6 +9,7 @@ import static keel.core.Conflict.Kind.REJECTED_MOVE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -143,8 +144,10 @@ final class StructureRules {
       nodes.addAll(merged.getWordPath(word));
     }
     nodes.removeIf(merged.root::equals);
-    if (!history.isListed(
-        merged, conflict -> kinds.contains(conflict.kind()) && namesRelative(conflict, nodes))) {
+    Predicate<Conflict> filter =
+        conflict -> kinds.contains(conflict.kind()) && namesRelative(conflict, nodes);
+    // A view that listed the conflict itself showed an order that nobody had written.
+    if (!history.isListed(merged, filter) && view.conflicts.stream().noneMatch(filter)) {
       throw new Violation(rule, List.of(words) + ", without a conflict");
     }
     history.counters.put("histories with a listed " + rule, 1L);

@@ -25,6 +25,7 @@ final class TableRules {
   }
 
   void checkAll() {
+    checkNoDuplicates();
     checkSlots();
     for (View view : history.listEarlierViews(merged)) {
       view.words.stream().filter(word -> !merged.showsWord(word)).forEach(this::checkHiddenValue);
@@ -34,6 +35,16 @@ final class TableRules {
           listColumns(view).stream().filter(column -> !isMovedSince(view, column)).toList(),
           listColumns(merged));
     }
+  }
+
+  private void checkNoDuplicates() {
+    List<String> values =
+        merged.grid.rows().stream()
+            .flatMap(row -> row.cells().stream())
+            .flatMap(cell -> cell.entries().stream())
+            .flatMap(entry -> View.splitWords(entry.text()).stream())
+            .toList();
+    Workload.checkEqual("doubled value", values.stream().distinct().toList(), values);
   }
 
   /** Each value covers a slot in which an author saw it after a command of their own. */
@@ -70,7 +81,9 @@ final class TableRules {
             merged,
             conflict ->
                 conflict.kind() == Conflict.Kind.EDITED_WHILE_DELETED
-                    && merged.getWordPath(value).contains(conflict.node()))) {
+                    && merged.deletedNodes.values().stream()
+                        .filter(node -> View.splitWords(node.text()).contains(value))
+                        .anyMatch(node -> merged.getPath(node.id()).contains(conflict.node())))) {
       throw new Violation("lost value", value);
     }
   }

@@ -94,7 +94,6 @@ final class TableWorkload extends Workload {
   @Override
   void checkView(View view) {
     TextRules.checkWordsAreAuthored(history, view);
-    checkNoDuplicates(view);
     new TableRules(history, view).checkAll();
   }
 

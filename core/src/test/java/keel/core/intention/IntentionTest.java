@@ -1,0 +1,26 @@
+package keel.core.intention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keel.core.intention.IntentionChecker.Result;
+import keel.core.intention.IntentionChecker.WorkloadType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A short run of the intention checker. */
+class IntentionTest {
+  private static final int HISTORY_COUNT = 1000;
+
+  @ParameterizedTest
+  @EnumSource
+  void mergesShowWhatTheAuthorsWrote(WorkloadType type) {
+    Result result = IntentionChecker.checkHistories(type, 0, HISTORY_COUNT);
+
+    assertThat(result.failures()).isEmpty();
+    assertThat(result.counters().get("actions")).isGreaterThan(HISTORY_COUNT);
+    assertThat(result.counters().getOrDefault(IntentionChecker.GARBLED_SENTENCES, 0L)).isZero();
+    // Replacements on both sides of an unchanged number conflict.
+    assertThat(result.counters().getOrDefault(IntentionChecker.NEEDLESS_CONFLICTS, 0L))
+        .isLessThanOrEqualTo(type == WorkloadType.REPLACEMENTS ? HISTORY_COUNT / 30 : 0);
+  }
+}
