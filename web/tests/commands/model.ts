@@ -108,14 +108,24 @@ export class Model {
       selected.some((line) => listNodes(node).includes(line.node)) &&
       listFields(node).every(isCleared) &&
       (!listNodes(node).includes(first.node) ||
+        (first.field === "label" && first.node.type !== "section") ||
         ((node.type === "section" || endsBeforeText) && text === ""));
     const removed = listNodes(this.root).filter(isRemoved);
+    let receiver: ModelNode | undefined = first.node;
+    if (removed.includes(first.node)) {
+      const isNextParagraph =
+        !removed.includes(last.node) &&
+        last.node.type === "para" &&
+        this.getParent(last.node) === this.getParent(first.node);
+      receiver = isNextParagraph ? last.node : undefined;
+      if (!receiver) this.replaceNode(first.node, createNode("para", text));
+    }
     for (const node of listNodes(this.root))
       node.children = node.children.filter((child) => !removed.includes(child));
     for (const line of selected) {
       const { node, field, offset, end } = line;
       node[field] =
-        node[field].slice(0, offset) + (line === first ? text : "") + node[field].slice(end);
+        node[field].slice(0, offset) + (node === receiver ? text : "") + node[field].slice(end);
     }
     const remaining = listNodes(this.root);
     if (

@@ -37,8 +37,8 @@ test("Ctrl+A and a key replace the content, and keep the section and its title",
   openSection,
 }) => {
   const section = await openSection(
-    createParagraph("Intro"),
     PROCEDURE,
+    createParagraph("Intro"),
     createSection("Seals", "Inspect"),
   );
   await section.selectText("In|tro");

@@ -7,11 +7,6 @@ import { getRole } from "../model/vocabulary";
 import type { Draft } from "./draft";
 import { canJoin, joinText } from "./joins";
 
-/**
- * Decides whether a wholly selected block at the start of the selection stays, emptied. For
- * "replace" it takes the new text. For "delete" it keeps the caret, unless it is a section or the
- * selection includes its line break. For "cut" it goes, so that a paste can move it.
- */
 type Purpose = "replace" | "delete" | "cut";
 
 /** Returns false after a refusal, which changes nothing. */
@@ -49,9 +44,7 @@ function listDeletedBlocks(draft: Draft, extent: SelectionExtent, purpose: Purpo
       if (purpose === "replace" || !node.isSection) keptIds.add(node.id);
     }
   };
-  const end = extent.ranges.at(-1)!;
-  const endsBeforeText = end.to === 0 && draft.getText(end) !== "";
-  if (purpose === "replace" || (purpose === "delete" && !endsBeforeText)) keepField(extent.start);
+  if (keepsFirstBlock(draft, extent, purpose)) keepField(extent.start);
   const visitNode = (node: PageNode): PageNode[] => {
     if (!extent.touchesNode(node.id)) return [];
     if (extent.coversBlock(node) && !keptIds.has(node.id)) return [node];
@@ -61,6 +54,20 @@ function listDeletedBlocks(draft: Draft, extent: SelectionExtent, purpose: Purpo
     return listShownChildren(model, node).flatMap(visitNode);
   };
   return visitNode(draft.getNode(model.section));
+}
+
+/** Whether a wholly selected block at the start of the selection stays, emptied, for the caret. */
+function keepsFirstBlock(
+  draft: Draft,
+  { start, ranges }: SelectionExtent,
+  purpose: Purpose,
+): boolean {
+  // A cut block goes, so that a paste can move it. The title of a table or warning is no line to go on in.
+  if (purpose === "cut" || (start.field === "label" && !draft.getNode(start.node).isSection))
+    return false;
+  const end = ranges.at(-1)!;
+  const includesLineBreak = end.to === 0 && draft.getText(end) !== "";
+  return purpose === "replace" || !includesLineBreak;
 }
 
 /** Puts the caret where a paste returns `block` to its position. `next` is the next kept field. */

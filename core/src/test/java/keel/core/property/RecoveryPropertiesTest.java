@@ -151,6 +151,12 @@ class RecoveryPropertiesTest {
               other -> !other.equals(id) && replica.document.getNode(other).state().isVisible());
       return;
     }
+    if (node.text().length() > earlier.text().length() && node.state() != NodeState.LIVE) {
+      assertThat(node.text()).startsWith(earlier.text()); // Only a live node can be separated.
+      assertThat(new TextComposition(new CachingView(replica.document)).listJoinedNodes(id))
+          .isNotEmpty();
+      return;
+    }
     assertSameContent(node, earlier);
     List<Mark> marks = replica.document.getNode(id).marks();
     if (joined.isEmpty()) {
