@@ -2,7 +2,9 @@ package keel.core.history;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import keel.core.Id;
@@ -31,8 +33,17 @@ import keel.core.tree.TextSlice;
  * @param operations receives the plan
  */
 record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Operation> operations) {
-  /** A range of the earlier text, the members that now own it, and the node that shows those. */
-  private record Piece(Node host, List<Long> members, int from, int to) {}
+  /** The part of the earlier text that {@code host} shows now, and the members that own it. */
+  private record Piece(Node host, List<Long> members, StringBuilder text, List<Mark> marks) {
+    Piece(Node host) {
+      this(host, new ArrayList<>(), new StringBuilder(), new ArrayList<>());
+    }
+
+    void appendRange(NodeVersion version, int from, int to) {
+      sliceMarks(version.marks(), from, to).forEach(mark -> marks.add(mark.shift(text.length())));
+      text.append(version.text(), from, to);
+    }
+  }
 
   /** {@code revision} names the node's text in this state, so that later typing is kept. */
   void planText(String revision) {
@@ -40,9 +51,8 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
     List<Operation> joins = new ArrayList<>();
     for (int index = 0; index < pieces.size(); index++) {
       Piece piece = pieces.get(index);
-      if (index > 0
-          && (piece.host.state != NodeState.LIVE
-              || !follows(piece.host, pieces.get(index - 1).host))) {
+      boolean isPart = piece.host.state == NodeState.LIVE && piece.members.contains(piece.host.id);
+      if (index > 0 && !(isPart && follows(piece.host, pieces.get(index - 1).host))) {
         break; // Someone has given that text another position, where it stays.
       }
       NodeText shown = NodeText.of(nodes, piece.host);
@@ -58,35 +68,58 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
 
   /** Divides the earlier text among the visible nodes that show it now. The first is this node. */
   private List<Piece> listPieces() {
-    int length = earlier.text().length();
-    List<Piece> pieces = new ArrayList<>(List.of(new Piece(node, new ArrayList<>(), 0, length)));
-    long ownHost = Joins.findHost(nodes, node);
+    Map<Long, Integer> starts = findMemberStarts();
+    Piece piece = new Piece(node);
+    Map<Long, Piece> piecesByHost = new LinkedHashMap<>(Map.of(Joins.findHost(nodes, node), piece));
+    int start = 0;
+    for (Map.Entry<Long, Integer> member : starts.entrySet()) {
+      Node host = nodes.getNode(Joins.findHost(nodes, member.getKey()));
+      Piece next = piece; // The text of a deleted part returns to the piece before it.
+      if (host.state.isVisible() || piecesByHost.containsKey(host.id)) {
+        boolean precedesNewText =
+            NodeText.of(nodes, host).segments().stream()
+                .map(segment -> segment.member().id)
+                .takeWhile(id -> id == host.id || starts.containsKey(id))
+                .anyMatch(member.getKey()::equals);
+        // Behind text that has been joined since, a member stays as it is.
+        next =
+            precedesNewText || Joins.isJoined(nodes, node)
+                ? piecesByHost.computeIfAbsent(host.id, _ -> new Piece(host))
+                : new Piece(nodes.getNode(member.getKey()));
+      }
+      if (next.host.id != piece.host.id) {
+        int end = Math.max(start, earlier.mapOffset(member.getValue()));
+        piece.appendRange(earlier, start, end);
+        start = end;
+        piece = next;
+      }
+      piece.members.add(member.getKey());
+    }
+    piece.appendRange(earlier, start, earlier.text().length());
+    // A paragraph without any of the earlier text is new, although a split created it.
+    return piecesByHost.values().stream()
+        .filter(other -> other.host.id == node.id || !other.text.isEmpty())
+        .toList();
+  }
+
+  /** Returns the members that now own the earlier text, in order, each with its offset in it. */
+  private Map<Long, Integer> findMemberStarts() {
+    Map<Long, Integer> starts = new LinkedHashMap<>();
     int offset = 0;
     for (NodeVersion.Source source : earlier.sources()) {
       Boundaries boundaries = nodes.getNode(source.family()).getBoundaries(EntryKind.TEXT_BOUNDARY);
       int first = findMemberIndex(boundaries, source.range());
       int[] upper = source.range().upper();
       int last = upper == null ? boundaries.size() : boundaries.countBefore(upper, nodes.sites);
-      for (int index = first; index <= last; index++) {
-        Node host = nodes.getNode(Joins.findHost(nodes, boundaries.getMember(index)));
-        Piece previous = pieces.getLast();
-        if (host.state.isVisible() && host.id != previous.host.id && host.id != ownHost) {
-          int rank =
-              index == first
-                  ? 0
-                  : source.text().getRank(boundaries.get(index - 1).key(), nodes.sites);
-          int from = Math.max(previous.from, earlier.mapOffset(offset + rank));
-          pieces.set(
-              pieces.size() - 1, new Piece(previous.host, previous.members, previous.from, from));
-          pieces.add(new Piece(host, new ArrayList<>(), from, length));
-        }
-        pieces.getLast().members.add(boundaries.getMember(index));
+      starts.putIfAbsent(boundaries.getMember(first), offset);
+      for (int index = first; index < last; index++) {
+        Entry.Boundary boundary = boundaries.get(index);
+        starts.putIfAbsent(
+            boundary.member(), offset + source.text().getRank(boundary.key(), nodes.sites));
       }
       offset += source.text().length();
     }
-    // A paragraph without any of the earlier text is new, although a split created it.
-    pieces.subList(1, pieces.size()).removeIf(piece -> piece.from == piece.to);
-    return pieces;
+    return starts;
   }
 
   /** Returns the index of the member that now owns the start of {@code range}. */
@@ -112,7 +145,7 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
             isInPosition ? planRestore(segment.member(), piece.host) : List.of());
         // A restore would put the joined text where the host was before its move.
         if (!isInPosition && piece.host.state == NodeState.LIVE) {
-          operations.add(new Operation.SplitText(getId(piece.host), piece.to - piece.from, null));
+          operations.add(new Operation.SplitText(getId(piece.host), piece.text.length(), null));
         }
         return false;
       }
@@ -158,9 +191,9 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
       Piece piece, NodeText shown, int length, String revision, List<Operation> separation) {
     Id id = getId(piece.host);
     String from = shown.getCharacters().substring(0, length);
-    String to = earlier.text().substring(piece.from, piece.to);
+    String to = piece.text.toString();
     List<Mark> shownMarks = sliceMarks(shown.getMarks(nodes.sites), 0, length);
-    List<Mark> marks = sliceMarks(earlier.marks(), piece.from, piece.to);
+    List<Mark> marks = piece.marks;
     if (from.equals(to) && shownMarks.equals(marks)) {
       operations.addAll(separation);
       return;

@@ -138,28 +138,26 @@ class RecoveryPropertiesTest {
       return;
     }
     NodeView node = replica.document.getNode(id);
-    List<Id> joined = new TextComposition(new CachingView(replica.document)).listJoinedNodes(id);
-    if (node.state() == NodeState.DELETED && !joined.isEmpty()) {
-      return; // Text that was joined since can be separated only from a live host.
+    TextComposition composition = new TextComposition(new CachingView(replica.document));
+    assertThat(List.of(node.label(), node.attributes()))
+        .isEqualTo(List.of(earlier.label(), earlier.attributes()));
+    if (node.state() != NodeState.LIVE && !composition.listJoinedNodes(id).isEmpty()) {
+      return; // Text that was joined since can be separated only from a live node, so it stays.
     }
     if (node.text().length() < earlier.text().length()) { // The rest has been split off and moved.
-      assertThat(earlier.text()).startsWith(node.text());
-      assertThat(List.of(node.label(), node.attributes()))
-          .isEqualTo(List.of(earlier.label(), earlier.attributes()));
-      assertThat(new TextComposition(new CachingView(replica.document)).listRelatedTextNodes(id))
+      String remainder = earlier.text();
+      for (int index = 0; index < node.text().length(); index++) {
+        assertThat(remainder).contains(node.text().substring(index, index + 1));
+        remainder = remainder.substring(remainder.indexOf(node.text().charAt(index)) + 1);
+      }
+      assertThat(composition.listRelatedTextNodes(id))
           .anyMatch(
               other -> !other.equals(id) && replica.document.getNode(other).state().isVisible());
       return;
     }
-    if (node.text().length() > earlier.text().length() && node.state() != NodeState.LIVE) {
-      assertThat(node.text()).startsWith(earlier.text()); // Only a live node can be separated.
-      assertThat(new TextComposition(new CachingView(replica.document)).listJoinedNodes(id))
-          .isNotEmpty();
-      return;
-    }
     assertSameContent(node, earlier);
     List<Mark> marks = replica.document.getNode(id).marks();
-    if (joined.isEmpty()) {
+    if (composition.listJoinedNodes(id).isEmpty()) {
       assertThat(Set.copyOf(marks)).isEqualTo(Set.copyOf(earlier.marks()));
     } else { // A mark across a join is two adjacent marks.
       assertThat(splitByCharacter(marks)).isEqualTo(splitByCharacter(earlier.marks()));

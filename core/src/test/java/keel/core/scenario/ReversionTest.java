@@ -84,6 +84,18 @@ class ReversionTest {
   }
 
   @Test
+  void paragraphThatAPartWasJoinedToKeepsItsText() {
+    restoreAfter(
+            peer -> {
+              peer.splitText("p", "Set", "x");
+              peer.moveNode("r", "P", 1);
+              peer.joinText("x", "r");
+              peer.replaceText("p", "Open", "Vent");
+            })
+        .assertConvergesTo("P(p'Open it. ' r'Sign.Set 50 Nm. ' q'Close it.'(w'Hot'))");
+  }
+
+  @Test
   void textOfADeletedPartReturns() {
     restoreAfter(
             peer -> {
