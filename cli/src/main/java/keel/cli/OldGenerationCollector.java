@@ -11,7 +11,8 @@ import java.time.Duration;
  */
 final class OldGenerationCollector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final long HEADROOM_BYTES = 16L << 20; private static final int GROWTH_FACTOR = 12;
+  private static final long HEADROOM_BYTES = 16L << 20;
+  private static final int GROWTH_FACTOR = 12;
   private static final String SERIAL_POOL_NAME = "Tenured Gen";
 
   private OldGenerationCollector() {}
@@ -34,11 +35,23 @@ final class OldGenerationCollector {
     }
   }
 
-/**
- * The factor keeps the total cost of collections linear while the live data grows. What the last
- * interval has added is probably live too, as in a merge, and counts several times.
- */
-private static void watchPool(MemoryPoolMXBean pool) throws InterruptedException { long liveBytes = 0; long usedBytes = 0;
-while (true) { long previousBytes = usedBytes; usedBytes = pool.getUsage().getUsed();
-if (usedBytes > 2 * liveBytes + HEADROOM_BYTES + GROWTH_FACTOR * (usedBytes - previousBytes)) { System.gc(); liveBytes = pool.getUsage().getUsed(); usedBytes = liveBytes; } Thread.sleep(POLL_INTERVAL); } }
+  /**
+   * The factor keeps the total cost of collections linear while the live data grows. What the last
+   * interval has added is probably live too, as in a merge, and counts several times.
+   */
+  private static void watchPool(MemoryPoolMXBean pool) throws InterruptedException {
+    long liveBytes = 0;
+    long usedBytes = 0;
+    while (true) {
+      long previousBytes = usedBytes;
+      usedBytes = pool.getUsage().getUsed();
+      if (usedBytes
+          > 2 * liveBytes + HEADROOM_BYTES + GROWTH_FACTOR * (usedBytes - previousBytes)) {
+        System.gc();
+        liveBytes = pool.getUsage().getUsed();
+        usedBytes = liveBytes;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
 }

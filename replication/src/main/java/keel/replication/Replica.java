@@ -84,6 +84,9 @@ public interface Replica {
    */
   CompletableFuture<Void> mergeComposition(Difference.Composition composition);
 
+  /** As {@link #mergeComposition}, for one edit that is too large for {@link #mergeEdits}. */
+  CompletableFuture<Void> mergeLargeEdit(Edit edit);
+
   /**
    * Returns a reader of {@code range}, or null if some of it is stored only as part of the state.
    *

@@ -63,6 +63,9 @@ public interface Replica {
    */
   CompletableFuture<Void> mergeComposition(byte[] bytes);
 
+  /** As {@link #mergeComposition}, for one edit that would delay saves. It leaves no gap. */
+  CompletableFuture<Void> mergeLargeEdit(Edit edit);
+
   /**
    * Returns the sendable edits of {@code range} for another peer, composed where that pays. The
    * range is copied now.

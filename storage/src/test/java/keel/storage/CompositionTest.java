@@ -186,6 +186,29 @@ class CompositionTest {
   }
 
   @Test
+  void workersMergeALargeRemoteEditWhichLeavesNoGap() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    save(
+        runtime,
+        origin,
+        new Operation.Insert(getChapter(origin, 0), Position.LAST, Fixtures.createManual(1, 98)));
+    Difference.Edits step =
+        (Difference.Edits) readDifference(origin, laptop.getSendableVersion()).getFirst();
+
+    CompletableFuture<Void> merged = laptop.mergeLargeEdit(step.edits().getFirst());
+    while (!merged.isDone()) {
+      saveInserts(runtime, laptop, 1);
+    }
+
+    runtime.await(merged);
+    catchUp(laptop, origin);
+    runtime.await(laptop.flush());
+    assertThat(laptop.listHistoryGaps()).isEmpty();
+    assertSameState(Fixtures.open(runtime, laptopDisk.copyAfterPowerLoss(runtime.random)), origin);
+    assertSameState(laptop, origin);
+  }
+
+  @Test
   void invalidCompositionChangesNoFile() {
     List<String> expected = originDisk.listFiles();
 

@@ -26,7 +26,9 @@ import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 
@@ -179,6 +181,42 @@ class CrashTest {
           runtime.await(replica.close());
         },
         this::checkAcknowledged);
+  }
+
+  @Test
+  void showsACompositionWholeOrNotAtAll() {
+    TestRuntime setup = new TestRuntime(4);
+    setup.compositionPolicy = new CompositionPolicy(4, 0, 8 << 10, 1, 50);
+    MemoryDisk initial = new MemoryDisk();
+    Replica origin = createAndOpen(setup, initial);
+    Replica remote = join(setup, origin, new MemoryDisk());
+    saveInserts(setup, remote, 6);
+    List<Edit> history = readMissing(setup, remote, origin.getSendableVersion());
+    byte[] composition = CompositionCodec.compress(Composer.composeEdits(history)).bytes();
+    Set<Long> shownCounts = new HashSet<>();
+    crashAtEveryStep(
+        initial,
+        (runtime, disk) -> {
+          runtime.compositionPolicy = setup.compositionPolicy;
+          Replica replica = open(runtime, disk);
+          editUntilDone(runtime, replica, replica.mergeComposition(composition));
+          submitKeyed(replica);
+          runtime.await(replica.appendHistory(history));
+          runtime.await(replica.writeCheckpoint());
+        },
+        (runtime, disk) -> {
+          Replica replica = open(runtime, disk);
+          shownCounts.add(
+              history.stream()
+                  .map(Edit::getId)
+                  .filter(replica.getSendableVersion()::contains)
+                  .count());
+          runtime.await(replica.appendHistory(history));
+          assertThat(replica.listHistoryGaps()).isEmpty();
+          runtime.await(replica.close());
+          checkAcknowledged(runtime, disk);
+        });
+    assertThat(shownCounts).containsExactlyInAnyOrder(0L, 6L);
   }
 
   private void submitKeyed(Replica replica) {

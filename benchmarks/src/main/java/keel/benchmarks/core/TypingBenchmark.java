@@ -13,8 +13,8 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.document.CachingView;
 import keel.core.codec.Composer;
+import keel.core.document.CachingView;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
@@ -56,7 +56,11 @@ public final class TypingBenchmark {
   private String measureBytes(int keyCount, int siteCount) {
     List<Id> paragraphs = createManual(1, PARAGRAPH_COUNT, 200);
     Document document = peers.getFirst();
-    var sites = random.ints(siteCount, 1, 1 << 30).mapToObj(device -> document.createLocalSite(device, random)).toList();
+    var sites =
+        random
+            .ints(siteCount, 1, 1 << 30)
+            .mapToObj(device -> document.createLocalSite(device, random))
+            .toList();
     List<Edit> edits = new ArrayList<>();
     while (edits.size() < keyCount) {
       var site = sites.get(random.nextInt(siteCount));
@@ -74,13 +78,17 @@ public final class TypingBenchmark {
         Locale.ROOT,
         "a keystroke has %.1f bytes in the log, and %.2f composed",
         edits.stream().mapToInt(edit -> edit.bytes().length).average().orElseThrow(),
-        (double) CompositionCodec.compress(Composer.composeEdits(edits)).bytes().length / edits.size());
+        (double) CompositionCodec.compress(Composer.composeEdits(edits)).bytes().length
+            / edits.size());
   }
 
   /** Each cursor stays before its own marker, so its offset can be found again after a merge. */
   private String measureHotParagraph(int keyCount, int peerCount) {
     Id node = createManual(peerCount, 1, 0).getFirst();
-    broadcast(List.of(commitEdit(0, new Operation.Splice(node, 0, 0, "go ; and so ".repeat(CURSOR_COUNT), null))));
+    broadcast(
+        List.of(
+            commitEdit(
+                0, new Operation.Splice(node, 0, 0, "go ; and so ".repeat(CURSOR_COUNT), null))));
     peers.forEach(peer -> peer.setChangeListener((_, _) -> {}));
     long emptyHeapBytes = measureHeapBytes();
     long nanos = 0;
@@ -112,7 +120,8 @@ public final class TypingBenchmark {
     long startNanos = getCpuNanos();
     for (int index = 0; index < count; index++) {
       int end = document.getNode(node).text().length();
-      logBytes += commitEdit(0, new Operation.Splice(node, end, 0, createText(40), null)).bytes().length;
+      logBytes +=
+          commitEdit(0, new Operation.Splice(node, end, 0, createText(40), null)).bytes().length;
       logBytes += commitEdit(0, new Operation.SplitText(node, end + 40, null)).bytes().length;
       Id part = new CachingView(document).getChildren(document.getRootId()).getLast();
       if (index % SPLITS_PER_JOIN == 0) {
@@ -124,7 +133,8 @@ public final class TypingBenchmark {
     }
     long typedNanos = getCpuNanos();
     DocumentSnapshot snapshot = document.createSnapshot();
-    MemoryNodeStore store = MemoryNodeStore.EMPTY.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
+    MemoryNodeStore store =
+        MemoryNodeStore.EMPTY.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
     document.installCheckpoint(snapshot, store);
     long savedNanos = getCpuNanos();
     CachingView page = new CachingView(document);
@@ -152,7 +162,9 @@ public final class TypingBenchmark {
       peers.add(Document.open(MemoryNodeStore.EMPTY, peers.size(), random.split()));
     }
     List<NodeContent> paragraphs =
-        Stream.generate(() -> NodeContent.of("para", "", createText(length))).limit(paragraphCount).toList();
+        Stream.generate(() -> NodeContent.of("para", "", createText(length)))
+            .limit(paragraphCount)
+            .toList();
     NodeContent root = new NodeContent("section", "", "", Map.of(), List.of(), paragraphs);
     broadcast(List.of(commitEdit(0, new Operation.Insert(null, Position.LAST, root))));
     return peers.getFirst().getChildren(peers.getFirst().getRootId());
@@ -160,7 +172,8 @@ public final class TypingBenchmark {
 
   private void broadcast(List<Edit> edits) {
     for (Document peer : peers) {
-      peer.integrate(edits.stream().filter(edit -> !peer.getVersion().contains(edit.getId())).toList());
+      peer.integrate(
+          edits.stream().filter(edit -> !peer.getVersion().contains(edit.getId())).toList());
     }
   }
 

@@ -130,6 +130,9 @@ final class CompositionMerge {
       }
     }
     checkDistinct(nodeIds);
+    if (header.isProvisional() && composition.getEditCount() == 0) {
+      new LostNodes(transaction.nodes, header.summary.rootId).removeReferences(deltas);
+    }
     transaction.applySteps(deltas);
 
     return composition.getClock();

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import keel.core.ArchiveUnavailableException;
+import keel.core.Completeness;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
@@ -145,6 +146,36 @@ class CompositionPropertiesTest {
           pendingCount[0] += joiner.hasPendingSteps() ? 1 : 0;
         });
     assertThat(pendingCount[0]).isGreaterThan(30);
+  }
+
+  @Test
+  void survivorTakesTheLiveStateOfAJoinerWhoseSourceIsLost() {
+
+    RandomHistory.forEachSeed(
+        300,
+        history -> {
+          history.runSteps(60);
+          Replica source = history.replicas.get(0);
+          for (int count = 0; count < 20; count++) {
+            history.editRandomly(source);
+          }
+          Document joiner =
+              Document.open(new LiveTierStore(source.finishCheckpoints()), 0, history.random);
+          Document survivor = history.replicas.get(1).document;
+
+          survivor.mergeState(joiner.createSnapshot());
+
+          Document restarted =
+              Document.open(history.replicas.get(1).finishCheckpoints(), 0, history.random);
+          assertThat(restarted.getCompleteness()).isEqualTo(Completeness.PROVISIONAL);
+          assertThat(Dumps.describeDocument(restarted)).isEqualTo(Dumps.describeDocument(survivor));
+          assertThat(Dumps.listAllNodes(survivor))
+              .extracting(NodeView::id)
+              .containsAll(
+                  Dumps.exportSubtree(joiner, joiner.getRootId()).stream()
+                      .map(NodeView::id)
+                      .toList());
+        });
   }
 
   @Test

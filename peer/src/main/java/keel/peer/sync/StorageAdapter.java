@@ -14,6 +14,7 @@ import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
 import keel.storage.DifferenceCursor;
 import keel.storage.Replica;
+import keel.storage.archive.DifferenceReader;
 import org.jspecify.annotations.Nullable;
 
 /** Implements replication's port with a storage replica, which a join supplies later. */
@@ -87,6 +88,11 @@ final class StorageAdapter implements keel.replication.Replica {
   @Override
   public void mergeEdits(List<Edit> edits) {
     getReplica().appendRemoteEdits(edits);
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeLargeEdit(Edit edit) {
+    return getReplica().mergeLargeEdit(edit);
   }
 
   @Override

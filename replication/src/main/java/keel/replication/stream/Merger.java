@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Difference;
 import keel.core.Edit;
@@ -145,7 +146,11 @@ public final class Merger {
     isForwarding = true;
     try {
       switch (next.difference) {
-        case Difference.Composition composition -> startMerge(composition);
+        case Difference.Composition composition ->
+            startMerge(composition, () -> context.replica.mergeComposition(composition));
+        case Difference.Edits(List<Edit> edits)
+            when edits.size() == 1 && edits.getFirst().bytes().length > GROUP_BYTES ->
+            startMerge(next.difference, () -> context.replica.mergeLargeEdit(edits.getFirst()));
         case Difference.Edits(List<Edit> edits) -> {
           if (mergeGroup(edits)) {
             removeQueued();
@@ -157,14 +162,14 @@ public final class Merger {
     }
   }
 
-  private void startMerge(Difference.Composition composition) {
-    if (Counters.copyOf(composition.range().to()).isCoveredBy(context.version)) {
+  private void startMerge(Difference difference, Supplier<CompletableFuture<Void>> merge) {
+    if (Counters.copyOf(EditRanges.computeRange(difference).to()).isCoveredBy(context.version)) {
       removeQueued();
       return;
     }
-    context.trace("merges a composition of edits:", composition.editCount());
+    context.trace("merges a composition of edits:", difference.editCount());
     context.awaitResult(
-        context.replica.mergeComposition(composition),
+        merge.get(),
         _ -> {
           context.trace("has merged it");
           isMergingComposition = false;

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import keel.core.Difference;
+import keel.core.Edit;
+import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.BulkMerge;
 import keel.storage.ReplicaListener;
@@ -52,7 +54,9 @@ final class CompositionAppender {
   CompletableFuture<Void> mergeComposition(byte[] bytes) {
     if (bytes.length >= environment.compositionPolicy().minWorkerBytes()) {
       return Tasks.callOnWorker(environment, () -> CompositionCodec.decompress(bytes))
-          .thenCompose(composition -> mergeOnFork(composition, bytes));
+          .thenCompose(
+              composition ->
+                  mergeOnFork(composition, merge -> commitFork(composition, bytes, merge)));
     }
     return mergeImmediately(bytes);
   }
@@ -64,22 +68,32 @@ final class CompositionAppender {
     return CompletableFuture.completedFuture(null);
   }
 
-  private CompletableFuture<Void> mergeOnFork(EncodedComposition composition, byte[] bytes) {
+  /** Implements {@link keel.storage.Replica#mergeLargeEdit}, as a job of the {@link ForkQueue}. */
+  CompletableFuture<Void> mergeLargeEdit(Edit edit) {
+    return Tasks.callOnWorker(environment, () -> Composer.composeEdits(List.of(edit)))
+        .thenCompose(
+            composition -> mergeOnFork(composition, merge -> edits.commitRemoteEdit(edit, merge)));
+  }
+
+  private CompletableFuture<Void> mergeOnFork(
+      EncodedComposition composition, Consumer<BulkMerge> commit) {
     edits.checkAcceptsRemoteEdits();
     BulkMerge merge = replica.getDocument().startBulkMerge(composition);
     return runInParallel(composition.getBlockCount(), merge::mergeBlock)
         .thenCompose(_ -> Tasks.runOnWorker(environment, merge::resolveTree))
         .thenCompose(_ -> runInParallel(merge.getPartCount(), merge::encodePart))
-        .thenRun(
-            () ->
-                commit(
-                    composition,
-                    bytes,
-                    prepareLog -> {
-                      prepareLog.run();
-                      merge.commit();
-                    }))
+        .thenRun(() -> commit.accept(merge))
         .whenComplete((_, _) -> merge.abort());
+  }
+
+  private void commitFork(EncodedComposition composition, byte[] bytes, BulkMerge merge) {
+    commit(
+        composition,
+        bytes,
+        prepareLog -> {
+          prepareLog.run();
+          merge.commit();
+        });
   }
 
   private CompletableFuture<Void> runInParallel(int taskCount, IntConsumer task) {

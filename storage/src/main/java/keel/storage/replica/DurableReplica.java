@@ -187,6 +187,11 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
+  public CompletableFuture<Void> mergeLargeEdit(Edit edit) {
+    return forks.enqueue(() -> compositions.mergeLargeEdit(edit));
+  }
+
+  @Override
   public @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState) {
     SiteRanges requested = selectSendable(range.from(), range.to());
     if (!maySendState && EditHistory.overlapsGap(requested, history.listUncomposedGaps())) {

@@ -14,8 +14,10 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Version;
 import keel.core.document.BulkEdit;
+import keel.core.document.BulkMerge;
 import keel.core.document.PendingEdit;
 import keel.storage.EditReceipt;
+import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.StorageException.Code;
@@ -227,6 +229,17 @@ final class EditAppender {
       throw e;
     }
     logRemoteEdits(newEdits);
+  }
+
+  /** Shows and logs a remote edit that workers have merged, unless it has arrived meanwhile. */
+  void commitRemoteEdit(Edit edit, BulkMerge merge) {
+    checkAcceptsRemoteEdits();
+    if (!replica.getDocument().getVersion().contains(edit.getId())) {
+      Failures.run(() -> log.reserveSpace(List.of(edit), 0));
+      merge.commit();
+      logRemoteEdits(List.of(edit));
+      replica.notifyListeners(ReplicaListener::onDocumentReplaced);
+    }
   }
 
   private List<Edit> removeDuplicates(List<Edit> edits) {

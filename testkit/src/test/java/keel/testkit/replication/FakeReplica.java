@@ -30,6 +30,8 @@ import keel.replication.Replica;
 import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
 import keel.replication.wire.EditCodec;
+import keel.storage.CheckpointSource;
+import keel.storage.archive.DifferenceReader;
 
 /**
  * A replica that is only a list of edits, and checks causal order at every delivery. A composition
@@ -174,6 +176,13 @@ final class FakeReplica implements Replica {
     if (isDiskFull) {
       throw new UncheckedIOException(new IOException("no space left on device"));
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeLargeEdit(Edit edit) {
+    mergeEdits(List.of(edit));
+    peer.replicator.onDocumentReplaced();
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override
