@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import keel.core.Conflict;
 
 /**
  * Generates and checks the history of one seed. Each step has its own random numbers, so a failing
@@ -109,7 +110,11 @@ final class HistoryRun {
     View expected = authors.getFirst().view;
     Action action = history.listActions(undoer.view).getLast().getOriginal();
     history.deliverActions(authors.getFirst(), undoer, Integer.MAX_VALUE);
-    if (expected.conflicts.containsAll(undoer.view.conflicts)) {
+    if (countTextConflicts(undoer.view) < countTextConflicts(expected)) {
+      // The undoer's version can be the common base that lets two texts merge cleanly.
+      workload.checkView(undoer.view);
+      history.addCount("undos that close a text conflict", 1);
+    } else if (expected.conflicts.containsAll(undoer.view.conflicts)) {
       Workload.checkEqual(
           "visible undo of " + action.kind(),
           history.renderView(expected),
@@ -118,6 +123,12 @@ final class HistoryRun {
       history.addCount("listed visible undos of " + action.kind(), 1);
     }
     history.addCount("isolated undos", 1);
+  }
+
+  private static long countTextConflicts(View view) {
+    return view.conflicts.stream()
+        .filter(each -> each.kind() == Conflict.Kind.CONCURRENT_TEXT)
+        .count();
   }
 
   private void mergeAll() {

@@ -141,7 +141,8 @@ final class WordWorkload extends ParagraphWorkload {
           && showsPhrase(second.before(), oldPair)
           && showsPhrase(view, newPair)
           && !history.hasAction(
-              view, action -> action.kind() != Kind.UNDO && showsPhrase(action.after(), newPair))) {
+              view,
+              action -> action.kind() != Kind.UNDO && showsAdjacent(action.after(), newPair))) {
         throw new Violation("invented quantity", newPair.toString());
       }
     }
@@ -153,8 +154,13 @@ final class WordWorkload extends ParagraphWorkload {
         && action.listAddedWords().size() == 1;
   }
 
+  /** Returns whether only white space or a paragraph break separates the words. */
+  private static boolean showsAdjacent(View view, List<String> words) {
+    return Collections.indexOfSubList(view.words, words) >= 0;
+  }
+
   private static boolean showsPhrase(View view, List<String> phrase) {
-    return Collections.indexOfSubList(view.words, phrase) >= 0
+    return showsAdjacent(view, phrase)
         && view.getWordPath(phrase.getFirst()).equals(view.getWordPath(phrase.getLast()));
   }
 }
