@@ -44,6 +44,11 @@ A 5 MB edit crosses 1 Mbit/s with a reset every 8 s in about 45 s of virtual tim
 - **Repairing after 100 ms whatever the cause.** It was harmless in virtual time, where CPU is free. On 150 machines the backlog was made at
   14,000 edits a second, and the tree ran late. Each desk then made about 25 requests a second and got compositions of a few hundred edits, which
   it later served as they came. A laptop merged about 300 of them, and the heals took 10.8 and 9.6 s. Now a repair needs a silent link, and a lagging desk gets edits.
+- **Edits for a lagging desk only if its source stored all of them.** After one composition, sources had a gap, and combined it with live edits into a wider one. Each was relayed whole
+  for a small gain. On 150 machines this fed itself: every desk merged about 50 compositions a second, each merge postponed the history that would have ended it, and the heal
+  had not ended after 120 s. A lag now never creates a composition, and merges postpone history only once.
+- **Asking a new source for exactly the interrupted part's range,** to get the same bytes. That range was no past version of the new source, so its
+  composition could depend on edits outside it. A request now always ends at its source's version.
 - **Two preferences for a source.** The parent took a download over from other links, and a fast link from a slow one. A laptop whose parent measured
   slow changed its source at every part. Only the second rule remains.
 - **Refusing a joiner's second request.** Its memory area waited behind 145 other joiners, so it did not become a source, and 149 joins took 25 s.

@@ -72,8 +72,9 @@ public interface Replica {
    *
    * @param maySendState what to do if some of them came with a join and have no history yet:
    *     whether to start with the composition of the whole state, or to return null
+   * @param mayCompose if false, only received compositions are sent, unchanged
    */
-  @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState);
+  @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState, boolean mayCompose);
 
   /** Returns the edits that the document reflects but the edit archive lacks, oldest first. */
   List<EditRange> listHistoryGaps();

@@ -1,15 +1,5 @@
 package keel.storage;
 
-import static keel.storage.Fixtures.assertVerifies;
-import static keel.storage.Fixtures.dump;
-import static keel.storage.Fixtures.getChapter;
-import static keel.storage.Fixtures.readChunks;
-import static keel.storage.Fixtures.save;
-import static keel.storage.Fixtures.saveInserts;
-import static keel.storage.Fixtures.sendChunks;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +22,15 @@ import keel.simulateddisk.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.getChapter;
+import static keel.storage.Fixtures.readChunks;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.sendChunks;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class CompositionTest {
   private TestRuntime runtime = createRuntime(1);
@@ -78,7 +77,15 @@ class CompositionTest {
     assertThat(receiver.listHistoryGaps()).isEmpty();
   }
 
-  @Test
+  @Test void createsNoCompositionForAPeerThatOnlyLags() { Replica laptop = joinWithHistory(origin, laptopDisk); Version before = FixedVersion.copyOf(origin.getSendableVersion());
+saveInserts(runtime, laptop, 6); saveInserts(runtime, origin, 200); catchUp(laptop, origin); saveInserts(runtime, origin, 100);
+
+DifferenceCursor cursor = origin.readDifference(new EditRange(before, origin.getSendableVersion()), false, false);
+List<Difference> steps = Stream.generate(() -> runtime.await(cursor.readNext())).takeWhile(Objects::nonNull).toList();
+assertThat(steps).extracting(Difference::editCount).containsExactly(200, 6, 100);
+assertThat(steps).filteredOn(Difference.Composition.class::isInstance).hasSize(1); }
+
+@Test
   void relaysTheBytesThatCameAlsoAfterARestartAndACheckpoint() {
     Replica laptop = joinWithHistory(origin, laptopDisk);
     Version before = FixedVersion.copyOf(laptop.getSendableVersion());
@@ -226,7 +233,7 @@ class CompositionTest {
     saveInserts(runtime, joiner, 2);
     assertThat(
             joiner.readDifference(
-                new EditRange(laptop.getSendableVersion(), joiner.getSendableVersion()), false))
+                new EditRange(laptop.getSendableVersion(), joiner.getSendableVersion()), false, true))
         .isNull();
 
     catchUp(joiner, laptop);
@@ -378,7 +385,7 @@ class CompositionTest {
 
   private List<Difference> readDifference(Replica source, Version held) {
     DifferenceCursor cursor =
-        source.readDifference(new EditRange(held, source.getSendableVersion()), true);
+        source.readDifference(new EditRange(held, source.getSendableVersion()), true, true);
     return Stream.generate(() -> runtime.await(cursor.readNext()))
         .takeWhile(Objects::nonNull)
         .toList();

@@ -101,8 +101,9 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public @Nullable DifferenceReader openDifferenceReader(EditRange range, boolean maySendState) {
-    DifferenceCursor cursor = getReplica().readDifference(range, maySendState);
+  public @Nullable DifferenceReader openDifferenceReader(
+      EditRange range, boolean maySendState, boolean mayCompose) {
+    DifferenceCursor cursor = getReplica().readDifference(range, maySendState, mayCompose);
     return cursor == null ? null : cursor::readNext;
   }
 

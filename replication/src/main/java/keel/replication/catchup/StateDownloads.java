@@ -56,6 +56,9 @@ final class StateDownloads {
 
     boolean isBacklog;
 
+/** Whether it is the first backlog from a new parent. */
+boolean isReturn;
+
     /** The part of which only some bytes have arrived. */
     DifferenceParts.@Nullable Description partial;
 
@@ -67,7 +70,7 @@ final class StateDownloads {
       boolean prefersEdits = policy.prefersEdits(inbox, range);
       target = Counters.copyOf(range.to());
       isYielding = false;
-      isBacklog = DownloadPolicy.isBacklog(range) && !prefersEdits;
+      isBacklog = DownloadPolicy.isBacklog(range) && !prefersEdits; isReturn = isBacklog && inbox.connection.isParent && !inbox.hasCaughtUp();
       retryMillis.put(inbox.connection, 0L);
       policy.onRequest(inbox.connection);
       boolean maySendState =
@@ -104,8 +107,7 @@ final class StateDownloads {
 
     @Override
     public void onEnd(Connection source, Outcome outcome) {
-      if (isBacklog && !source.remote.isChild()) {
-        policy.recordReturn();
+      if (isReturn) { policy.recordReturn();
       }
       if (outcome == Outcome.INTERRUPTED) {
         retryMillis.remove(source);
@@ -204,7 +206,7 @@ final class StateDownloads {
   }
 
   private void cancelDownloads() {
-    jobs.forEach(job -> job.download.cancel());
+    jobs.forEach(job -> job.download.cancel()); jobs.clear();
   }
 
   /** A job without a transfer is kept only for the bytes of a part that is still needed. */
@@ -255,11 +257,7 @@ final class StateDownloads {
       resumed = new Job();
       jobs.add(resumed);
     }
-    // The same range gives the same bytes, as a rule also on another source.
-    resumed.requestParts(
-        inbox,
-        EditRanges.subtract(
-            resumed.partial == null ? lacking : resumed.partial.range().to(), held));
+    resumed.requestParts(inbox, EditRanges.subtract(lacking, held));
   }
 
   /** Serves the request that {@link #startDownloads} has made on another peer. */
@@ -270,11 +268,8 @@ final class StateDownloads {
     if (!Counters.copyOf(range.to()).isCoveredBy(context.version)) {
       return null;
     }
-    Replica.EditReader edits = prefersEdits ? context.replica.openEditReader(range) : null;
-    if (edits != null) {
-      return new EditPartReader(context, List.of(edits));
-    }
-    Replica.DifferenceReader reader = context.replica.openDifferenceReader(range, maySendState);
+    
+    Replica.DifferenceReader reader = context.replica.openDifferenceReader(range, maySendState, !prefersEdits);
     if (reader == null) {
       return null;
     }

@@ -131,6 +131,25 @@ class DeliveryTest {
     cluster.network.runUntil(() -> author.replicator.getStatus().unsentEditCount() == 0, 10_000);
   }
 
+  /** Each new composition would be relayed whole to every peer that lacks any part of it. */
+  @Test
+  void connectedPeersThatLagUnderBurstsGetNoComposition() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 12);
+    cluster.awaitHistory();
+    cluster.peers.forEach(peer -> peer.replica.recordsDependencies = false);
+    for (int round = 0; round < 6; round++) {
+      SimulatedPeer stalled = cluster.pickPeer();
+      stalled.setPaused(true);
+      for (int burst = 0; burst < 3; burst++) {
+        cluster.pickPeer().makeEdits(1000, 150);
+        cluster.network.runFor(300);
+        assertThat(cluster.peers).allMatch(peer -> peer.replica.listHistoryGaps().isEmpty());
+      }
+      stalled.setPaused(false);
+    }
+    cluster.awaitConvergence();
+  }
+
   @Test
   void killDoesNotRaiseTheUnsentEditCount() {
     SimulatedCluster cluster = new SimulatedCluster(1, 2);

@@ -30,8 +30,6 @@ import keel.replication.Replica;
 import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
 import keel.replication.wire.EditCodec;
-import keel.storage.CheckpointSource;
-import keel.storage.archive.DifferenceReader;
 
 /**
  * A replica that is only a list of edits, and checks causal order at every delivery. A composition
@@ -220,7 +218,8 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public DifferenceReader openDifferenceReader(EditRange range, boolean maySendState) {
+  public DifferenceReader openDifferenceReader(
+      EditRange range, boolean maySendState, boolean mayCompose) {
     LinkedHashSet<Difference> plan = new LinkedHashSet<>();
     Set<Difference> relayed = new HashSet<>();
     List<Edit> run = new ArrayList<>();
@@ -230,21 +229,21 @@ final class FakeReplica implements Replica {
         continue;
       }
       if (origins.get(index) != null) {
-        composeRun(run, plan);
+        composeRun(run, plan, mayCompose);
         plan.add(origins.get(index));
         relayed.add(origins.get(index));
       } else if (isStored(edit)) {
         run.add(edit);
       } else if (maySendState) {
         servedStateCount++;
-        composeRun(run, plan);
+        composeRun(run, plan, mayCompose);
         plan.add(compose(edits));
         break;
       } else {
         return null;
       }
     }
-    composeRun(run, plan);
+    composeRun(run, plan, mayCompose);
     return () -> {
       Difference next = plan.isEmpty() ? null : plan.removeFirst();
       CompletableFuture<Difference> result = new CompletableFuture<>();
@@ -255,11 +254,13 @@ final class FakeReplica implements Replica {
     };
   }
 
-  private static void composeRun(List<Edit> run, Set<Difference> plan) {
+  private static void composeRun(List<Edit> run, Set<Difference> plan, boolean mayCompose) {
     for (Iterator<Edit> iterator = run.iterator(); iterator.hasNext(); ) {
       List<Edit> taken = takeEdits(iterator, 4 * COMPOSITION_BYTES);
       plan.add(
-          taken.size() < MIN_COMPOSED_EDIT_COUNT ? new Difference.Edits(taken) : compose(taken));
+          !mayCompose || taken.size() < MIN_COMPOSED_EDIT_COUNT
+              ? new Difference.Edits(taken)
+              : compose(taken));
     }
     run.clear();
   }
