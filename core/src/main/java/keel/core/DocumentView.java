@@ -28,6 +28,9 @@ public interface DocumentView {
   /** Returns the visible children of a visible node, or the children of a deleted node. */
   List<Id> getChildren(Id id);
 
+  /** Returns the children that are visible, or would be after a restore of {@code id}. */
+  List<Id> getRestorableChildren(Id id);
+
   /** Returns all children in order, with the joined ones and the deleted ones that are fetched. */
   List<Id> getAllChildren(Id id);
 

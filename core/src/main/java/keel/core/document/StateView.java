@@ -27,6 +27,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.ConflictFinder;
+import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeLookup;
 import keel.core.tree.NodeViews;
@@ -92,6 +93,20 @@ abstract class StateView implements DocumentView {
   @Override
   public List<Id> getChildren(Id id) {
     return unpackIds(listChildren(lookUp(id)));
+  }
+
+  @Override
+  public List<Id> getRestorableChildren(Id id) {
+    Node parent = lookUp(id);
+
+    LongArrayList children = new LongArrayList();
+    for (int index = 0; index < parent.getChildCount(); index++) {
+      Node child = getNodes().getNode(parent.getChild(index));
+      if (child.state.isVisible() || !Deletions.isDeletedDirectly(child)) {
+        children.add(child.id);
+      }
+    }
+    return unpackIds(children);
   }
 
   @Override

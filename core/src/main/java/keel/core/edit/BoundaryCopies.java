@@ -94,6 +94,16 @@ record BoundaryCopies(EditContext edit) {
     }
   }
 
+  /** Returns whether a value of {@code part} has been written since it was last split off. */
+  boolean hasValueCopy(Node part) {
+    EntryKind kind = part.getSplitKind();
+    return Arrays.stream(part.getEntries())
+        .anyMatch(
+            entry ->
+                entry instanceof Entry.Value
+                    && !listCopies(part.getFamily(kind), kind, entry.id()).isEmpty());
+  }
+
   private List<Entry.Boundary> listCopies(long family, EntryKind kind, long owner) {
     List<Entry.Boundary> entries = edit.nodes.getNode(family).getList(kind);
     return entries.isEmpty()

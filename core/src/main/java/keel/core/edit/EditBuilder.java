@@ -221,11 +221,8 @@ public final class EditBuilder {
       case Inverse.RevertMove move -> revertMove(node, move);
       case Inverse.RemoveSplit _ -> reportUndo(node, revertSplit(node));
       case Inverse.RepeatSplit _ -> reportUndo(node, splits.repeatSplit(node));
-      case Inverse.JoinText join -> {
-        if (!splits.removeSplit(node)) {
-          joins.rejoinText(node, join.family());
-        }
-      }
+      case Inverse.JoinText join ->
+          reportUndo(node, splits.removeSplit(node) || joins.rejoinText(node, join.family()));
       case Inverse.RevertValues change -> reportUndo(node, values.revertValues(node, change));
       case Inverse.RevertSplice splice -> textReverter.revertSplice(node, splice);
       case Inverse.RevertBreak change -> textReverter.revertBreak(node, change, this::applyInverse);

@@ -48,19 +48,22 @@ final class JoinOperations {
   }
 
   /**
-   * Reverts a split or repeats a join. Does nothing unless the node before {@code node} still shows
-   * text of {@code family}, so it keeps what others have moved or inserted between them.
+   * Reverts a split or repeats a join. Returns false unless the node before {@code node} still
+   * shows text of {@code family}, so it keeps what others have moved or inserted between them.
    */
-  void rejoinText(Node node, long family) {
+  boolean rejoinText(Node node, long family) {
     if (node.state != NodeState.LIVE) {
-      return;
+      return node.isUndonePart() || Joins.isJoined(nodes, node);
     }
     Node target = findPredecessor(node);
-    if (target.state == NodeState.LIVE
-        && NodeText.of(nodes, target).segments().stream()
-            .anyMatch(segment -> segment.member().textFamily == family)) {
+    boolean isAdjacent =
+        target.state == NodeState.LIVE
+            && NodeText.of(nodes, target).listMembers().stream()
+                .anyMatch(member -> member.textFamily == family);
+    if (isAdjacent) {
       applyJoin(node, target);
     }
+    return isAdjacent;
   }
 
   /** Reverts a join. Does nothing if it is no longer in effect, or someone has deleted its text. */
@@ -71,16 +74,29 @@ final class JoinOperations {
       }
     }
     Entry.Join join = Joins.findJoin(nodes, node);
-    List<Entry.DeleteMarker> markers = deletes.listOwnMarkers(node);
-    if (join == null || markers.isEmpty() || Joins.isDeletedAfterJoin(nodes, node)) {
+    if (join == null
+        || deletes.listOwnMarkers(node).isEmpty()
+        || Joins.isDeletedAfterJoin(nodes, node)) {
       return;
     }
-    boolean wasShown = nodes.getNode(Joins.findHost(nodes, node)).state.isVisible();
-    for (Entry.DeleteMarker marker : markers) {
+    Node host = nodes.getNode(Joins.findHost(nodes, node));
+    boolean wasMovedWithHost =
+        NodeText.of(nodes, host).listMembers().stream()
+            .anyMatch(
+                member ->
+                    member.placement.kind() == EntryKind.TARGET
+                        && member.placement.supersedes(join.markerId()));
+    for (Entry.DeleteMarker marker : node.getDeleteMarkers()) {
       new BoundaryCopies(edit).removeCopies(nodes.getNode(join.family()), marker.id());
       deletes.withdrawMarker(node, marker);
     }
-    if (wasShown) { // Others may have joined it too, or deleted its former parent.
+    if (host.state.isVisible()
+        && wasMovedWithHost
+        && node.hasKind(EntryKind.JOIN_MARKER)
+        && !moves.isAncestorOrSelf(node, host)) {
+      Position position = new Position.After(edit.sites.unpack(host.id));
+      edit.runWithoutInverses(() -> moves.moveNode(node, nodes.getOwner(host.placement), position));
+    } else if (host.state.isVisible()) { // Others may have deleted its former parent.
       edit.runWithoutInverses(() -> moves.restoreNode(node));
     }
 

@@ -244,14 +244,13 @@ final class SplitOperations {
           keys.createKey(parent, index, part.id, edit.createId()),
           Stream.concat(Stream.of(part), text.listMembers().stream()).toList());
     }
-    if (kind == EntryKind.CHILD_BOUNDARY) {
-      copies.copyAnchors(family.id, key, part.id);
-    }
+
     edit.removeEntries(host, EntryKind.SPLIT);
     edit.insertEntry(
         host.id, new Entry.SplitMarker(edit.createId(), host.getFirstPlacement().id(), part.id));
     tree.resolve();
     if (kind == EntryKind.CHILD_BOUNDARY) {
+      copies.copyAnchors(family.id, key, part.id);
       SeparatedInserts.findChildren(nodes, host, boundary)
           .forEach(child -> edit.removeEntries(child, EntryKind.NEXT_SIBLING));
       // The part goes between the host and the positions of its joined nodes.
@@ -331,7 +330,8 @@ final class SplitOperations {
   }
 
   private boolean hasOwnContent(Node part) {
-    return new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInValues(part)
+    return (copies.hasValueCopy(part)
+            && new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInValues(part))
         || (part.getSplitKind() == EntryKind.CHILD_BOUNDARY
             ? part.hasKind(EntryKind.TEXT_BOUNDARY)
                 || part.text.length() > 0

@@ -10,6 +10,7 @@ import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeContent;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Position;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +47,18 @@ final class TableSource {
   private final DocumentView document;
   private final Map<String, Integer> numbersByName = new HashMap<>();
   private final Map<String, Map<String, String>> spanspecs = new HashMap<>();
+
+  /** The nodes that only decide the columns of others; see {@link #readLayout}. */
+  private final Set<Id> hiddenNodes = new HashSet<>();
+
   private int originalColumnCount;
+  private int readRowCount;
 
   TableSource(DocumentView document, Id id) {
     this.document = document;
     table = document.getNode(id);
     originalColumnCount = TableAttributes.parseNumber(table.attributes().get("cols"));
-    List<NodeView> children = readChildren(table);
+    List<NodeView> children = readLayout(table);
     colspecs.putAll(readColspecs(children, numbersByName));
     for (NodeView child : children) {
       if (child.type().equals("spanspec") && child.attributes().containsKey("spanname")) {
@@ -91,7 +97,7 @@ final class TableSource {
 
   /** A {@code thead} or {@code tfoot} may name the columns with its own colspecs. */
   private void readGroup(NodeView group) {
-    List<NodeView> children = readChildren(group);
+    List<NodeView> children = readLayout(group);
     Map<String, Integer> numbers = new HashMap<>();
     readColspecs(children, numbers);
     numbersByName.forEach(numbers::putIfAbsent);
@@ -125,8 +131,8 @@ final class TableSource {
       NodeView group,
       Map<String, Integer> numbers,
       Map<Integer, Integer> coveredUntil) {
-    int rowIndex = rows.size();
-    List<NodeView> nodes = readChildren(row);
+    int rowIndex = readRowCount++;
+    List<NodeView> nodes = readLayout(row);
     Set<NodeContent> copies = new HashSet<>();
     // Two authors who delete the same row or column of a merged cell make equal copies of it.
     nodes.removeIf(
@@ -169,6 +175,9 @@ final class TableSource {
         coveredUntil.put(number, rowIndex + moreRows);
       }
       lastNumber = Math.max(lastNumber, endNumber);
+      if (hiddenNodes.contains(node.id())) {
+        continue;
+      }
       boolean isEmpty =
           node.text().isEmpty()
               && node.label().isEmpty()
@@ -176,7 +185,24 @@ final class TableSource {
       entries.add(new SourceEntry(node, column, lastColumn, moreRows, isPinned, isEmpty));
     }
     originalColumnCount = Math.max(originalColumnCount, lastNumber);
-    rows.add(new SourceRow(row, group, entries));
+    if (!hiddenNodes.contains(row.id())) {
+      rows.add(new SourceRow(row, group, entries));
+    }
+  }
+
+  /**
+   * Includes the nodes that were deleted with {@code parent}, so that a survivor keeps its column.
+   */
+  private List<NodeView> readLayout(NodeView parent) {
+    if (parent.state() == NodeState.LIVE || !table.state().isVisible()) {
+      return readChildren(parent);
+    }
+    List<Id> children = document.getRestorableChildren(parent.id());
+    hiddenNodes.addAll(children);
+    if (parent.state().isVisible()) {
+      document.getChildren(parent.id()).forEach(hiddenNodes::remove);
+    }
+    return new ArrayList<>(children.stream().map(document::getNode).toList());
   }
 
   /** Returns a copy of the subtree of {@code node} whose root has {@code attributes}. */

@@ -178,6 +178,11 @@ class SplitMergeTest {
   }
 
   @Test
+  void splitBetweenTwoPartsKeepsTheirBoundary() {
+    assertMerge("R(P(C(a b)))", "split C b N | undo", "split P N Q; delete P", "R(Q(N(b)))", null);
+  }
+
+  @Test
   void cyclesOfSplitAndUndoHaveAConstantSize() {
     Peer peer = Scenario.createPeers(SECTIONS, 1).getFirst();
     int baseCount = peer.log.size();

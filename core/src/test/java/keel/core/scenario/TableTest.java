@@ -527,6 +527,24 @@ class TableTest {
   }
 
   @Test
+  void cellOfARetainedRowStaysInItsColumn() {
+    new Scenario(TableTest::insertPlainTable)
+        .editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteRow(1)))
+        .editOffline(
+            peer -> {
+              Id cell = readGrid(peer).rows().get(1).cells().get(2).entries().getFirst().id();
+              Operation insert =
+                  new Operation.Insert(cell, Position.LAST, NodeContent.of("para", "", "note"));
+              peer.apply(
+                  new Operation.Move(
+                      peer.commitEdit(List.of(insert)).getCreated().getFirst(),
+                      cell,
+                      Position.FIRST));
+            })
+        .forEachOutcome(peers -> assertThat(renderGrid(peers.getFirst())).isEqualTo("A B C|_ _ c"));
+  }
+
+  @Test
   void undoneColumnStaysInPositionIfAColleagueHasFilledIt() {
     new Scenario(TableTest::insertPlainTable)
         .editOffline(_ -> {})
