@@ -54,6 +54,8 @@ segments in the list of 10. The chosen values leave slack for longer runs.
 
 ## The key of a split-off node
 
+This section describes format 1. [split-families.md](split-families.md) has the derived keys that replaced it.
+
 Concurrent splits of one node must sort as their boundaries do. So the key of the new sibling is the node's
 key, a separator, and the whole boundary, which is a key of another list.
 

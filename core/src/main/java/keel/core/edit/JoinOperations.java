@@ -93,6 +93,7 @@ final class JoinOperations {
     if (host.state.isVisible()
         && wasMovedWithHost
         && node.hasKind(EntryKind.JOIN_MARKER)
+        && nodes.getParent(host) != null
         && !moves.isAncestorOrSelf(node, host)) {
       Position position = new Position.After(edit.sites.unpack(host.id));
       edit.runWithoutInverses(() -> moves.moveNode(node, nodes.getOwner(host.placement), position));

@@ -70,7 +70,11 @@ final class MoveOperations {
     Inverse.PriorState prior = deletes.capturePriorState(node);
     Entry.Join join = Joins.findJoin(nodes, node);
     Node oldSuccessor = keeps.findNextSibling(node);
-    entries.insertTarget(node, family, key, NodeText.of(nodes, node).listMembers());
+    NodeText text = NodeText.of(nodes, node);
+    for (Entry.Join undone : Joins.listUndoneJoins(nodes, text)) {
+      edit.removeEntries(nodes.getNode(undone.member()), EntryKind.JOIN_MARKER);
+    }
+    entries.insertTarget(node, family, key, text.listMembers());
     tree.resolve();
     keeps.keepText(oldSuccessor, node.placement.id());
     keeps.keepText(keeps.findNextSibling(node), node.placement.id());
@@ -144,10 +148,7 @@ final class MoveOperations {
   private void withdrawTarget(Node holder, boolean isMoved, boolean mayHide) {
     Entry.Placement target = holder.placement;
     List<Node> moved = entries.listAffectedNodes(holder, target);
-    for (Node node : moved) {
-      edit.removeEntries(node, EntryKind.JOIN_MARKER);
-      edit.removeEntries(node, EntryKind.SPLIT);
-    }
+    moved.forEach(entries::removeConflictMarkers);
     moved.removeIf(node -> node.placement.id() != target.id() || node.state != NodeState.LIVE);
     List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
     keeps.releaseNode(keeps.findNextSibling(holder), target.id());

@@ -60,8 +60,7 @@ final class TreeEntries {
   void insertTarget(Node node, long family, int[] key, List<Node> seen) {
     Extent extent = copies.getExtent(node);
     removeOutdatedEntries(node, extent, edit.findOwner(family, key));
-    edit.removeEntries(node, EntryKind.JOIN_MARKER);
-    edit.removeEntries(node, EntryKind.SPLIT);
+    removeConflictMarkers(node);
     long id = edit.createId();
     edit.insertEntry(
         node.id,
@@ -69,6 +68,16 @@ final class TreeEntries {
             .withScope(extent, listSeenIds(seen)));
     copies.copyAll(node, id);
     copies.copyAnchors(family, key, id);
+  }
+
+  /** Removes the markers by which a move of {@code node} conflicts with a split or old join. */
+  void removeConflictMarkers(Node node) {
+    edit.removeEntries(node, EntryKind.SPLIT);
+    for (Entry.JoinMarker marker : node.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
+      if (marker.member() != node.id) {
+        edit.removeEntry(node.id, marker.id());
+      }
+    }
   }
 
   /** Deletes all that is in the subtree of {@code node} now, and returns the id of the marker. */

@@ -37,13 +37,14 @@ final class JoinConflicts {
   /** Returns the sides of the one conflict about the joins of and in {@code text}, or none. */
   static List<Conflict.Side> findSides(NodeSource nodes, NodeText text) {
     Node host = text.getNode();
-    if (text.segments().size() == 1 && !host.hasKind(EntryKind.DELETE)) {
+    if (!Joins.hasJoinInFamily(nodes, host)) {
       return List.of();
     }
     JoinConflicts finder = new JoinConflicts(nodes, host);
     if (host.state.isVisible()) {
-      finder.addOverriddenJoins();
       List<Node> members = text.listMembers();
+      members.forEach(finder::addOverriddenJoins);
+      finder.addTailsLeftBehind(text);
       for (int index = 1; index < members.size(); index++) {
         finder.addCompetingJoins(members.get(index));
         finder.addUnseenPlacements(members.get(index), members.subList(0, index));
@@ -122,10 +123,29 @@ final class JoinConflicts {
     }
   }
 
-  private void addOverriddenJoins() {
-    for (Entry.DeleteMarker marker : host.listOverriddenMarkers()) {
-      if (Joins.isJoinMarker(nodes, host, marker)) {
-        addJoinSide(marker.id(), host);
+  /** An overridden join agrees with one in effect that has the same target. */
+  private void addOverriddenJoins(Node member) {
+    for (Entry.DeleteMarker marker : member.listOverriddenMarkers()) {
+      for (Entry.Join join : resolver.getIndex(member.textFamily).listJoinsOf(member.id)) {
+        if (join.markerId() == marker.id()
+            && resolver.listCandidates(member).stream()
+                .noneMatch(other -> Joins.hasSameTarget(join, other))) {
+          addJoinSide(marker.id(), member);
+        }
+      }
+    }
+  }
+
+  /** The mover saw a text in the host that a concurrent undo of its join has taken out. */
+  private void addTailsLeftBehind(NodeText text) {
+    for (Entry.Join join : Joins.listUndoneJoins(nodes, text)) {
+      for (Node member : text.listMembers()) {
+        if (member.placement.kind() == EntryKind.TARGET
+            && member.placement.supersedes(join.markerId())
+            && nodes.findVisibleNode(Joins.findHost(nodes, join.member())) != null) {
+          addSide(Conflict.Action.SPLIT, join.id(), join.member());
+          sides.add(TreeConflicts.createMoveSide(nodes, member.placement));
+        }
       }
     }
   }

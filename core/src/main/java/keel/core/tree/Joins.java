@@ -151,6 +151,32 @@ public final class Joins {
     return tails;
   }
 
+  /**
+   * Returns the undone joins to a member of {@code text} whose node is still where it was joined
+   * from. A mover who has seen the undo removes that node's {@link Entry.JoinMarker}.
+   */
+  public static List<Entry.Join> listUndoneJoins(NodeSource nodes, NodeText text) {
+    List<Entry.Join> joins = new ArrayList<>(0);
+    if (hasJoinInFamily(nodes, text.getNode())) {
+      Joins resolver = new Joins(nodes);
+      text.listMembers()
+          .forEach(
+              member -> joins.addAll(resolver.getIndex(member.textFamily).listJoinsTo(member.id)));
+    }
+    joins.removeIf(
+        join -> {
+          Node tail = nodes.getNode(join.member());
+          return tail.findEntry(join.markerId()) >= 0
+              || text.findSegment(tail.id) >= 0
+              || tail.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER).stream()
+                  .noneMatch(
+                      marker ->
+                          marker.member() == tail.id
+                              && marker.placementId() == tail.placement.id());
+        });
+    return joins;
+  }
+
   /** Spares a later look-up of {@code family}. */
   void addFamily(Node family) {
     indexes.put(family.id, new JoinIndex(family));
