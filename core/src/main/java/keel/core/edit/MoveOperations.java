@@ -149,7 +149,7 @@ final class MoveOperations {
     Entry.Placement target = holder.placement;
     List<Node> moved = entries.listAffectedNodes(holder, target);
     moved.forEach(entries::removeConflictMarkers);
-    moved.removeIf(node -> node.placement.id() != target.id() || node.state != NodeState.LIVE);
+    moved.removeIf(node -> node.state != NodeState.LIVE);
     List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
     keeps.releaseNode(keeps.findNextSibling(holder), target.id());
     entries.withdrawEntry(holder, target);
@@ -163,8 +163,11 @@ final class MoveOperations {
       if (!mayHide) { // The author has seen that the move overrode a deletion, and keeps the node.
         edit.runWithoutInverses(() -> restoreNode(node));
       }
-      edit.inverses.add(
-          new Inverse.RepeatMove(node.id, node.placement.key(), placements.get(index), node.state));
+      if (placements.get(index).id() == target.id()) {
+        edit.inverses.add(
+            new Inverse.RepeatMove(
+                node.id, node.placement.key(), placements.get(index), node.state));
+      }
     }
   }
 

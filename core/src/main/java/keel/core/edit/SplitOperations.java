@@ -141,11 +141,15 @@ final class SplitOperations {
     if (hasRejection(previous) || hasRejection(part)) {
       entries.skipRejectedCandidates();
     }
-    // The same entries must apply throughout a node, because a later part inherits them.
-    boolean needsMove = !isJoined && !listTreeEntryIds(previous).equals(listTreeEntryIds(part));
-    if ((needsMove && kind == EntryKind.TEXT_BOUNDARY) || hasWiderEntry(part)) {
+    boolean haveSameEntries = isJoined || listTreeEntryIds(previous).equals(listTreeEntryIds(part));
+    if (hasWiderEntry(part)
+        || (!haveSameEntries
+            && (kind == EntryKind.TEXT_BOUNDARY || !hasDerivedKey(previous, part)))) {
       return false;
     }
+    // The same entries must apply throughout a node, because a later part inherits them.
+    boolean needsMove =
+        !haveSameEntries && !listTreeEntryIds(part).containsAll(listTreeEntryIds(previous));
     removeBoundary(family, boundaries.get(index), previous, part, isJoined);
     if (needsMove) {
       edit.runWithoutInverses(
@@ -291,6 +295,12 @@ final class SplitOperations {
             marker.node(),
             extent.withEnd(boundary.kind(), marker.extent().getEnd(boundary.kind())));
       }
+      if (entry.kind() == EntryKind.TARGET && !keepsTargets) {
+        entries.insertUndoMarker(
+            previous,
+            part.id,
+            extent.withEnd(boundary.kind(), copies.getExtent(part).getEnd(boundary.kind())));
+      }
       if (entry.kind().isRanged() && entry.id() != part.id && !keepsTargets) {
         copies.removeEntry(part, entry);
       }
@@ -353,6 +363,15 @@ final class SplitOperations {
 
   private @Nullable Node findFirstChild(Node part) {
     return part.getChildCount() == 0 ? null : nodes.findVisibleNode(part.getChild(0));
+  }
+
+  /** Returns false if one of the two has been moved, so that merging them would be a move too. */
+  private static boolean hasDerivedKey(Node previous, Node part) {
+    int[] key = previous.placement.key();
+    int[] base =
+        PartKeys.isPartKey(part.placement.key()) ? PartKeys.getBase(part.placement.key()) : null;
+    return Arrays.equals(base, key)
+        || (PartKeys.isPartKey(key) && Arrays.equals(base, PartKeys.getBase(key)));
   }
 
   private static boolean hasRejection(Node node) {

@@ -45,7 +45,7 @@ public final class PartKeys {
   }
 
   /** Returns the {@code base} of {@link #createPartKey}. */
-  private static int[] getBase(int[] partKey) {
+  public static int[] getBase(int[] partKey) {
     return Arrays.copyOf(partKey, findLastElement(partKey));
   }
 

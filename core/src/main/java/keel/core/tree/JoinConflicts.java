@@ -98,7 +98,7 @@ final class JoinConflicts {
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       Entry.Boundary end = segment.slice().findEndBoundary(sites);
       if (end != null
-          && !deletion.covers(end.member())
+          && deletion.markers().stream().anyMatch(marker -> !marker.covers(end.member()))
           && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
         addJoinSide(resolver.listCandidates(segment.member()).getLast().id(), segment.member());
         addSide(Conflict.Action.SPLIT, end.member(), end.member());

@@ -11,28 +11,36 @@ import keel.core.state.OrderKeys;
 /** Finds the inserts, such as a warning, that a boundary separates from the step after them. */
 public final class SeparatedInserts {
   /** Only nodes that an inserter did not see can lie between the insert and the boundary. */
-  private static final int MAX_DISTANCE = 64;
+  private static final int MAX_DISTANCE = 32;
 
   private SeparatedInserts() {}
 
-  /** Returns the children of {@code parent} that were inserted before a key beyond {@code end}. */
+  /**
+   * Returns the children of {@code parent}, and the nodes joined to them, that were inserted before
+   * a key beyond {@code end}.
+   */
   public static List<Node> findChildren(NodeSource nodes, Node parent, Entry.Boundary end) {
     List<Node> children = new ArrayList<>(0);
     for (int index = Math.max(0, parent.getChildCount() - MAX_DISTANCE);
         index < parent.getChildCount();
         index++) {
-      int[] key = parent.findChildKey(index);
-      Node child =
-          key != null && OrderKeys.getInitialIndex(key) >= 0
-              ? null
-              : nodes.findVisibleNode(parent.getChild(index));
-      if (child != null
-          && child.placement.hasSamePosition(child.getInitialPlacement())
-          && child.<Entry.NextSibling>getList(EntryKind.NEXT_SIBLING).stream()
-              .anyMatch(next -> OrderKeys.compare(end.key(), next.key(), nodes.sites) < 0)) {
-        children.add(child);
+      Node child = nodes.findVisibleNode(parent.getChild(index));
+      if (child != null) {
+        (Joins.hasJoinInFamily(nodes, child) ? new Joins(nodes).listMembers(child) : List.of(child))
+            .stream()
+                .filter(
+                    each ->
+                        each.placement.family() == parent.childFamily
+                            && isSeparated(nodes, each, end))
+                .forEach(children::add);
       }
     }
     return children;
+  }
+
+  private static boolean isSeparated(NodeSource nodes, Node node, Entry.Boundary end) {
+    return node.placement.hasSamePosition(node.getInitialPlacement())
+        && node.<Entry.NextSibling>getList(EntryKind.NEXT_SIBLING).stream()
+            .anyMatch(next -> OrderKeys.compare(end.key(), next.key(), nodes.sites) < 0);
   }
 }
