@@ -54,8 +54,10 @@ final class DeleteOperations {
         || new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInSubtree(node)) {
       return false;
     }
-    copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
-    keeps.releaseNode(keeps.findNextSibling(node), node.placement.id());
+    if (copies.getExtent(node).isUnbounded()) { // Otherwise a part of it stays at its key.
+      copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
+      keeps.releaseNode(keeps.findNextSibling(node), node.placement.id());
+    }
     deleteNode(node, null);
     return true;
   }

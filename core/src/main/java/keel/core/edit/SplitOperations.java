@@ -255,8 +255,10 @@ final class SplitOperations {
     tree.resolve();
     if (kind == EntryKind.CHILD_BOUNDARY) {
       copies.copyAnchors(family.id, key, part.id);
-      SeparatedInserts.findChildren(nodes, host, boundary)
-          .forEach(child -> edit.removeEntries(child, EntryKind.NEXT_SIBLING));
+      if (part.isNew()) { // The author of a redo has not chosen its position anew.
+        SeparatedInserts.findChildren(nodes, host, boundary)
+            .forEach(child -> edit.removeEntries(child, EntryKind.NEXT_SIBLING));
+      }
       // The part goes between the host and the positions of its joined nodes.
       text.listJoinedSegments()
           .forEach(each -> edit.removeEntries(each.member(), EntryKind.JOIN_MARKER));

@@ -68,7 +68,14 @@ final class JoinConflicts {
       Deletion single = new Deletion(deletion.node(), List.of(marker));
       LongArrayList ids = new LongArrayList();
       text.listJoinedSegments()
-          .forEach(segment -> addUnseenJoins(resolver, segment.member(), single, ids));
+          .forEach(
+              segment ->
+                  addUnseenJoins(
+                      resolver,
+                      segment.member(),
+                      single,
+                      isOutside(segment.member(), text, single),
+                      ids));
       idsByDeleter.add(ids);
     }
     return Collections.min(idsByDeleter, Comparator.comparingInt(LongArrayList::size));
@@ -79,9 +86,12 @@ final class JoinConflicts {
    * deletion} did not see, unless a marker that they saw joins it in the same way.
    */
   private static void addUnseenJoins(
-      Joins resolver, Node member, Deletion deletion, LongArrayList ids) {
+      Joins resolver, Node member, Deletion deletion, boolean isOutside, LongArrayList ids) {
     List<Entry.Join> joins = resolver.listCandidates(member);
-    Deletion seen = Deletion.of(member).selectMarkers(marker -> deletion.covers(marker.id()));
+    Deletion seen =
+        Deletion.of(member)
+            .selectMarkers(
+                marker -> deletion.covers(marker.id()) && !(isOutside && marker.isWeak()));
     List<Entry.Join> seenJoins = resolver.listCandidates(seen);
     if (seenJoins.isEmpty() || !Joins.hasSameTarget(seenJoins.getLast(), joins.getLast())) {
       for (Entry marker : member.getDeleteMarkers()) {
@@ -92,9 +102,16 @@ final class JoinConflicts {
     }
   }
 
+  /** Returns true only if the one author of {@code deletion} saw {@code member} elsewhere. */
+  private static boolean isOutside(Node member, NodeText text, Deletion deletion) {
+    Entry.DeleteMarker marker = deletion.markers().getFirst();
+    return !marker.namesNode(member.id)
+        && (marker.nodes().length > 0 || deletion.node().id == text.getNode().id);
+  }
+
   /** A part that is split off a joined node does not inherit the deletion of its host. */
   private void addSurvivingParts(NodeText text) {
-    Deletion deletion = Joins.excludeJoinDeletions(nodes, host);
+    Deletion deletion = Deletion.of(host);
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       Entry.Boundary end = segment.slice().findEndBoundary(sites);
       if (end != null
