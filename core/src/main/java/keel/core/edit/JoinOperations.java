@@ -92,7 +92,7 @@ final class JoinOperations {
     }
     if (host.state.isVisible()
         && wasMovedWithHost
-        && node.hasKind(EntryKind.JOIN_MARKER)
+        && nodes.getOwner(node.placement).id != host.id
         && nodes.getParent(host) != null
         && !moves.isAncestorOrSelf(node, host)) {
       Position position = new Position.After(edit.sites.unpack(host.id));
@@ -101,6 +101,7 @@ final class JoinOperations {
       edit.runWithoutInverses(() -> moves.restoreNode(node));
     }
 
+    edit.removeEntries(node, EntryKind.JOIN_MARKER);
     edit.inverses.add(new Inverse.JoinText(node.id, join.family()));
   }
 

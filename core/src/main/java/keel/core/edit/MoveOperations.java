@@ -71,11 +71,16 @@ final class MoveOperations {
     Entry.Join join = Joins.findJoin(nodes, node);
     Node oldSuccessor = keeps.findNextSibling(node);
     NodeText text = NodeText.of(nodes, node);
-    for (Entry.Join undone : Joins.listUndoneJoins(nodes, text)) {
-      edit.removeEntries(nodes.getNode(undone.member()), EntryKind.JOIN_MARKER);
-    }
+
     entries.insertTarget(node, family, key, text.listMembers());
     tree.resolve();
+    for (NodeText.Segment segment : text.listJoinedSegments()) {
+      if (Joins.findCarriedMarker(segment.member()) == null) {
+        edit.insertEntry(
+            segment.member().id,
+            Entry.JoinMarker.createCarried(edit.createId(), node.placement.id()));
+      }
+    }
     keeps.keepText(oldSuccessor, node.placement.id());
     keeps.keepText(keeps.findNextSibling(node), node.placement.id());
     tree.resolve();

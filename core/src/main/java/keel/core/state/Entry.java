@@ -287,6 +287,15 @@ public sealed interface Entry {
    * member holds it. In format 1 that sibling did, with its own placement, until it was moved.
    */
   record JoinMarker(long id, long placementId, long member) implements Entry {
+    /** Returns the marker of a joined node whose text the target {@code targetId} took along. */
+    public static JoinMarker createCarried(long id, long targetId) {
+      return new JoinMarker(id, targetId, PackedIds.NONE);
+    }
+
+    public boolean isCarried() {
+      return member == PackedIds.NONE;
+    }
+
     @Override
     public EntryKind kind() {
       return EntryKind.JOIN_MARKER;

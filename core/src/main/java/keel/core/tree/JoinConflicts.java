@@ -44,7 +44,7 @@ final class JoinConflicts {
     if (host.state.isVisible()) {
       List<Node> members = text.listMembers();
       members.forEach(finder::addOverriddenJoins);
-      finder.addTailsLeftBehind(text);
+      finder.addMissedMove();
       for (int index = 1; index < members.size(); index++) {
         finder.addCompetingJoins(members.get(index));
         finder.addUnseenPlacements(members.get(index), members.subList(0, index));
@@ -153,17 +153,14 @@ final class JoinConflicts {
     }
   }
 
-  /** The mover saw a text in the host that a concurrent undo of its join has taken out. */
-  private void addTailsLeftBehind(NodeText text) {
-    for (Entry.Join join : Joins.listUndoneJoins(nodes, text)) {
-      for (Node member : text.listMembers()) {
-        if (member.placement.kind() == EntryKind.TARGET
-            && member.placement.supersedes(join.markerId())
-            && nodes.findVisibleNode(Joins.findHost(nodes, join.member())) != null) {
-          addSide(Conflict.Action.SPLIT, join.id(), join.member());
-          sides.add(TreeConflicts.createMoveSide(nodes, member.placement));
-        }
-      }
+  /** A mover saw the text as part of another, and its join was undone concurrently. */
+  private void addMissedMove() {
+    Entry.JoinMarker carried = Joins.findCarriedMarker(host);
+    if (carried != null) {
+      host.getList(EntryKind.UNDO)
+          .forEach(undo -> addSide(Conflict.Action.SPLIT, undo.id(), host.id));
+      sides.add(
+          new Conflict.Side(Conflict.Action.MOVE, sites.unpack(carried.placementId()), null, null));
     }
   }
 

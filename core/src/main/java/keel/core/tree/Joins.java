@@ -151,30 +151,12 @@ public final class Joins {
     return tails;
   }
 
-  /**
-   * Returns the undone joins to a member of {@code text} whose node is still where it was joined
-   * from. A mover who has seen the undo removes that node's {@link Entry.JoinMarker}.
-   */
-  public static List<Entry.Join> listUndoneJoins(NodeSource nodes, NodeText text) {
-    List<Entry.Join> joins = new ArrayList<>(0);
-    if (hasJoinInFamily(nodes, text.getNode())) {
-      Joins resolver = new Joins(nodes);
-      text.listMembers()
-          .forEach(
-              member -> joins.addAll(resolver.getIndex(member.textFamily).listJoinsTo(member.id)));
-    }
-    joins.removeIf(
-        join -> {
-          Node tail = nodes.getNode(join.member());
-          return tail.findEntry(join.markerId()) >= 0
-              || text.findSegment(tail.id) >= 0
-              || tail.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER).stream()
-                  .noneMatch(
-                      marker ->
-                          marker.member() == tail.id
-                              && marker.placementId() == tail.placement.id());
-        });
-    return joins;
+  /** Returns the marker that says that {@code member} was moved as part of a text, or null. */
+  public static Entry.@Nullable JoinMarker findCarriedMarker(Node member) {
+    return member.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER).stream()
+        .filter(Entry.JoinMarker::isCarried)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Spares a later look-up of {@code family}. */
