@@ -120,6 +120,18 @@ export function explainConflict(
           ],
         };
       }
+      if (sides.some(({ action }) => action === "insert")) {
+        return {
+          headline: "Split where something was inserted",
+          outcome: "The inserted item ends this section, and the item after it starts the next.",
+          sides: sides.map((side) =>
+            side.action === "insert"
+              ? { deed: `inserted ${quoteTitle(side.target)}` }
+              : describeDeed(side),
+          ),
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
       return {
         headline: `Split while it was ${deletedNode === null ? "moved" : "deleted"}`,
         outcome: "Check that both halves are where they belong.",
@@ -127,6 +139,14 @@ export function explainConflict(
         resolutions: [{ label: "Keep as it is", operations: [] }, ...restoration],
       };
     case "concurrent_join":
+      if (sides.every(({ action, target }) => action !== "join" || target === node)) {
+        return {
+          headline: "Joined and rearranged at the same time",
+          outcome: "The paragraphs are separate. Check that each is where it belongs.",
+          sides: sides.map(describeDeed),
+          resolutions: [{ label: "Keep as it is", operations: [] }, ...restoration],
+        };
+      }
       return {
         headline: "Joined and rearranged at the same time",
         outcome: "Check that the joined text is where it belongs.",

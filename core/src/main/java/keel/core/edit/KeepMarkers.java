@@ -18,7 +18,9 @@ record KeepMarkers(EditContext edit) {
   private static final int MAX_COUNT = 2;
 
   private void keepNode(Node node, long owner) {
-    List<Entry.KeepMarker> markers = node.getList(EntryKind.KEEP);
+    List<Entry.KeepMarker> markers = new ArrayList<>(node.getList(EntryKind.KEEP));
+    // A marker for typed text does not give way to one for a new predecessor.
+    markers.removeIf(marker -> (marker.owner() == node.id) != (owner == node.id));
     if (markers.stream()
         .anyMatch(marker -> marker.owner() == owner && edit.hasSpent(marker.id()))) {
       return;
