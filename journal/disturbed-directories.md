@@ -43,6 +43,8 @@ two copies, every log after the checkpoint goes through salvage.
   archive, so everything after it waited for another peer. The latest checkpoint now wins.
 - *Only writers need the check.* In 11 of 1,000 seeds a catch-up opened the replaced log by name before the
   next sync, and reported damage. Readers of an open log now use its handle.
+- *The mirror can wait for its own check.* In 3 of 3,000 seeds it was replaced with the log, and an old copy
+  overwrote the log within that second. It is now reopened whenever the log is restored.
 - *Two copies in one small file protect it.* Both lay in one sector. Each is now padded to 4 KB.
 
 ## What remains

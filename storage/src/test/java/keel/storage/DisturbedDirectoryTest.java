@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.directory.DataDirectory;
+import keel.storage.file.FileNames;
 import org.junit.jupiter.api.Test;
 
 /** Other programs copy, replace and delete the files of a data directory. */
@@ -73,6 +74,22 @@ class DisturbedDirectoryTest {
           .contains("two copies");
       assertKeepsAcknowledgedEdits(disk);
     }
+  }
+
+  @Test
+  void oldCopyLosesNoEditIfTheCopyOfTheLatestCheckpointIsDamaged() throws IOException {
+    MemoryDisk disk = createDirectory(1);
+    MemoryDisk copy = disk.copyAfterKill();
+    Replica replica = open(runtime, disk);
+    editRandomly(replica);
+    runtime.await(replica.writeCheckpoint());
+    runtime.await(replica.close());
+    disk.flipBit(
+        FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY).getFirst().toString(), 0);
+
+    copyFiles(copy, disk, _ -> true);
+
+    assertKeepsAcknowledgedEdits(disk);
   }
 
   @Test

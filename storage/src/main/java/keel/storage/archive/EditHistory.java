@@ -137,7 +137,7 @@ public final class EditHistory {
   }
 
   /** Returns the logs before {@code firstLog} that are not yet archived. */
-  List<LogIndex.Segment> listArchivableLogs(long firstLog) {
+  public List<LogIndex.Segment> listArchivableLogs(long firstLog) {
     List<LogIndex.Segment> logs = new ArrayList<>();
     for (EditSegment segment : segments) {
       if (segment instanceof LogIndex.Segment log && log.format().sequence() < firstLog) {

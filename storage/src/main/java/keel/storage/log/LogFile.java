@@ -68,14 +68,18 @@ final class LogFile implements Closeable {
     }
   }
 
-  /** Makes the records so far durable under the log's name, which it restores if necessary. */
-  void sync() throws IOException {
+  /**
+   * Makes the records so far durable under the log's name. Returns whether the file was disturbed.
+   */
+  boolean sync() throws IOException {
     Frame frame = writtenFrame;
     file.sync();
-    if (isDisturbed()) {
+    boolean wasDisturbed = isDisturbed();
+    if (wasDisturbed) {
       restoreFile();
     }
     syncedFrame = frame;
+    return wasDisturbed;
   }
 
   /** Returns whether the file with the log's name lacks a record that was written. */

@@ -129,6 +129,12 @@ public final class LogMirror {
     }
   }
 
+  /** Has the next write open each mirror by name, since it may have been replaced like its log. */
+  synchronized void reopenFiles() {
+    files.values().forEach(MirrorFile::closeHandle);
+    needsSync = true;
+  }
+
   synchronized void close() {
     isClosed = true;
     files.forEach((sequence, file) -> file.closeAndRename(formatName(sequence, tag ^ 1)));

@@ -156,6 +156,7 @@ final class MirrorFile {
       } catch (NoSuchFileException e) {
         file = disk.createFile(name);
       }
+      writtenBytes = Math.min(writtenBytes, file.getSize());
     }
     while (writtenBytes < end) {
       try (DiskFile log = disk.openFile(logName, false)) {
@@ -167,7 +168,7 @@ final class MirrorFile {
     return file;
   }
 
-  private void closeHandle() {
+  synchronized void closeHandle() {
     if (file != null) {
       DiskFiles.closeQuietly(file);
       file = null;

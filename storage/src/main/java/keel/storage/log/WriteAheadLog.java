@@ -251,7 +251,9 @@ public final class WriteAheadLog {
         sealedFile.sync();
         sealedFile.close();
       }
-      current.sync();
+      if (current.sync() || !sealed.isEmpty()) {
+        mirror.reopenFiles();
+      }
       if (!sealed.isEmpty()) {
         disk.syncDirectory();
       }

@@ -25,6 +25,7 @@ import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
+import keel.storage.log.LogIndex;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
@@ -158,6 +159,18 @@ public record Recovery(
     if (!garbage.isEmpty()) {
       disk.syncDirectory();
     }
+  }
+
+  /**
+   * Returns every log that is not archived: those that the checkpoint covers, then {@code logs}.
+   */
+  public List<LogContent> readAllLogs(Disk disk) throws IOException {
+    List<LogContent> all = new ArrayList<>();
+    for (LogIndex.Segment covered : history.listArchivableLogs(checkpoint.firstLog())) {
+      all.add(LogContent.readSealed(disk, covered.format()));
+    }
+    all.addAll(logs);
+    return all;
   }
 
   public static List<LogContent> readLogs(

@@ -28,8 +28,8 @@ import keel.storage.segment.EditSegment.Position;
 import keel.storage.segment.SiteRanges;
 
 /**
- * Finds the files of edits that do not belong to a directory's checkpoint. They appear when an
- * older, newer or diverged copy of the directory is copied into it. One use.
+ * Finds the files that do not belong to a directory's checkpoint. They appear when an older, newer
+ * or diverged copy of the directory is copied into it. One use.
  *
  * <p>The names show whether that may have happened. Only then are files read: going back from the
  * checkpoint's version, its history is made of the largest file that fits at each position.
@@ -73,10 +73,11 @@ public final class StrayFiles {
     boolean isMixed = false;
     for (String name : disk.listFiles()) {
       Numbered file = FileNames.parse(name);
-      isMixed |=
-          file != null
-              && file.kind() == Kind.CHECKPOINT_COPY
-              && file.number() > checkpoint.firstLog();
+      if (file != null
+          && file.kind() == Kind.CHECKPOINT_COPY
+          && file.number() > checkpoint.firstLog()) {
+        stray.add(file);
+      }
       if (file == null || !Set.of(Kind.LOG, Kind.MIRROR, Kind.EDITS).contains(file.kind())) {
         continue;
       }

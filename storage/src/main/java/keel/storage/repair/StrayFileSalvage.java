@@ -120,7 +120,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
           new Quarantine(disk)
               .addNote(problem + "; its edits are lost unless another peer has them");
         }
-      } else {
+      } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
         LogSalvage log =
             new LogSalvage(
                 DiskFiles.readFile(disk, file.toString()),

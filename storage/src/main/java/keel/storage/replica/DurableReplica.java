@@ -105,7 +105,7 @@ public final class DurableReplica implements Replica {
         new WriteAheadLog(
             disk,
             environment,
-            recovery.logs(),
+            recovery.readAllLogs(disk),
             (int) recovery.lastFileNumber(),
             this::completeCommits,
             this::fail);
