@@ -7,27 +7,20 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.table.Grid;
 import keel.formats.Json;
 import keel.formats.exporter.TableGrids;
-import keel.formats.presentation.Link;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
-import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
-import keel.formats.xml.DitaReferences;
 import keel.formats.xml.XmlHandler;
-import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,28 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BodyRenderer {
   private static final int MAX_REUSE_DEPTH = 50;
-  private static final Map<String, String> INLINE_TAGS =
-      Map.of(
-          "bold",
-          "b",
-          "control",
-          "b",
-          "italic",
-          "i",
-          "variable",
-          "i",
-          "code",
-          "code",
-          "computer",
-          "code",
-          "subscript",
-          "sub",
-          "superscript",
-          "sup",
-          "underline",
-          "u",
-          "deleted",
-          "s");
 
   /** What a whole page adds to the presentation of its nodes. The defaults suit an excerpt. */
   public interface Page {
@@ -105,6 +76,7 @@ public final class BodyRenderer {
   private final ManualTree tree;
   private final Page page;
   private final XmlHandler output;
+  private final TextRenderer texts;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private long remainingReusedCount;
 
@@ -114,6 +86,7 @@ public final class BodyRenderer {
     this.tree = presenter.tree;
     this.page = page;
     this.output = output;
+    texts = new TextRenderer(output, id -> page.findAnchor(presenter.tree.getNode(id)));
     remainingReusedCount = maxReusedCount;
   }
 
@@ -141,7 +114,7 @@ public final class BodyRenderer {
 
   /** Starts an element, which ends after the tasks that are pushed from now on. */
   private void openElement(String tag, String... namesAndValues) throws IOException {
-    output.startElement(createElement(tag, namesAndValues));
+    output.startElement(TextRenderer.createElement(tag, namesAndValues));
     tasks.push(output::endElement);
   }
 
@@ -205,7 +178,7 @@ public final class BodyRenderer {
     Context inner =
         new Context(context.parentTag, context.level, context.reuseDepth + 1, context.table);
     Presentation presentation = presenter.presentNode(source);
-    renderLine(source, presentation);
+    texts.renderLine(presentation, enclosesChildren(source));
     renderChildren(source, presentation, inner);
   }
 
@@ -218,10 +191,10 @@ public final class BodyRenderer {
       }
       openCellIfInTable(context.parentTag);
     }
-    writeElement("div", "signal", presentation.heading());
+    texts.writeElement("div", "signal", presentation.heading());
     boolean isItem = presentation.role() == Role.ITEM;
     if (isItem) {
-      writeElement(
+      texts.writeElement(
           "span", "marker", presentation.number().isEmpty() ? "•" : presentation.number() + ".");
     }
     String number = isItem ? "" : presentation.number();
@@ -229,41 +202,20 @@ public final class BodyRenderer {
       String tag = presentation.role() == Role.SECTION ? "h" + Math.min(6, level) : "div";
       // The page shows the root's title above the contents.
       output.startElement(
-          createElement(tag, "class", "title", "hidden", tag.equals("h1") ? "hidden" : ""));
-      writeElement("span", "number", number.isEmpty() ? "" : number + " ");
-      renderText(presentation.title());
+          TextRenderer.createElement(
+              tag, "class", "title", "hidden", tag.equals("h1") ? "hidden" : ""));
+      texts.writeElement("span", "number", number.isEmpty() ? "" : number + " ");
+      texts.renderText(presentation.title());
       output.endElement();
-      renderFootnotes(presentation.title());
+      texts.renderFootnotes(presentation.title());
     }
     for (Presentation.Notice notice : presentation.notices()) {
-      writeElement("p", Json.getPublicName(notice.role()), notice.text());
+      texts.writeElement("p", Json.getPublicName(notice.role()), notice.text());
     }
-    renderLine(node, presentation);
+    texts.renderLine(presentation, enclosesChildren(node));
     for (String note : page.listConflictNotes(node)) {
-      writeElement("p", "conflict", note);
+      texts.writeElement("p", "conflict", note);
     }
-  }
-
-  /** Writes the text with the generated words, less those that follow the children. */
-  private void renderLine(NodeView node, Presentation presentation) throws IOException {
-    Presentation.Generated generated = presentation.generated();
-    String after = enclosesChildren(node) ? "" : generated.after();
-    if (presentation.text().isEmpty() && generated.before().isEmpty() && after.isEmpty()) {
-      return;
-    }
-    output.startElement(createElement(presentation.role() == Role.LISTING ? "pre" : "p"));
-    XmlNode link = createLink(generated.link());
-    if (link != null) {
-      output.startElement(link);
-    }
-    writeText(generated.before());
-    renderText(presentation.text());
-    writeImageOrText(generated.image(), after);
-    if (link != null) {
-      output.endElement();
-    }
-    output.endElement();
-    renderFootnotes(presentation.text());
   }
 
   private boolean enclosesChildren(NodeView node) {
@@ -275,7 +227,7 @@ public final class BodyRenderer {
     List<Id> children = tree.getChildren(node);
     Presentation.Generated generated = presentation.generated();
     if (!generated.after().isEmpty() && enclosesChildren(node)) {
-      tasks.push(() -> writeImageOrText(generated.image(), generated.after()));
+      tasks.push(() -> texts.writeImageOrText(generated.image(), generated.after()));
     }
     Id reused = presentation.reusedNode();
 
@@ -354,7 +306,7 @@ public final class BodyRenderer {
     }
     openElement("td", "colspan", columnSpan, "rowspan", rowSpan);
     if (cell.entries().isEmpty() && context.table.columns.get(cell.columnIndex()).isRetained()) {
-      writeText(TableGrids.DELETED_CELL_TEXT);
+      texts.writeText(TableGrids.DELETED_CELL_TEXT);
     }
     pushTasks(ending);
     Context inner = context.enterTag("td");
@@ -373,69 +325,7 @@ public final class BodyRenderer {
   private void renderAlert(@Nullable String text, Context context) throws IOException {
     if (text != null) {
       openCellIfInTable(context.parentTag);
-      writeElement("p", "alert", text);
-    }
-  }
-
-  private void renderFootnotes(PresentedText text) throws IOException {
-    for (PresentedText.Span span : text.listFootnotes()) {
-      output.startElement(createElement("p", "class", "footnote"));
-      writeText(Objects.requireNonNull(span.content()).source() + " ");
-      renderText(Objects.requireNonNull(span.note()));
-      output.endElement();
-    }
-  }
-
-  private void renderText(PresentedText text) throws IOException {
-    if (text.spans().isEmpty()) {
-      writeText(text.source());
-    } else {
-      output.addTrees(InlineBuilder.createNodes(text, this::createInlineElements));
-    }
-  }
-
-  /** Returns the elements around the content of {@code span}, the outermost first. */
-  private List<XmlNode> createInlineElements(PresentedText.Span span) {
-    String tag = INLINE_TAGS.get(span.style());
-    return Stream.of(
-            createLink(span.generated().link()),
-            span.style().equals("conflict")
-                ? createElement("b", "class", "conflict")
-                : tag == null ? null : createElement(tag),
-            span.content() == null
-                ? null
-                : createImage(span.generated().image(), span.content().formatPrinted()))
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  /** A target outside the page keeps its words, and gets no link. */
-  private @Nullable XmlNode createLink(@Nullable Link link) {
-    if (link == null || link.isBroken()) {
-      return link == null ? null : createElement("span", "class", "unresolved");
-    } else if (link.url() != null) {
-      return createElement("a", "href", link.url());
-    }
-    String anchor = page.findAnchor(tree.getNode(Objects.requireNonNull(link.node())));
-    return anchor == null ? null : createElement("a", "href", "#" + anchor);
-  }
-
-  /** Returns null unless showing the image at {@code path} needs no request to another host. */
-  private static @Nullable XmlNode createImage(String path, String description) {
-    boolean isLocal =
-        !path.isEmpty()
-            && !description.isEmpty()
-            && !DitaReferences.isAbsolute(path.strip().toLowerCase(Locale.ROOT))
-            && Character.isLetterOrDigit(path.replaceFirst("^[._]+/?", "x").charAt(0));
-    return isLocal ? createElement("img", "src", path, "alt", description.strip()) : null;
-  }
-
-  private void writeImageOrText(String path, String text) throws IOException {
-    XmlNode image = createImage(path, text);
-    if (image != null) {
-      output.addTrees(List.of(image));
-    } else {
-      writeText(text);
+      texts.writeElement("p", "alert", text);
     }
   }
 
@@ -475,30 +365,5 @@ public final class BodyRenderer {
 
   private static String formatSpan(int count) {
     return count == 1 ? "" : Integer.toString(count);
-  }
-
-  private void writeElement(String tag, String className, String text) throws IOException {
-    if (!text.isEmpty()) {
-      output.startElement(createElement(tag, "class", className));
-      writeText(text);
-      output.endElement();
-    }
-  }
-
-  private void writeText(String text) throws IOException {
-    if (!text.isEmpty()) {
-      output.addLeaf(XmlNode.createText(text));
-    }
-  }
-
-  /** Omits the attributes whose value is empty. */
-  private static XmlNode createElement(String tag, String... namesAndValues) {
-    Map<String, String> attributes = new TreeMap<>();
-    for (int index = 0; index < namesAndValues.length; index += 2) {
-      if (!namesAndValues[index + 1].isEmpty()) {
-        attributes.put(namesAndValues[index], namesAndValues[index + 1]);
-      }
-    }
-    return new XmlNode(tag, attributes);
   }
 }

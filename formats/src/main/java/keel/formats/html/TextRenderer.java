@@ -1,0 +1,163 @@
+package keel.formats.html;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import keel.core.Id;
+import keel.formats.presentation.Link;
+import keel.formats.presentation.Presentation;
+import keel.formats.presentation.PresentedText;
+import keel.formats.presentation.Role;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.XmlHandler;
+import keel.formats.xml.XmlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Sends presented texts, with their links, images and footnotes, to a handler as HTML elements. */
+final class TextRenderer {
+  private static final Map<String, String> INLINE_TAGS =
+      Map.of(
+          "bold",
+          "b",
+          "control",
+          "b",
+          "italic",
+          "i",
+          "variable",
+          "i",
+          "code",
+          "code",
+          "computer",
+          "code",
+          "subscript",
+          "sub",
+          "superscript",
+          "sup",
+          "underline",
+          "u",
+          "deleted",
+          "s");
+
+  private final XmlHandler output;
+  private final Function<Id, @Nullable String> anchorFinder;
+
+  /** {@code anchorFinder} returns null for a node that is not on the page. */
+  TextRenderer(XmlHandler output, Function<Id, @Nullable String> anchorFinder) {
+    this.output = output;
+    this.anchorFinder = anchorFinder;
+  }
+
+  /** Writes the text with the generated words, less those that follow the children. */
+  void renderLine(Presentation presentation, boolean enclosesChildren) throws IOException {
+    Presentation.Generated generated = presentation.generated();
+    String after = enclosesChildren ? "" : generated.after();
+    if (presentation.text().isEmpty() && generated.before().isEmpty() && after.isEmpty()) {
+      return;
+    }
+    output.startElement(createElement(presentation.role() == Role.LISTING ? "pre" : "p"));
+    XmlNode link = createLink(generated.link());
+    if (link != null) {
+      output.startElement(link);
+    }
+    writeText(generated.before());
+    renderText(presentation.text());
+    writeImageOrText(generated.image(), after);
+    if (link != null) {
+      output.endElement();
+    }
+    output.endElement();
+    renderFootnotes(presentation.text());
+  }
+
+  void renderFootnotes(PresentedText text) throws IOException {
+    for (PresentedText.Span span : text.listFootnotes()) {
+      output.startElement(createElement("p", "class", "footnote"));
+      writeText(Objects.requireNonNull(span.content()).source() + " ");
+      renderText(Objects.requireNonNull(span.note()));
+      output.endElement();
+    }
+  }
+
+  void renderText(PresentedText text) throws IOException {
+    if (text.spans().isEmpty()) {
+      writeText(text.source());
+    } else {
+      output.addTrees(InlineBuilder.createNodes(text, this::createInlineElements));
+    }
+  }
+
+  void writeImageOrText(String path, String text) throws IOException {
+    XmlNode image = createImage(path, text);
+    if (image != null) {
+      output.addTrees(List.of(image));
+    } else {
+      writeText(text);
+    }
+  }
+
+  void writeElement(String tag, String className, String text) throws IOException {
+    if (!text.isEmpty()) {
+      output.startElement(createElement(tag, "class", className));
+      writeText(text);
+      output.endElement();
+    }
+  }
+
+  void writeText(String text) throws IOException {
+    if (!text.isEmpty()) {
+      output.addLeaf(XmlNode.createText(text));
+    }
+  }
+
+  /** Omits the attributes whose value is empty. */
+  static XmlNode createElement(String tag, String... namesAndValues) {
+    Map<String, String> attributes = new TreeMap<>();
+    for (int index = 0; index < namesAndValues.length; index += 2) {
+      if (!namesAndValues[index + 1].isEmpty()) {
+        attributes.put(namesAndValues[index], namesAndValues[index + 1]);
+      }
+    }
+    return new XmlNode(tag, attributes);
+  }
+
+  /** Returns the elements around the content of {@code span}, the outermost first. */
+  private List<XmlNode> createInlineElements(PresentedText.Span span) {
+    String tag = INLINE_TAGS.get(span.style());
+    return Stream.of(
+            createLink(span.generated().link()),
+            span.style().equals("conflict")
+                ? createElement("b", "class", "conflict")
+                : tag == null ? null : createElement(tag),
+            span.content() == null
+                ? null
+                : createImage(span.generated().image(), span.content().formatPrinted()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** A target outside the page keeps its words, and gets no link. */
+  private @Nullable XmlNode createLink(@Nullable Link link) {
+    if (link == null || link.isBroken()) {
+      return link == null ? null : createElement("span", "class", "unresolved");
+    } else if (link.url() != null) {
+      return createElement("a", "href", link.url());
+    }
+    String anchor = anchorFinder.apply(Objects.requireNonNull(link.node()));
+    return anchor == null ? null : createElement("a", "href", "#" + anchor);
+  }
+
+  /** Returns null unless showing the image at {@code path} needs no request to another host. */
+  private static @Nullable XmlNode createImage(String path, String description) {
+    boolean isLocal =
+        !path.isEmpty()
+            && !description.isEmpty()
+            && !DitaReferences.isAbsolute(path.strip().toLowerCase(Locale.ROOT))
+            && Character.isLetterOrDigit(path.replaceFirst("^[._]+/?", "x").charAt(0));
+    return isLocal ? createElement("img", "src", path, "alt", description.strip()) : null;
+  }
+}
