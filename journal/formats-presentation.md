@@ -48,6 +48,19 @@ only for conflicts over values. Its caches hold 2,048 entries instead of 30,000,
 after an HTML export fell from 278 to 152 MiB. These were not timed separately. JSON Lines now also
 looks for conflicts.
 
+In Chromium under 1,000 edits a second; medians in ms. Run
+one after the other while the load average doubled, the new build's search took 91 against 67, and its
+opening 538 against 384. So builds that differ only in this work were then run at
+the same time, three times, at a load of 35 to 55.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Search, one word | 79, 108, 92 | 78, 94, 92 |
+| Search, an absent word | 86, 105, 82 | 89, 105, 94 |
+| Open a section | 516, run failed, 678 | 528, 602, 711 |
+| Open the 20,000-row table | 594, run failed, 867 | 595, 717, 867 |
+| A keystroke, less its control without scripts; the one consecutive run | 3.9 | 4.3 |
+
 ## What failed
 
 - Deciding by its presentation whether a child of a content reference is an empty placeholder
