@@ -201,12 +201,16 @@ final class TextRecorder {
   private void recordSeparation(Node member, List<Entry.Join> former) {
     Node family = edit.nodes.getTextFamily(member);
     List<Entry.Join> current = Joins.listJoins(edit.nodes, member);
-    for (Entry.Join join : former) {
-      if (!current.contains(join)) {
+    List<Entry.Tombstone> tombstones = family.getList(EntryKind.TOMBSTONE);
+    for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
+      if (join.member() == member.id
+          && !current.contains(join)
+          && (former.contains(join)
+              || tombstones.stream().noneMatch(each -> each.copy() == join.markerId()))) {
         insertBreakTombstone(family, TextRange.MIN_KEY, join.markerId());
       }
     }
-    for (Entry.Tombstone tombstone : family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE)) {
+    for (Entry.Tombstone tombstone : tombstones) {
       if (current.stream().anyMatch(join -> join.markerId() == tombstone.copy())) {
         edit.removeEntry(family.id, tombstone.id());
       }

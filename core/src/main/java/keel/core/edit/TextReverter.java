@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * adjoining keystrokes that the same edit undoes, and reports that.
  */
 final class TextReverter {
-  /** A step of this undo, which put {@code restored} instead of {@code replaced}. */
-  private record Reverted(SplicedRange range, Text replaced, Text restored) {}
+  /**
+   * A step of this undo, which put the removed text of {@code splice} instead of {@code replaced}.
+   */
+  private record Reverted(SplicedRange range, Text replaced, Inverse.RevertSplice splice) {}
 
   private final EditContext edit;
   private final TextOperations texts;
@@ -39,15 +42,14 @@ final class TextReverter {
     Text current = family.text.slice(range.getStart(), range.getEnd());
     if (isUnchanged(range, current, splice)) {
       replaceText(family, current, splice.removed());
-      reverted.add(new Reverted(range, current, splice.removed()));
+      reverted.add(new Reverted(range, current, splice));
       return;
     }
     edit.reportSkipped(range.locateStart(edit.nodes).text().node());
-    for (SplicedRange last = range;
-        !reverted.isEmpty() && reverted.getLast().range.adjoins(last, edit.nodes); ) {
-      Reverted step = reverted.removeLast();
-      replaceText(step.range.family(), step.restored, step.replaced);
-      last = step.range;
+    Reverted last = new Reverted(range, current, splice);
+    while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
+      last = reverted.removeLast();
+      replaceText(last.range.family(), last.splice.removed(), last.replaced);
     }
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
   }
@@ -119,6 +121,14 @@ final class TextReverter {
         ? words.equals(earlier)
         : words.allowsReplacement(
             current.getCharacters(), splice.removed().getCharacters(), earlier);
+  }
+
+  /** Keystrokes at one point had the same text on one side, even if text has come between since. */
+  private boolean areAdjacent(Reverted first, Reverted second) {
+    return first.range.adjoins(second.range, edit.nodes)
+        || (first.range.getFirstMember() == second.range.getFirstMember()
+            && (Objects.equals(first.splice.before(), second.splice.before())
+                || Objects.equals(first.splice.after(), second.splice.after())));
   }
 
   private boolean adjoinsSkipped(SplicedRange range) {

@@ -97,7 +97,7 @@ public final class TextConflicts {
         Patch.Item<TextSide> item = new Patch.Item<>(family.id, side);
         if (side.text() != null
             && filter.test(item)
-            && touchesNode(item)
+            && mayCoverNode(item)
             && closed.stream().noneMatch(other -> closes(other, side))) {
           sides.add(locateSide(item));
         }
@@ -124,9 +124,11 @@ public final class TextConflicts {
             || OrderKeys.compare(closed.upper(), side.upper(), sites) == 0);
   }
 
-  private boolean touchesNode(Patch.Item<TextSide> side) {
-    return getParagraph(node).text.listSlices().stream()
-        .anyMatch(slice -> touches(side, TextRange.of(slice.family(), slice.range()), sites));
+  /** Joins can put any paragraph between the bounds of a side. */
+  private boolean mayCoverNode(Patch.Item<TextSide> side) {
+    return resolution.getFamily(side.family()).hasKind(EntryKind.JOIN)
+        || getParagraph(node).text.listSlices().stream()
+            .anyMatch(slice -> touches(side, TextRange.of(slice.family(), slice.range()), sites));
   }
 
   private Located locateSide(Patch.Item<TextSide> item) {

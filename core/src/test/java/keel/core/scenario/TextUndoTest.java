@@ -39,6 +39,16 @@ class TextUndoTest {
   }
 
   @Test
+  void replacementStaysWholeIfItsNeighborWasRetyped() {
+    author.spliceText("p", 10, 1, "");
+    author.typeText("p", 10, "12");
+    Operation[] undos = createUndos();
+    author.spliceText("p", 12, 1, "0");
+    Peer.synchronize(peers);
+    assertSkipped(undos);
+  }
+
+  @Test
   void typedPhraseStaysWholeIfItsFirstWordHasChanged() {
     author.typeText("p", 3, " the main valve and");
     Operation[] undos = createUndos();
