@@ -50,8 +50,9 @@ public final class InverseDecoder extends EntryDecoder {
     long node = readId();
     return switch (tag) {
       case InverseEncoder.DELETE_NODE -> new Inverse.DeleteNode(node);
-      case InverseEncoder.REVERT_DELETE -> new Inverse.RevertDelete(node, input.readVarint());
-      case OLD_REVERT_DELETE -> new Inverse.RevertDelete(node, 0);
+      case InverseEncoder.REVERT_DELETE ->
+          new Inverse.RevertDelete(node, input.readVarint(), readBoolean());
+      case OLD_REVERT_DELETE -> new Inverse.RevertDelete(node, 0, true);
       case InverseEncoder.REPEAT_DELETE ->
           new Inverse.RepeatDelete(node, (Entry.DeleteMarker) readEntry(), readPriorState());
       case InverseEncoder.REPEAT_MOVE ->

@@ -79,6 +79,7 @@ public final class InverseEncoder extends EntryEncoder {
       case Inverse.RevertDelete delete -> {
         writeTag(REVERT_DELETE, inverse);
         output.writeVarint(delete.timestamp());
+        writeBoolean(delete.wasLive());
       }
       case Inverse.RepeatDelete delete -> {
         writeTag(REPEAT_DELETE, inverse);

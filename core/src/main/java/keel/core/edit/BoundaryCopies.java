@@ -11,6 +11,8 @@ import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
 import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,10 @@ record BoundaryCopies(EditContext edit) {
   void copyAll(Node node, long owner) {
     copyStart(node, owner);
     Boundaries.KINDS.forEach(kind -> copyEnd(node, kind, owner));
+    Node last = findLastTextMember(node);
+    if (last.id != node.id) {
+      copyEnd(last, EntryKind.TEXT_BOUNDARY, owner);
+    }
   }
 
   /** Copies the boundary at which {@code node} was split off, if any. */
@@ -68,16 +74,15 @@ record BoundaryCopies(EditContext edit) {
   }
 
   /**
-   * Removes the copies of {@code owner} from the families of {@code node}. A boundary that only
-   * copies have kept gets its own entry again: this author has seen the split in effect.
+   * Removes the copies of {@code owner} from the families of {@code node}. The last entry of a
+   * boundary is replaced instead: this author has seen the split in effect.
    */
   void removeCopies(Node node, long owner) {
     for (EntryKind kind : Boundaries.KINDS) {
       long family = node.getFamily(kind);
       for (Entry.Boundary copy : listCopies(family, kind, owner)) {
         if (edit.nodes.getNode(family).<Entry.Boundary>getList(kind).stream()
-            .noneMatch(
-                other -> other.member() == copy.member() && other.owner() == other.member())) {
+            .noneMatch(other -> other.member() == copy.member() && other.id() != copy.id())) {
           insertCopy(family, copy, copy.member());
         }
         edit.removeEntry(family, copy.id());
@@ -89,6 +94,9 @@ record BoundaryCopies(EditContext edit) {
   void removeEntry(Node node, Entry entry) {
     edit.removeEntry(node.id, entry.id());
     removeCopies(node, entry.id());
+    if (entry instanceof Entry.Ranged && Joins.hasJoinInFamily(edit.nodes, node)) {
+      removeCopies(findLastTextMember(node), entry.id());
+    }
     if (entry instanceof Entry.Placement placement) {
       removeAnchorCopies(placement.family(), placement.key(), entry.id());
     }
@@ -125,6 +133,12 @@ record BoundaryCopies(EditContext edit) {
       }
     }
     return parts;
+  }
+
+  private Node findLastTextMember(Node node) {
+    return Joins.hasJoinInFamily(edit.nodes, node)
+        ? NodeText.of(edit.nodes, node).listMembers().getLast()
+        : node;
   }
 
   private @Nullable Node findVisibleOwner(long family, int[] key) {

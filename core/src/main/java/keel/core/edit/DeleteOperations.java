@@ -37,8 +37,9 @@ final class DeleteOperations {
   }
 
   private void deleteNode(Node node, @Nullable Node successor) {
+    boolean wasLive = node.state == NodeState.LIVE;
     keeps.keepText(successor, insertDeleteMarker(node, isEmpty(node)));
-    edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp));
+    edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp, wasLive));
   }
 
   /** Returns the id of the marker. The caller adds the inverse. */
@@ -63,18 +64,19 @@ final class DeleteOperations {
   }
 
   /**
-   * Withdraws this author's delete markers from {@code timestamp} on, so a concurrent deletion of
-   * the node or an ancestor still holds. Returns false if the node has been restored or moved
+   * Withdraws this author's delete markers from that of {@code delete} on, so a concurrent deletion
+   * of the node or an ancestor still holds. Returns false if the node has been restored or moved
    * since.
    */
-  boolean revertDelete(Node node, long timestamp) {
+  boolean revertDelete(Node node, Inverse.RevertDelete delete) {
     boolean isReverted = false;
     for (Entry.DeleteMarker marker : listOwnMarkers(node)) {
-      if (marker.timestamp() >= timestamp && !Joins.isJoinMarker(edit.nodes, node, marker)) {
+      if (marker.timestamp() >= delete.timestamp()
+          && !Joins.isJoinMarker(edit.nodes, node, marker)) {
         for (Node part : entries.listAffectedNodes(node, marker)) {
           edit.inverses.add(new Inverse.RepeatDelete(part.id, marker, capturePriorState(part)));
         }
-        withdrawMarker(node, marker);
+        withdrawMarker(node, marker, delete.wasLive());
         isReverted = true;
       }
     }
@@ -89,9 +91,10 @@ final class DeleteOperations {
     if (delete.prior().state() == NodeState.DELETED && hasChanged(node, delete.prior())) {
       deleteNode(node);
     } else {
+      boolean wasLive = node.state == NodeState.LIVE;
       entries.repeatDeleteMarker(node, delete.marker());
       tree.resolve();
-      edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp));
+      edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp, wasLive));
       deleteUnlessHidden(node, delete.prior());
     }
     return true;
@@ -106,10 +109,12 @@ final class DeleteOperations {
         .toList();
   }
 
-  /** The caller adds the inverse. */
-  void withdrawMarker(Node node, Entry.DeleteMarker marker) {
+  /** The caller adds the inverse. Unless {@code wasLive}, other deletions apply as before. */
+  void withdrawMarker(Node node, Entry.DeleteMarker marker, boolean wasLive) {
     entries.withdrawEntry(node, marker);
-    entries.insertUndoMarker(node, node.id, marker.extent());
+    if (wasLive) {
+      entries.insertUndoMarker(node, node.id, marker.extent());
+    }
     if (node.placement.id() == node.id && !node.isPart()) {
       copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
       copies.copyAnchors(node.placement.family(), node.placement.key(), node.id);

@@ -213,8 +213,7 @@ public final class EditBuilder {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
       case Inverse.DeleteNode _ -> reportUndo(node, deletes.revertInsert(node));
-      case Inverse.RevertDelete delete ->
-          reportUndo(node, deletes.revertDelete(node, delete.timestamp()));
+      case Inverse.RevertDelete delete -> reportUndo(node, deletes.revertDelete(node, delete));
       case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
       case Inverse.RepeatMove move -> reportUndo(node, moves.repeatMove(node, move));
       case Inverse.SeparateText _ -> joins.separateText(node);

@@ -88,7 +88,7 @@ final class JoinOperations {
                         && member.placement.supersedes(join.markerId()));
     for (Entry.DeleteMarker marker : node.getDeleteMarkers()) {
       new BoundaryCopies(edit).removeCopies(nodes.getNode(join.family()), marker.id());
-      deletes.withdrawMarker(node, marker);
+      deletes.withdrawMarker(node, marker, true);
     }
     if (host.state.isVisible()
         && wasMovedWithHost
@@ -133,8 +133,7 @@ final class JoinOperations {
     if (node.hasDeleteMarker()) { // The marker that a move overrode would hide the text.
       moves.placeNode(node, node.placement.family(), node.placement.key());
     }
-    node.listOverriddenMarkers()
-        .forEach(marker -> new BoundaryCopies(edit).removeEntry(node, marker));
+
     edit.removeEntries(node, EntryKind.JOIN_MARKER);
     if (nodes.getOwner(node.placement).id != target.id) {
       edit.insertEntry(

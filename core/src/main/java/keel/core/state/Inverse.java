@@ -16,7 +16,7 @@ public sealed interface Inverse {
   record DeleteNode(long node) implements Inverse {}
 
   /** Reverts the delete that was made at {@code timestamp}. */
-  record RevertDelete(long node, long timestamp) implements Inverse {}
+  record RevertDelete(long node, long timestamp, boolean wasLive) implements Inverse {}
 
   /** Reverts a {@link RevertDelete} that withdrew {@code marker}. */
   record RepeatDelete(long node, Entry.DeleteMarker marker, PriorState prior) implements Inverse {}
