@@ -330,9 +330,9 @@ test("a warning inserted between paragraphs that someone joins is a conflict", a
     node: createParagraph("Hot"),
   });
   await second.api.setOnline(true);
-  await expectTexts(page, [`Intro${TEXT}`, "Hot"]);
+  await expectTexts(page, ["Intro", "Hot", TEXT]);
   await page.locator("[data-action=review]").click();
-  await page.getByRole("button", { name: "Separate them again" }).click();
+  await page.getByRole("button", { name: "Keep as it is" }).click();
   await expectTexts(page, ["Intro", "Hot", TEXT]);
   await expect(page.locator("[data-action=review]")).toHaveCount(0);
 });
