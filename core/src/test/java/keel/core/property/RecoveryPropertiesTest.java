@@ -124,6 +124,9 @@ class RecoveryPropertiesTest {
       }
     }
     NodeVersion earlier = versions.get(history.random.nextInt(versions.size()));
+    new TextComposition(new CachingView(replica.document))
+        .listRelatedTextNodes(id)
+        .forEach(replica.document::getRevision);
     List<Operation> operations =
         replay
             .createReversion(earlier)

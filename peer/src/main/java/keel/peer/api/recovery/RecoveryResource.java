@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.Set;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.document.CachingView;
 import keel.core.document.Document;
+import keel.core.document.TextComposition;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion.Field;
@@ -67,6 +69,10 @@ public final class RecoveryResource {
     }
     Document document = context.replica().getDocument();
     Id node = RequestIds.parseNodeId(exchange.getPathParameter(), document.getRootId());
+    // The plan also names the revisions of the parts that have been split off, so they are issued.
+    new TextComposition(new CachingView(document))
+        .listRelatedTextNodes(node)
+        .forEach(document::getRevision);
     String revision = document.getRevision(node);
     RecoveryPages pages = createPages();
     exchange.runStepOn(
