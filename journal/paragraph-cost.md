@@ -1,5 +1,7 @@
 # The cost of an edit in a long paragraph
 
+[The text rule](text-rule.md) has since replaced word changes, and put runs and their index into blocks.
+
 ## Problem
 
 A text was one string and one array of runs, and its word changes lay in the node's entry array.

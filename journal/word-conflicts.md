@@ -1,5 +1,7 @@
 # Conflicts within one word
 
+This was the rule up to `282496f`. [The text rule](text-rule.md) replaced it.
+
 ## Problem
 
 Character-level merging turns "50 Nm", changed to 55 and to 60, into "65 Nm". All peers agree on a
