@@ -52,6 +52,7 @@ A 5 MB edit crosses 1 Mbit/s with a reset every 8 s in about 45 s of virtual tim
 - **Two preferences for a source.** The parent took a download over from other links, and a fast link from a slow one. A laptop whose parent measured
   slow changed its source at every part. Only the second rule remains.
 - **Refusing a joiner's second request.** Its memory area waited behind 145 other joiners, so it did not become a source, and 149 joins took 25 s.
+  With that fixed they took 12 s, since every joiner kept its first four links, all to the first wave. A waiting joiner now dials a further member every 150 ms.
 
 ## Dropped
 

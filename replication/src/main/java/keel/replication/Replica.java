@@ -90,11 +90,14 @@ public interface Replica {
   /**
    * Returns a reader of {@code range}, or null if some of it is stored only as part of the state.
    *
-   * @param range names the sites on which the other peer is behind; its end is a present or past version of this replica
+   * @param range names the sites on which the other peer is behind; its end is a present or past
+   *     version of this replica
    * @param maySendState whether to yield the whole state as one composition instead of null
-   * @param mayCompose if false, stored edits are yielded as edits, and received compositions unchanged
+   * @param mayCompose if false, stored edits are yielded as edits, and received compositions
+   *     unchanged
    */
-  @Nullable DifferenceReader openDifferenceReader(EditRange range, boolean maySendState, boolean mayCompose);
+  @Nullable DifferenceReader openDifferenceReader(
+      EditRange range, boolean maySendState, boolean mayCompose);
 
   /** Returns a reader of {@code range}, or null if some of its edits are not stored. */
   @Nullable EditReader openEditReader(EditRange range);

@@ -1,7 +1,9 @@
 package keel.replication.catchup;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Completeness;
 import keel.replication.Replica;
@@ -46,6 +48,7 @@ public final class CheckpointDownload implements Download.Handler {
   private final Context context;
   private final Download download;
   private final Reservation reservation;
+  private final Set<Connection> askedSources = new HashSet<>();
   private @Nullable Progress progress;
   private @Nullable Member source;
   private long retryMillis;
@@ -96,11 +99,23 @@ public final class CheckpointDownload implements Download.Handler {
     }
     Replica replica = context.replica;
     download.requestParts(
-        context.pickRandom(sources),
+        chooseSource(sources),
         CheckpointReader.encodeParameters(
             progress == null ? null : progress.last,
             replica.hasManual() ? replica.getRequiredVersion() : new Counters()));
     return Long.MAX_VALUE;
+  }
+
+  /** Asks each source once before any is asked again; a reserved one is the only candidate. */
+  private Connection chooseSource(List<Connection> sources) {
+    if (askedSources.containsAll(sources)) {
+      askedSources.clear();
+    }
+    Connection chosen =
+        context.pickRandom(
+            sources.stream().filter(other -> !askedSources.contains(other)).toList());
+    askedSources.add(chosen);
+    return chosen;
   }
 
   private boolean isSource(Connection connection) {

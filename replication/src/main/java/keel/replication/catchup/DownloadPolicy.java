@@ -26,7 +26,9 @@ final class DownloadPolicy {
   /** A gap of more than about 2,000 edits is a backlog. */
   private static final int BACKLOG_ID_COUNT = 32_768;
 
-  /** A running stream on a fast link may lag by about 120,000 edits, and still get them as edits. */
+  /**
+   * A running stream on a fast link may lag by about 120,000 edits, and still get them as edits.
+   */
   private static final int MAX_LAG_ID_COUNT = 64 * BACKLOG_ID_COUNT;
 
   private final Context context;
@@ -49,7 +51,8 @@ final class DownloadPolicy {
   /** Edits take three times the bytes of their composition, but are relayed as live ones. */
   boolean prefersEdits(Inbox inbox, EditRange gap) {
     Connection source = inbox.connection;
-    boolean isLag = inbox.hasCaughtUp()
+    boolean isLag =
+        inbox.hasCaughtUp()
             && context.getMillis() - returnMillis > FALLBACK_DELAY_MILLIS
             && !source.roundTrip.isSlow();
     return EditRanges.countIds(gap) <= (isLag ? MAX_LAG_ID_COUNT : BACKLOG_ID_COUNT);

@@ -63,7 +63,8 @@ public final class HistoryDownload implements Download.Handler {
   /** The neighbours that have had nothing for the present gaps, long after those last changed. */
   private final Set<Connection> exhaustedSources = new HashSet<>();
 
-  private boolean hasReceivedPart; private boolean isPostponed;
+  private boolean hasReceivedPart;
+  private boolean isPostponed;
   private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
 
   /** Null if the gaps may have changed. */
@@ -84,7 +85,10 @@ public final class HistoryDownload implements Download.Handler {
   /** Call it when the replica may have a new gap. */
   public void onStateMerged() {
     // Only the first merge postpones the next request, so that a series of them cannot starve it.
-if (!isPostponed) { isPostponed = true; quietUntilMillis = Math.max(quietUntilMillis, context.getMillis() + MIN_QUIET_MILLIS); }
+    if (!isPostponed) {
+      isPostponed = true;
+      quietUntilMillis = Math.max(quietUntilMillis, context.getMillis() + MIN_QUIET_MILLIS);
+    }
     onGapsChanged();
   }
 
@@ -138,13 +142,15 @@ if (!isPostponed) { isPostponed = true; quietUntilMillis = Math.max(quietUntilMi
     if (current != null && (isCatchingUp || current.isSuspect())) {
       download.cancel();
     }
-    isPostponed &= !listGaps().isEmpty(); if (isCatchingUp || !download.isIdle() || listGaps().isEmpty()) {
+    isPostponed &= !listGaps().isEmpty();
+    if (isCatchingUp || !download.isIdle() || listGaps().isEmpty()) {
       return Long.MAX_VALUE;
     }
     if (now < quietUntilMillis) {
       return quietUntilMillis;
     }
-    isPostponed = false; Connection source =
+    isPostponed = false;
+    Connection source =
         context.neighbors.stream()
             .filter(this::isCandidate)
             .min(Comparator.comparing(connection -> !connection.isParent))

@@ -56,8 +56,8 @@ final class StateDownloads {
 
     boolean isBacklog;
 
-/** Whether it is the first backlog from a new parent. */
-boolean isReturn;
+    /** Whether it is the first backlog from a new parent. */
+    boolean isReturn;
 
     /** The part of which only some bytes have arrived. */
     DifferenceParts.@Nullable Description partial;
@@ -70,7 +70,8 @@ boolean isReturn;
       boolean prefersEdits = policy.prefersEdits(inbox, range);
       target = Counters.copyOf(range.to());
       isYielding = false;
-      isBacklog = DownloadPolicy.isBacklog(range) && !prefersEdits; isReturn = isBacklog && inbox.connection.isParent && !inbox.hasCaughtUp();
+      isBacklog = DownloadPolicy.isBacklog(range) && !prefersEdits;
+      isReturn = isBacklog && inbox.connection.isParent && !inbox.hasCaughtUp();
       retryMillis.put(inbox.connection, 0L);
       policy.onRequest(inbox.connection);
       boolean maySendState =
@@ -107,7 +108,8 @@ boolean isReturn;
 
     @Override
     public void onEnd(Connection source, Outcome outcome) {
-      if (isReturn) { policy.recordReturn();
+      if (isReturn) {
+        policy.recordReturn();
       }
       if (outcome == Outcome.INTERRUPTED) {
         retryMillis.remove(source);
@@ -206,7 +208,8 @@ boolean isReturn;
   }
 
   private void cancelDownloads() {
-    jobs.forEach(job -> job.download.cancel()); jobs.clear();
+    jobs.forEach(job -> job.download.cancel());
+    jobs.clear();
   }
 
   /** A job without a transfer is kept only for the bytes of a part that is still needed. */
@@ -268,8 +271,9 @@ boolean isReturn;
     if (!Counters.copyOf(range.to()).isCoveredBy(context.version)) {
       return null;
     }
-    
-    Replica.DifferenceReader reader = context.replica.openDifferenceReader(range, maySendState, !prefersEdits);
+
+    Replica.DifferenceReader reader =
+        context.replica.openDifferenceReader(range, maySendState, !prefersEdits);
     if (reader == null) {
       return null;
     }

@@ -44,6 +44,9 @@ public final class Dialer {
 
   private static final long SHUFFLE_MILLIS = 60_000;
 
+  /** A joiner whose neighbours are all busy looks for the peers that have joined since. */
+  private static final long JOINER_SHUFFLE_MILLIS = 150;
+
   /** Sightings that differ by less are equally recent, so that the choice among them is random. */
   private static final long RECENCY_MILLIS = 300_000;
 
@@ -111,9 +114,16 @@ public final class Dialer {
 
     int lackingCount = Overlay.MIN_NEIGHBOR_COUNT - responsiveCount - countPromising(false);
     int dialCount = lackingCount - countPromising(true);
+    boolean isWaitingJoiner =
+        !context.replica.hasManual()
+            && context.neighbors.stream().noneMatch(Connection::isTransferring);
+    if (isWaitingJoiner) {
+      shuffleMillis = Math.min(shuffleMillis, now + JOINER_SHUFFLE_MILLIS);
+    }
     if (now >= shuffleMillis) {
       // The occasional extra link keeps the graph random, and joins a split that nobody noticed.
-      shuffleMillis = now + context.addJitter(SHUFFLE_MILLIS);
+      shuffleMillis =
+          now + context.addJitter(isWaitingJoiner ? JOINER_SHUFFLE_MILLIS : SHUFFLE_MILLIS);
       dialCount = Math.max(1, dialCount);
     }
     if (dialCount > 0) {
@@ -131,12 +141,12 @@ public final class Dialer {
       // The first attempts get their time before the sweep includes untried addresses.
       if (!probeMember(transport, lackingCount > 0 && now - changeMillis > PROMPT_CONNECT_MILLIS)) {
         boolean isSettled = lackingCount <= 0 || intervalMillis == MAX_PROBE_MILLIS;
-        return isSettled ? Long.MAX_VALUE : now + Math.max(intervalMillis, MIN_REDIAL_MILLIS);
+        return isSettled ? shuffleMillis : now + Math.max(intervalMillis, MIN_REDIAL_MILLIS);
       }
       // Heartbeats are aligned, and probes that were too would leave gaps.
       probedMillis -= context.random.nextLong(intervalMillis / 4);
     }
-    return probedMillis + intervalMillis;
+    return Math.min(shuffleMillis, probedMillis + intervalMillis);
   }
 
   private void dialReachable(Transport transport, int dialCount, boolean isNeeded) {

@@ -84,6 +84,7 @@ public final class MemberDirectory {
       for (Connection connection : context.neighbors) {
         // A neighbour with too few links may depend on this peer alone, as on its inviter.
         if (connection.isInTree()
+            || !connection.remote.hasManual()
             || connection.remote.neighborCount() < Overlay.MIN_NEIGHBOR_COUNT) {
           sendMembers(connection, GOSSIP_MEMBER_COUNT);
         }

@@ -20,7 +20,8 @@ public final class RoundTripMeter {
   private long latestMillis = INITIAL_MILLIS;
   private long minMillis = INITIAL_MILLIS;
   private final long[] samples = new long[SAMPLE_COUNT];
-  private long sampleCount; private boolean isSlow = true;
+  private long sampleCount;
+  private boolean isSlow = true;
 
   /**
    * Writes the time plus 1, the neighbour's latest such value or 0, and the time since that came.
@@ -40,7 +41,8 @@ public final class RoundTripMeter {
     if (echo != 0) {
       latestMillis = Math.clamp(nowMillis - echoedMillis - heldMillis, 0, MAX_SAMPLE_MILLIS);
       samples[(int) (sampleCount++ % SAMPLE_COUNT)] = latestMillis;
-      minMillis = latestMillis; isSlow &= latestMillis > SLOW_MILLIS;
+      minMillis = latestMillis;
+      isSlow &= latestMillis > SLOW_MILLIS;
       for (int index = 0; index < Math.min(sampleCount, SAMPLE_COUNT); index++) {
         minMillis = Math.min(minMillis, samples[index]);
       }
@@ -57,7 +59,9 @@ public final class RoundTripMeter {
   }
 
   /** Returns false once any round trip was short, since a busy peer lengthens them too. */
-public boolean isSlow() { return isSlow; }
+  public boolean isSlow() {
+    return isSlow;
+  }
 
   /** Returns a time such that the neighbour has received all that was sent before it. */
   public long getEchoedMillis() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import keel.core.EditRange;
 import keel.replication.PeerAddress;
 import keel.replication.version.EditRanges;
+import keel.testkit.network.simulation.AccessLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +115,19 @@ class JoinTest {
     assertThat(sources).hasSize(30);
     assertThat(Collections.frequency(sources.values(), founder.address)).isLessThan(20);
     cluster.awaitConvergence();
+  }
+
+  /** Four downloads from one source take a second, so the first five sources alone would need 8. */
+  @Test
+  void sourcesMultiplyWithEachWaveOfJoiners() {
+    SimulatedCluster cluster = new SimulatedCluster(5, 1);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(20, 50_000);
+    for (int index = 0; index < 149; index++) {
+      cluster.joinPeer(founder).replica.isHistoryWritable = false;
+    }
+    cluster.peers.forEach(peer -> peer.accessLink = new AccessLink(35, 1));
+    assertThat(cluster.awaitConvergence()).isLessThan(6000);
   }
 
   @Test
