@@ -71,6 +71,7 @@ case $#:${1:-} in
     [ -d "$4" ] || run_benchmark "-XX:+UseParallelGC -Xmx6g" laptop "$2" "$3" "$4"
     run_benchmark "$peer_options" composed "$4"
     run_benchmark "$peer_options" records "$4"
+    run_benchmark "$peer_options" serve "$4"
     ;;
   2:pairwise)
     fixtures=$2

@@ -25,6 +25,7 @@ import keel.testkit.workload.EditGenerator;
  * heavy AGE DIR        generates a heavy shift into DIR, on a manual with AGE earlier edits
  * laptop COUNT MIX DIR generates COUNT edits that a laptop with a third as many lacks
  * composed DIR         merges compositions, as a catch-up does
+ * serve DIR            reads compositions, kept or built on demand
  * records DIR          installs merged records instead
  * indexed DIR [BATCH]  merges the edits themselves, BATCH edits a call
  * pairwise DIR         transforms the same edits with the classic pairwise integrator
@@ -58,11 +59,11 @@ public final class MergeBenchmark {
               Integer.parseInt(arguments[1]),
               EditGenerator.Mix.valueOf(arguments[2].toUpperCase(Locale.ROOT)));
       case "composed" -> CompositionBenchmark.run(new MergeFixture(Path.of(arguments[1])));
-      case "records" -> MergedRecordsBenchmark.run(new MergeFixture(Path.of(arguments[1])));
+      case "serve" -> ServingBenchmark.run(new MergeFixture(Path.of(arguments[1]))); case "records" -> MergedRecordsBenchmark.run(new MergeFixture(Path.of(arguments[1])));
       case "pairwise" -> timePairwise(new MergeFixture(Path.of(arguments[1])));
       default ->
           throw new IllegalArgumentException(
-              "expected: prepare TRACE DIR | heavy AGE DIR | laptop COUNT MIX DIR | composed DIR | records DIR | indexed DIR [BATCH]"
+              "expected: prepare TRACE DIR | heavy AGE DIR | laptop COUNT MIX DIR | composed DIR | serve DIR | records DIR | indexed DIR [BATCH]"
                   + "  | pairwise DIR");
     }
   }

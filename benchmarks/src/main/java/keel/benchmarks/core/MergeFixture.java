@@ -104,7 +104,7 @@ record MergeFixture(Path directory) {
     return directory.resolve("common");
   }
 
-  private DataDirectory getOfflinePeer() {
+  DataDirectory getOfflinePeer() {
     return new DataDirectory(directory.resolve("offline"));
   }
 
