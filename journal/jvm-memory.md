@@ -144,3 +144,31 @@ Growing the heap from 32 MB costs little, so `init` had no settings of its own u
 The large import
 succeeds in 3 GB, slowly; the JVM's default limit of a quarter of the memory would give an 8 GB laptop
 only 2 GB, so the limit is 75%.
+
+## With merges off the event loop
+
+Collections are now what stalls a save. Two peers ran two heals, a large edit and live load, one run each,
+at a load average of 13 to 51.
+
+| collector | longest pause, ms | slowest save in a heal, ms | heal, ms | resident MB after it |
+| --- | --- | --- | --- | --- |
+| **serial** | 140 | 178 | 516, 600 | 152 |
+| generational Shenandoah, soft limit 96 MB | 34 | 138 | 892, 921 | 292 |
+| G1, 20 ms goal | 53 | 203 | 593, 1,309 | 578 |
+| ZGC, soft limit 96 MB | 69 | 354 | 891, 3,361 | 229 |
+
+No collector kept saves under 50 ms, so the smallest stays. The slowest save during each of three
+inserts of 100,000 nodes:
+
+| | ms |
+| --- | --- |
+| Built on the event loop (`6d6e3ac`) | 750, 669, 726 |
+| Built on a fork | 194, 165, 194 |
+| No full collection while the old generation grows quickly | 87, 125, 78 |
+| And a young generation of at most 16 MB, without class unloading | 57, 56, 107 |
+
+With 16 MB a merge took 421 and 488 ms, against 378 and 455 with 64 MB. The limit is now 32 MB. One formula has
+replaced the schedule of `history-memory.md`, with its nine constants and its knowledge of catch-ups.
+
+200,000 keystrokes at 12 cursors in one paragraph, in one process, now leave 5 MB of live objects instead of 32.
+They take 14.5 s of CPU time instead of 8.0. The text rule changed in between, and keeps no entry for each word.

@@ -74,7 +74,8 @@ public interface Replica {
    *     whether to start with the composition of the whole state, or to return null
    * @param mayCompose if false, only received compositions are sent, unchanged
    */
-  @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState, boolean mayCompose);
+  @Nullable DifferenceCursor readDifference(
+      EditRange range, boolean maySendState, boolean mayCompose);
 
   /** Returns the edits that the document reflects but the edit archive lacks, oldest first. */
   List<EditRange> listHistoryGaps();

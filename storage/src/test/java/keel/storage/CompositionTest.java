@@ -1,5 +1,15 @@
 package keel.storage;
 
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.getChapter;
+import static keel.storage.Fixtures.readChunks;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static keel.storage.Fixtures.sendChunks;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,15 +32,6 @@ import keel.simulateddisk.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static keel.storage.Fixtures.assertVerifies;
-import static keel.storage.Fixtures.dump;
-import static keel.storage.Fixtures.getChapter;
-import static keel.storage.Fixtures.readChunks;
-import static keel.storage.Fixtures.save;
-import static keel.storage.Fixtures.saveInserts;
-import static keel.storage.Fixtures.sendChunks;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class CompositionTest {
   private TestRuntime runtime = createRuntime(1);
@@ -77,15 +78,26 @@ class CompositionTest {
     assertThat(receiver.listHistoryGaps()).isEmpty();
   }
 
-  @Test void createsNoCompositionForAPeerThatOnlyLags() { Replica laptop = joinWithHistory(origin, laptopDisk); Version before = FixedVersion.copyOf(origin.getSendableVersion());
-saveInserts(runtime, laptop, 6); saveInserts(runtime, origin, 200); catchUp(laptop, origin); saveInserts(runtime, origin, 100);
+  @Test
+  void createsNoCompositionForAPeerThatOnlyLags() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    Version before = FixedVersion.copyOf(origin.getSendableVersion());
+    saveInserts(runtime, laptop, 6);
+    saveInserts(runtime, origin, 200);
+    catchUp(laptop, origin);
+    saveInserts(runtime, origin, 100);
 
-DifferenceCursor cursor = origin.readDifference(new EditRange(before, origin.getSendableVersion()), false, false);
-List<Difference> steps = Stream.generate(() -> runtime.await(cursor.readNext())).takeWhile(Objects::nonNull).toList();
-assertThat(steps).extracting(Difference::editCount).containsExactly(200, 6, 100);
-assertThat(steps).filteredOn(Difference.Composition.class::isInstance).hasSize(1); }
+    DifferenceCursor cursor =
+        origin.readDifference(new EditRange(before, origin.getSendableVersion()), false, false);
+    List<Difference> steps =
+        Stream.generate(() -> runtime.await(cursor.readNext()))
+            .takeWhile(Objects::nonNull)
+            .toList();
+    assertThat(steps).extracting(Difference::editCount).containsExactly(200, 6, 100);
+    assertThat(steps).filteredOn(Difference.Composition.class::isInstance).hasSize(1);
+  }
 
-@Test
+  @Test
   void relaysTheBytesThatCameAlsoAfterARestartAndACheckpoint() {
     Replica laptop = joinWithHistory(origin, laptopDisk);
     Version before = FixedVersion.copyOf(laptop.getSendableVersion());
@@ -233,7 +245,9 @@ assertThat(steps).filteredOn(Difference.Composition.class::isInstance).hasSize(1
     saveInserts(runtime, joiner, 2);
     assertThat(
             joiner.readDifference(
-                new EditRange(laptop.getSendableVersion(), joiner.getSendableVersion()), false, true))
+                new EditRange(laptop.getSendableVersion(), joiner.getSendableVersion()),
+                false,
+                true))
         .isNull();
 
     catchUp(joiner, laptop);

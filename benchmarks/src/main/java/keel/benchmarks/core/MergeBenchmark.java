@@ -59,7 +59,8 @@ public final class MergeBenchmark {
               Integer.parseInt(arguments[1]),
               EditGenerator.Mix.valueOf(arguments[2].toUpperCase(Locale.ROOT)));
       case "composed" -> CompositionBenchmark.run(new MergeFixture(Path.of(arguments[1])));
-      case "serve" -> ServingBenchmark.run(new MergeFixture(Path.of(arguments[1]))); case "records" -> MergedRecordsBenchmark.run(new MergeFixture(Path.of(arguments[1])));
+      case "serve" -> ServingBenchmark.run(new MergeFixture(Path.of(arguments[1])));
+      case "records" -> MergedRecordsBenchmark.run(new MergeFixture(Path.of(arguments[1])));
       case "pairwise" -> timePairwise(new MergeFixture(Path.of(arguments[1])));
       default ->
           throw new IllegalArgumentException(

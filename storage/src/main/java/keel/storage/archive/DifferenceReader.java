@@ -36,7 +36,7 @@ public final class DifferenceReader {
 
   private static final int MAX_RUN_BYTES = 256 << 10;
 
-private record Candidate(KeptComposition kept, SiteRanges ranges, int editCount) {}
+  private record Candidate(KeptComposition kept, SiteRanges ranges, int editCount) {}
 
   private final Disk disk;
   private final CompositionPolicy policy;
@@ -99,15 +99,31 @@ private record Candidate(KeptComposition kept, SiteRanges ranges, int editCount)
   }
 
   /** As {@link #readNext}, but stored edits stay edits, and a gap is the composition that came. */
-public @Nullable Difference readNextAsStored() throws IOException { if (state != null) { return readNext(); }
-List<Edit> run = new ArrayList<>(); long byteCount = 0;
-for (Edit edit = edits.peekEdit(); edit != null; edit = edits.peekEdit()) { byteCount += edit.bytes().length;
-if (!run.isEmpty() && byteCount > MAX_RUN_BYTES) { break; } run.add(edits.takeEdit()); }
-if (!run.isEmpty()) { return new Difference.Edits(run); }
-if (edits.isAtEnd()) { return null; }
-Difference.Composition received = readGap(); edits.skipEdits(SiteRanges.of(received.range())); return received; }
+  public @Nullable Difference readNextAsStored() throws IOException {
+    if (state != null) {
+      return readNext();
+    }
+    List<Edit> run = new ArrayList<>();
+    long byteCount = 0;
+    for (Edit edit = edits.peekEdit(); edit != null; edit = edits.peekEdit()) {
+      byteCount += edit.bytes().length;
+      if (!run.isEmpty() && byteCount > MAX_RUN_BYTES) {
+        break;
+      }
+      run.add(edits.takeEdit());
+    }
+    if (!run.isEmpty()) {
+      return new Difference.Edits(run);
+    }
+    if (edits.isAtEnd()) {
+      return null;
+    }
+    Difference.Composition received = readGap();
+    edits.skipEdits(SiteRanges.of(received.range()));
+    return received;
+  }
 
-/** Returns the composition that left the gap at which the edits have stopped. */
+  /** Returns the composition that left the gap at which the edits have stopped. */
   private Difference.Composition readGap() throws IOException {
     long sequence = edits.getSegment().first().sequence();
     for (KeptComposition kept : keptCompositions) {
@@ -190,9 +206,11 @@ Difference.Composition received = readGap(); edits.skipEdits(SiteRanges.of(recei
     boolean tryAddComposition(Difference.Composition composition) {
       SiteRanges added = SiteRanges.of(composition.range());
       boolean isSentAlone =
-          composition.editCount() == 0 ||
-// Combining one that the receiver mostly holds would widen it at every hop.
-requested.countOverlap(added.encode()) < MIN_MISSING_SHARE * added.countCounters() || composition.bytes().length >= MIN_SEPARATE_BYTES;
+          composition.editCount() == 0
+              ||
+              // Combining one that the receiver mostly holds would widen it at every hop.
+              requested.countOverlap(added.encode()) < MIN_MISSING_SHARE * added.countCounters()
+              || composition.bytes().length >= MIN_SEPARATE_BYTES;
       if (ranges.isEmpty()) {
         soleComposition = composition;
       } else if (isSentAlone || !ranges.isContinuedBy(added)) {

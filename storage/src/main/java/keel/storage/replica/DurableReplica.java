@@ -26,8 +26,8 @@ import keel.storage.RepairStatus;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
-import keel.storage.StorageException.Code;
 import keel.storage.StorageException;
+import keel.storage.StorageException.Code;
 import keel.storage.StorageSizes;
 import keel.storage.StoredEdits;
 import keel.storage.archive.DifferenceReader;
@@ -192,14 +192,18 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public @Nullable DifferenceCursor readDifference(EditRange range, boolean maySendState, boolean mayCompose) {
+  public @Nullable DifferenceCursor readDifference(
+      EditRange range, boolean maySendState, boolean mayCompose) {
     SiteRanges requested = selectSendable(range.from(), range.to());
     if (!maySendState && EditHistory.overlapsGap(requested, history.listUncomposedGaps())) {
       return null;
     }
     DifferenceReader reader = checkpointer.openDifference(requested);
     return () ->
-        Tasks.callOnWorker(environment, () -> Optional.ofNullable(mayCompose ? reader.readNext() : reader.readNextAsStored()))
+        Tasks.callOnWorker(
+                environment,
+                () ->
+                    Optional.ofNullable(mayCompose ? reader.readNext() : reader.readNextAsStored()))
             .<@Nullable Difference>thenApply(next -> next.orElse(null));
   }
 
