@@ -188,6 +188,7 @@ paths:
       summary: The peer's state
       parameters:
         - { name: detail, in: query, description: Add members and measure the sizes, schema: { type: boolean } }
+        - { name: backlog, in: query, schema: { type: boolean } }
         - { name: process, in: query, description: Add the process's usage, schema: { type: boolean } }
       responses:
         "200":
@@ -711,6 +712,7 @@ components:
         unsentEditCount: { type: integer }
         exclusion: { enum: [revoked, needs_invitation, null] }
         startMillis: { type: integer }
+        backlogIdCount: { type: integer }
         transfer: { oneOf: [{ $ref: "#/components/schemas/Transfer" }, { type: "null" }] }
         hasMemoryArea: { type: boolean }
         hasHistory: { type: boolean }

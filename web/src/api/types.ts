@@ -114,6 +114,7 @@ export interface PeerStatus {
   connectedPeerCount: number;
   catchingUp: boolean;
   pendingEditCount: number;
+  backlogIdCount?: number;
   unsentEditCount: number;
   exclusion: "revoked" | "needs_invitation" | null;
   startMillis: number;

@@ -73,23 +73,23 @@ function SharingIndicator({ status }: { status: PeerStatus }) {
 }
 
 function CatchUpIndicator({
-  status: { transfer, catchingUp, pendingEditCount },
+  status: { transfer, catchingUp, backlogIdCount = 0 },
 }: {
   status: PeerStatus;
 }) {
   const peakCount = useRef(0);
-  peakCount.current = catchingUp ? Math.max(peakCount.current, pendingEditCount) : 0;
+  peakCount.current = catchingUp ? Math.max(peakCount.current, backlogIdCount) : 0;
   if (!transfer && !catchingUp) return null;
   const label = transfer
     ? `Downloading ${transfer.part === "live" ? "the manual" : "the memory area"}`
-    : `Catching up${pendingEditCount > 0 ? `: ${formatCount(pendingEditCount, "edit")} to go` : ""}`;
+    : "Catching up";
   return (
     <Indicator id="catch-up" icon="sync" tone="neutral">
       {label}
       {transfer ? (
         <progress aria-label={label} value={transfer.receivedBytes} max={transfer.totalBytes} />
-      ) : pendingEditCount > 0 ? (
-        <progress aria-label={label} value={1 - pendingEditCount / peakCount.current} />
+      ) : backlogIdCount > 0 ? (
+        <progress aria-label={label} value={1 - backlogIdCount / peakCount.current} />
       ) : (
         <progress aria-label={label} />
       )}

@@ -146,6 +146,11 @@ final class PeerNetwork implements NetworkControl {
   }
 
   @Override
+  public long countBacklogIds() {
+    return replicator.countBacklogIds();
+  }
+
+  @Override
   public @Nullable Exclusion getExclusion() {
     return transport.getExclusion();
   }

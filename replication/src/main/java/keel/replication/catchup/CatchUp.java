@@ -1,8 +1,10 @@
 package keel.replication.catchup;
 
+import keel.replication.stream.Inbox;
 import keel.replication.stream.Merger;
 import keel.replication.stream.Streams;
 import keel.replication.transfer.Transfers;
+import keel.replication.version.EditRanges;
 import keel.replication.wire.Context;
 
 /** Joins the streams, their merge and the three downloads, and starts each when it is due. */
@@ -42,6 +44,18 @@ public final class CatchUp {
   /** Returns the edits of the differences that are arriving or wait for their merge. */
   public long countPendingEdits() {
     return state.countArrivingEdits() + merger.getQueuedEditCount();
+  }
+
+  /** Returns the most ids that one neighbour has and this peer lacks. */
+  public long countBacklogIds() {
+    long idCount = 0;
+    for (Inbox inbox : streams.listInboxes()) {
+      idCount =
+          Math.max(
+              idCount,
+              EditRanges.countIds(EditRanges.subtract(inbox.getRemoteVersion(), context.version)));
+    }
+    return idCount;
   }
 
   private void startDownloads() {

@@ -216,6 +216,11 @@ public final class Replicator implements LinkListener {
         context.receivedByteCount);
   }
 
+  /** Returns the size of the remaining catch-up, in time linear in the neighbours' versions. */
+  public long countBacklogIds() {
+    return catchUp.isCatchingUp() ? catchUp.countBacklogIds() : 0;
+  }
+
   /** Returns the other known devices, most recently seen first. */
   public List<ReplicationStatus.Member> listMembers() {
     return directory.listMembers();

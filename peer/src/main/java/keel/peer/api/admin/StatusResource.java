@@ -46,7 +46,13 @@ public final class StatusResource implements Handler {
     if (measurement.isDone() && System.nanoTime() - measurementNanos > MEASUREMENT_INTERVAL_NANOS) {
       measurement = measureSizes();
     }
-    exchange.sendJson(json -> writeStatus(json, false, hasProcess));
+    exchange.sendJson(
+        json -> {
+          writeStatus(json, false, hasProcess);
+          if ("true".equals(exchange.getQueryParameter("backlog"))) {
+            json.writeNumberField("backlogIdCount", context.network().countBacklogIds());
+          }
+        });
   }
 
   private void writeStatus(JsonGenerator json, boolean hasMembers, boolean hasProcess)

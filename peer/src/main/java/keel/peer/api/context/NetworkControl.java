@@ -29,6 +29,9 @@ public interface NetworkControl {
 
   ReplicationStatus getStatus();
 
+  /** Returns the ids that remain to be fetched in a catch-up. */
+  long countBacklogIds();
+
   List<ReplicationStatus.Member> listMembers();
 
   /** Returns null unless other peers refuse this one because of a revocation. */
