@@ -20,5 +20,8 @@ The choice is a decorator of `Disk`, so the code above it is the same on all sys
 the simulator run it. A deletion is a rename, a flush and a removal: that makes it durable, and frees the name
 of a mapped table at once.
 
+One simulator seed in 8,000 killed a peer between a rename and its flush. The next process did not know
+the name, and a power loss then undid it. Each start now flushes every file.
+
 `WindowsTest` shows that the model can fail: without the decorator, a power loss undoes the checkpoint's
 rename. The assumption itself is the first thing to test on real hardware.

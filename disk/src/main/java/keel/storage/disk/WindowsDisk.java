@@ -1,5 +1,6 @@
 package keel.storage.disk;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a Windows directory the semantics of {@link Disk}. Thread-safe. It is tested on a simulated
@@ -119,6 +121,28 @@ public final class WindowsDisk extends ForwardingDisk {
         }
       }
     }
+  }
+
+  /** Also flushes every file, since a killed process may have left any name unflushed. */
+  @Override
+  public @Nullable Closeable tryLock(boolean isShared) throws IOException {
+    Closeable lock = disk.tryLock(isShared);
+    if (lock == null || isShared) {
+      return lock;
+    }
+    try {
+      for (String name : disk.listFiles()) {
+        try (DiskFile file = disk.openFile(name, true)) {
+          file.sync();
+        } catch (FileSystemException ignored) {
+          // It may be a directory, or a read-only file of the user.
+        }
+      }
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+    return lock;
   }
 
   private void flushFile(String name) throws IOException {

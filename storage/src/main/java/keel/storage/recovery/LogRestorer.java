@@ -2,12 +2,14 @@ package keel.storage.recovery;
 
 import java.io.IOException;
 import java.util.Arrays;
+import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
+import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
 import keel.storage.log.LogMirror;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,11 @@ public record LogRestorer(Disk disk, int deviceId) {
         && Arrays.equals(stored, 0, mirror.length, mirror, 0, mirror.length)) {
       return;
     }
-    byte[] restored = mergeCopies(format, stored, mirror);
+    // A complete mirror also replaces an unfinished log that another copy of the directory wrote.
+    byte[] restored =
+        isSealed(format, mirror) && !isSealed(format, stored)
+            ? mirror
+            : mergeCopies(format, stored, mirror);
     int offset = Arrays.mismatch(stored, restored);
     if (offset < 0) {
       return; // The mirror is the torn or damaged one, and recovery rewrites it.
@@ -57,6 +63,14 @@ public record LogRestorer(Disk disk, int deviceId) {
     }
     DiskFiles.replaceFile(disk, name, restored);
     disk.syncDirectory();
+  }
+
+  private static boolean isSealed(LogFormat format, byte[] file) throws IOException {
+    try {
+      return LogContent.parse(file, format).isSealed();
+    } catch (StorageException e) {
+      return false;
+    }
   }
 
   /** Returns {@code log} with each valid part of {@code mirror} where its own is invalid. */

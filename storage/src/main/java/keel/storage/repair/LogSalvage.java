@@ -51,6 +51,12 @@ final class LogSalvage {
     readLog(bytes, format);
   }
 
+  /** Returns whether a valid record follows damage. */
+  boolean hasHole() {
+    int index = records.indexOf(null);
+    return index >= 0 && index < records.size() - 1;
+  }
+
   /** Returns the edits in stored order, with a barrier for each damaged range. */
   List<Step> listSteps() {
     List<Step> reversed = new ArrayList<>();

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Collectors;
 import keel.core.Edit;
 import keel.core.Version;
@@ -107,7 +109,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
                                 && version.contains(edit.getId())))
                     .toList());
     List<byte[]> replies = new ArrayList<>();
-    for (FileNames.Numbered file : files) {
+    for (FileNames.Numbered file : sortIntactLogsFirst(files)) {
       while (!gaps.isEmpty() && gaps.element().sequence() < file.number()) {
         salvage.addSteps(
             List.of(new SalvageFile.Barrier(SiteRanges.decode(gaps.remove().ranges()))));
@@ -121,14 +123,34 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
               .addNote(problem + "; its edits are lost unless another peer has them");
         }
       } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
-        LogSalvage log =
-            new LogSalvage(
-                DiskFiles.readFile(disk, file.toString()),
-                LogMirror.getFormat(file, manifest.deviceId()));
+        LogSalvage log = readLog(file);
         addSteps.accept(log.listSteps());
         replies.addAll(log.replies);
       }
     }
     salvage.finish(replies);
+  }
+
+  /** The edits after a hole in one copy of a log wait for those that another copy may have. */
+  private List<FileNames.Numbered> sortIntactLogsFirst(List<FileNames.Numbered> files)
+      throws IOException {
+    Set<FileNames.Numbered> damaged = new HashSet<>();
+    for (FileNames.Numbered file : files) {
+      if ((file.kind() == FileNames.Kind.LOG || file.kind() == FileNames.Kind.MIRROR)
+          && readLog(file).hasHole()) {
+        damaged.add(file);
+      }
+    }
+    return files.stream()
+        .sorted(
+            Comparator.comparingLong(FileNames.Numbered::number)
+                .thenComparingInt(FileNames.Numbered::part)
+                .thenComparing(damaged::contains))
+        .toList();
+  }
+
+  private LogSalvage readLog(FileNames.Numbered file) throws IOException {
+    return new LogSalvage(
+        DiskFiles.readFile(disk, file.toString()), LogMirror.getFormat(file, manifest.deviceId()));
   }
 }

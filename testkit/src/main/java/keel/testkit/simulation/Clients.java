@@ -132,7 +132,9 @@ final class Clients {
     simulation.scheduleWhileFaulty(
         retryMillis,
         () -> {
-          if (isDuplicated || request.receipt == null) {
+          if (isDuplicated
+              || request.receipt == null
+              || !request.disk.equals(request.machine.diskRecord)) {
             runOnPeer(request.machine, (current, _, _) -> retryRequest(current, request));
           }
         });

@@ -26,6 +26,7 @@ import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
 import keel.storage.recovery.StrayFiles;
+import keel.storage.repair.SalvageFile;
 import keel.testkit.network.simulation.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -441,6 +442,10 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       if (!recovered.get(index) && simulation.ledger.getRecord(index).disk().equals(disk)) {
         simulation.countBranch(Branch.UNSYNCED_EDIT_LOST);
       }
+    }
+    if (machine.disk.listFiles().stream().anyMatch(SalvageFile::isSalvageName)
+        && opened.getDocument().getChangedNodeCount() > 0) {
+      simulation.countBranch(Branch.EDIT_SALVAGED);
     }
     if (!opened.hasMemoryArea()) {
       simulation.countBranch(Branch.RESTART_WITHOUT_MEMORY_AREA);
