@@ -49,6 +49,8 @@ A 5 MB edit crosses 1 Mbit/s with a reset every 8 s in about 45 s of virtual tim
   had not ended after 120 s. A lag now never creates a composition, and merges postpone history only once.
 - **Asking a new source for exactly the interrupted part's range,** to get the same bytes. That range was no past version of the new source, so its
   composition could depend on edits outside it. A request now always ends at its source's version.
+- **A returning laptop's 440 edits as edits,** to spare the desks 45 merges. Every desk computed an event for each of the 20,000, and laptops received them uncomposed: 6.1 to 7.0 s and
+  2.3 MB a laptop on 150 machines. A link's first request may be composed again, and 128 edits at once suspend the events.
 - **Two preferences for a source.** The parent took a download over from other links, and a fast link from a slow one. A laptop whose parent measured
   slow changed its source at every part. Only the second rule remains.
 - **Refusing a joiner's second request.** Its memory area waited behind 145 other joiners, so it did not become a source, and 149 joins took 25 s.

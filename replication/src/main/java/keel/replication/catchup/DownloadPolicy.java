@@ -52,10 +52,9 @@ final class DownloadPolicy {
   boolean prefersEdits(Inbox inbox, EditRange gap) {
     Connection source = inbox.connection;
     boolean isLag =
-        inbox.hasCaughtUp()
-            && context.getMillis() - returnMillis > FALLBACK_DELAY_MILLIS
-            && !source.roundTrip.isSlow();
-    return EditRanges.countIds(gap) <= (isLag ? MAX_LAG_ID_COUNT : BACKLOG_ID_COUNT);
+        context.getMillis() - returnMillis > FALLBACK_DELAY_MILLIS && !source.roundTrip.isSlow();
+    return inbox.hasCaughtUp()
+        && EditRanges.countIds(gap) <= (isLag ? MAX_LAG_ID_COUNT : BACKLOG_ID_COUNT);
   }
 
   /** Call it when a backlog has arrived, so that what was saved meanwhile is composed too. */

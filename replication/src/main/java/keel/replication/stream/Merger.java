@@ -29,7 +29,8 @@ public final class Merger {
   /** Downloaded edits are merged in groups of about this size, so that a round can end. */
   private static final int GROUP_BYTES = 32 << 10;
 
-  private static final int BULK_EDIT_COUNT = 2000;
+  /** So many edits at once are no live traffic, which has about 25 in a message. */
+  private static final int BULK_EDIT_COUNT = 128;
 
   private record Queued(Connection source, Difference difference, CompletableFuture<Void> done) {}
 
@@ -224,6 +225,9 @@ public final class Merger {
       }
     }
     if (!group.isEmpty()) {
+      if (group.size() >= BULK_EDIT_COUNT) {
+        context.listener.onBulkMerge();
+      }
       context.replica.mergeEdits(group);
       streams.publishEdits(group);
     }
