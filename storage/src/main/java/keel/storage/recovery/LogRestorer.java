@@ -42,11 +42,11 @@ public record LogRestorer(Disk disk, int deviceId) {
         && Arrays.equals(stored, 0, mirror.length, mirror, 0, mirror.length)) {
       return;
     }
+    if (isSealed(format, stored)) {
+      return;
+    }
     // A complete mirror also replaces an unfinished log that another copy of the directory wrote.
-    byte[] restored =
-        isSealed(format, mirror) && !isSealed(format, stored)
-            ? mirror
-            : mergeCopies(format, stored, mirror);
+    byte[] restored = isSealed(format, mirror) ? mirror : mergeCopies(format, stored, mirror);
     int offset = Arrays.mismatch(stored, restored);
     if (offset < 0) {
       return; // The mirror is the torn or damaged one, and recovery rewrites it.

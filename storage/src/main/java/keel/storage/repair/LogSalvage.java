@@ -51,6 +51,14 @@ final class LogSalvage {
     readLog(bytes, format);
   }
 
+  /** Returns false if there are only unsynced remote edits, whose predecessors may be lost. */
+  boolean mayHaveSavedEdit() {
+    return records.stream()
+        .anyMatch(
+            record ->
+                record != null && (record.dependencies() != null || record.durableOffset() > 0));
+  }
+
   /** Returns whether a valid record follows damage. */
   boolean hasHole() {
     int index = records.indexOf(null);

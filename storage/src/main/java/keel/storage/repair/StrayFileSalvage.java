@@ -124,8 +124,10 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         }
       } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
         LogSalvage log = readLog(file);
-        addSteps.accept(log.listSteps());
-        replies.addAll(log.replies);
+        if (file.kind() == FileNames.Kind.MIRROR || log.mayHaveSavedEdit()) {
+          addSteps.accept(log.listSteps());
+          replies.addAll(log.replies);
+        }
       }
     }
     salvage.finish(replies);

@@ -130,7 +130,7 @@ final class SalvageQueue {
         while (edits.size() < steps.size() && steps.get(edits.size()) instanceof Salvaged next) {
           edits.add(next.edit());
         }
-        replica.appendRemoteEdits(edits);
+        appendValidPrefix(edits);
         steps.subList(0, Math.max(1, edits.size())).clear();
       }
     } catch (ArchiveUnavailableException | MalformedDataException | StorageException e) {
@@ -138,6 +138,15 @@ final class SalvageQueue {
       return false;
     }
     return steps.stream().noneMatch(this::isMissingEdit);
+  }
+
+  /** A batch is atomic, and an edit that must wait is not to hold back those before it. */
+  private void appendValidPrefix(List<Edit> edits) {
+    try {
+      replica.appendRemoteEdits(edits);
+    } catch (ArchiveUnavailableException | MalformedDataException e) {
+      edits.forEach(edit -> replica.appendRemoteEdits(List.of(edit)));
+    }
   }
 
   private boolean passBarrier(Barrier barrier) {
