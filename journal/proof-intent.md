@@ -21,7 +21,7 @@ The rejected options were rejected on paper, unless the row has numbers.
 | Inheritance by parts | A closed form: `findSuffix` says whether an entry applies to a node. | Java's recursion over the previous part. The closed form is easier to reason about, and two independent forms check each other. |
 | The stricter P6 | Two theorems: one deleter saw every move on the path, and that path was in the deleter's tree. Both use one lemma, `replacement_remains`. | One unconditional theorem. An undo now withdraws a target, and a concurrent split changes a parent's id, so "the same path" is false there. The second theorem excludes those per node of the path. |
 | The text rule | A specification with the heuristics as an arbitrary proposal. | A copy of the merger's 1,300 lines, which were changing with every run of the intention checker. A copy would have proved no more. The cost: Lean does not say who wins. |
-| Text across joins and disputed breaks | Left out. | A guard on words alone would have made the theorem true by definition. 319 of 500 test histories reach such a paragraph, so this is the largest gap. |
+| Text across joins and disputed breaks | Left out. | A guard on words alone would have made the theorem true by definition. 347 of 600 test histories reach such a paragraph, so this is the largest gap. |
 
 ## What it found
 
