@@ -12,6 +12,8 @@ export interface Action {
   /** Each may be one step of the undo history. */
   inputs: ((driver: Driver) => Promise<void>)[];
   updateModel(): void;
+  /** Goes before a selection that the command refuses to replace. */
+  typedText?: string;
   /** The model predicts the text in reading order, but not the blocks that hold it. */
   predictsOnlyText?: boolean;
 }
@@ -44,6 +46,7 @@ function createReplacement(text: string, input: Action["inputs"][0]): ActionFact
     return {
       selection,
       inputs: [input],
+      typedText: text,
       updateModel: () => model.replaceSelection(selection, text),
     };
   };

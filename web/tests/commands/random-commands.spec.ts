@@ -69,8 +69,9 @@ class Trial {
       await this.showModel(model);
     }
     const start = describe(model.root);
-    // A selection that has gained a block is no longer what the user named, so nothing may change.
+    // A selection that has gained a block is no longer what the user named, so it must stay.
     if (listSelected().every((node) => chosen.includes(node))) action.updateModel();
+    else model.replaceSelection([action.selection[0], action.selection[0]], action.typedText ?? "");
     let stepCount = 0;
     for (const input of action.inputs) {
       const editCount = driver.editCount;

@@ -118,7 +118,7 @@ export class RandomUser extends Random {
     this.actions.push(`paste(${html})`);
     await sendClipboardEvent(this.page, "paste", { "text/html": html });
     const refusalCount = await this.page
-      .locator(".notice", { hasText: "Nothing was" })
+      .locator(".notice", { hasText: /Nothing was|selection was left/ })
       .getByRole("button")
       .evaluateAll((buttons: HTMLElement[]) => buttons.map((button) => button.click()).length);
     // A refused paste leaves its characters on the clipboard, and tells the user.

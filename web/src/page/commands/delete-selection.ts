@@ -18,7 +18,7 @@ export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
   if (!draft.requireChosenSelection()) return false;
   if (extent.listCrossedWindows().some(({ id }) => !findBlock(id))) {
     draft.refusal =
-      "Nothing was changed: the selection holds part of a table or list that is too long.";
+      "Nothing was deleted: the selection holds part of a table or list that is too long.";
     return false;
   }
 

@@ -91,7 +91,7 @@ export class Draft {
   requireChosenSelection(): boolean {
     if (this.isSelectionAltered) {
       this.refusal =
-        "Nothing was changed: someone has rearranged what you selected. Check the selection.";
+        "The selection was left as it is, because someone has rearranged it meanwhile.";
     }
     return !this.isSelectionAltered;
   }

@@ -19,9 +19,11 @@ import { isItem } from "./list-commands";
 import { moveToCellBelow } from "./table-commands";
 import { replaceWithinValue } from "./value-marks";
 
-/** Replaces the selection. */
+/** Replaces the selection. If that cannot be deleted, `text` goes before it, so no key is lost. */
 export function insertText(draft: Draft, text: string, marks: readonly Mark[] = []): void {
-  if (!isSameField(draft.from, draft.to) && !deleteSelection(draft, "replace")) return;
+  if (!isSameField(draft.from, draft.to) && !deleteSelection(draft, "replace")) {
+    draft.setCaret(draft.from);
+  }
   const range = draft.getExtent().ranges[0]!;
   replaceWithinValue(draft, range, text, () =>
     draft.setCaret(draft.replaceText(range, text, marks)),
