@@ -23,6 +23,9 @@ with its fix. All 34 of them, with those of [editor-failures.md](editor-failures
   failed at seed 129 with a value under another column. The first column now cannot move alone.
 - A paste at first moved the children out of a cut step whose type had to change. After undo and redo, the deleted step was
   shown again beside its copy, in 3 of 9 seeds. Such a step is now copied whole.
+- Typing over a selection that a colleague had rearranged was refused like a delete, which dropped the key. It now goes before the selection.
+- The model test set selections directly, so it missed that the browser's Shift+Down leaves a cell to the right, and that Tab left
+  the caret behind the old value: typing 55 gave 5055. Trying the keys found both.
 
 ## The model test
 

@@ -135,7 +135,10 @@ for (const seed of listSeeds("1-2")) {
       nodes,
     };
     await writeFile(test.info().outputPath("record.json"), JSON.stringify(record, null, 1));
-    const everything = nodes.map(({ text }) => text).join("");
+    // Text that a merge does not show must be a listed side of a conflict.
+    const everything = nodes
+      .flatMap(({ text, conflicts = [] }) => [text, ...conflicts.flatMap(({ values }) => values)])
+      .join("");
     const removed = new Set(observed.flatMap(({ removed, inTitles }) => [...removed, ...inTitles]));
     // The first user's undo removes its own text. A title is one value, which others overwrite.
     for (const { typedCharacters, refusedCharacters, actions } of users.slice(1)) {

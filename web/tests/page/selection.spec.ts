@@ -77,6 +77,17 @@ test("a drag down a column selects only that column", async ({ openSection }) =>
   await expectGrid(section.page, parseRows("Bolt,Torque,Preload", "M8,,20,16", "M10,,40,26"));
 });
 
+test("Tab selects a cell's value, and Shift+Down extends down its column", async ({
+  openSection,
+}) => {
+  const section = await openSection(TORQUE_TABLE);
+  await section.selectText("M10|");
+  await pressKeys(section.page, "Tab", "5", "5");
+  await section.selectText("|20");
+  await pressKeys(section.page, "Shift+ArrowDown", "Delete");
+  await expectGrid(section.page, parseRows("Bolt,Torque,Preload", "M8,25,,16", "M10,55,,26"));
+});
+
 test("values stay under their headings when a column moves beside a merged one", async ({
   openSection,
 }) => {

@@ -20,7 +20,7 @@ export interface Endpoint {
   editorUrl: string;
 }
 
-export type ExportedNode = NodeContent & { id: NodeId };
+export type ExportedNode = NodeContent & { id: NodeId; conflicts?: { values: string[] }[] };
 
 /** Runs a command of bin/keel and returns its standard output. */
 export async function runKeel(...args: string[]): Promise<string> {

@@ -2,7 +2,14 @@
 import type { NodeId } from "../../api/types";
 import { createTextPosition, type Position } from "../model/anchors";
 import { findGridCell } from "../model/grid";
-import { findTable, getParent, listChildren, listPath, listRows } from "../model/page-model";
+import {
+  findTable,
+  getParent,
+  isInside,
+  listChildren,
+  listPath,
+  listRows,
+} from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
 import type { LocalNode, TableCommand } from "../sync/intents";
 import type { Command, Draft } from "./draft";
@@ -27,7 +34,7 @@ export function moveToNextCell(draft: Draft, direction: -1 | 1): boolean {
   const { grid, cell } = findGridCell(draft.model, draft.node.id) ?? {};
   if (!grid) return false;
   const next = grid.cells[grid.cells.indexOf(cell!) + direction];
-  if (next) draft.setCaret(findCellEnd(draft, next));
+  if (next) selectCell(draft, next);
   else if (direction > 0 && grid.table.columns) moveToNewRow(draft, grid.table, 0);
   return true;
 }
@@ -37,18 +44,29 @@ export const moveToCellBelow: Command = (draft) => {
   const location = findCell(draft.model, draft.node.id);
   if (!location) return;
   const below = findCellInColumn(draft, location, 1);
-  if (below) draft.setCaret(findCellEnd(draft, below));
+  if (below) selectCell(draft, below);
   else moveToNewRow(draft, location.table, location.cell.columnIndex);
 };
 
-/** The up and down arrows at the edge of a cell; browsers would go to the neighbouring column. */
-export function moveVertically(draft: Draft, direction: -1 | 1): boolean {
-  const location = findCell(draft.model, draft.node.id);
-  const next = draft.fields[draft.indexOf(draft.from) + direction];
-  if (!location || (next && findCell(draft.model, next.node)?.cell === location.cell)) return false;
+/** Returns where an arrow leads from `head` at a cell's edge; browsers would go to the next column. */
+export function findVerticalTarget(
+  draft: Draft,
+  head: Position,
+  direction: -1 | 1,
+): Position | undefined {
+  const location = findCell(draft.model, head.node);
+  const next = draft.fields[draft.indexOf(head) + direction];
+  if (!location || (next && findCell(draft.model, next.node)?.cell === location.cell))
+    return undefined;
   const cell = findCellInColumn(draft, location, direction);
-  if (cell) draft.setCaret(findCellEnd(draft, cell));
-  return cell !== undefined;
+  return cell && findCellEnd(draft, cell);
+}
+
+/** Selects the content of `cell`, so that a new value replaces the old one. */
+function selectCell(draft: Draft, cell: Cell): void {
+  draft.setCaret(findCellEnd(draft, cell));
+  const first = draft.fields.find(({ node }) => isInside(draft.model, node, cell.entries[0]!));
+  if (first) draft.from = { node: first.node, field: first.field, offset: 0 };
 }
 
 /** Adds a last row after `row`; returns undefined if the table goes on outside the page. */

@@ -147,10 +147,15 @@ function activateSelectedNode(view: EditorView): boolean {
 
 export function createKeyHandler(getContext: () => ActionContext, focusToolbar: () => void) {
   const bind = (command: Command) => () => getContext().editor.runCommand(command);
-  const bindArrow = (side: "up" | "down") =>
+  const bindArrow = (side: "up" | "down", extendsSelection = false) =>
     bind((draft) => {
-      const isAtEdge = draft.isCollapsed && getContext().editor.view.endOfTextblock(side);
-      return isAtEdge && tables.moveVertically(draft, side === "up" ? -1 : 1);
+      const { editor } = getContext();
+      const isAtEdge = draft.getExtent().rectangle ?? editor.view.endOfTextblock(side);
+      const target =
+        isAtEdge && tables.findVerticalTarget(draft, editor.caret!, side === "up" ? -1 : 1);
+      if (!target) return false;
+      if (extendsSelection) editor.extendSelection(target);
+      else draft.setCaret(target);
     });
   const splitBlock = () =>
     activateSelectedNode(getContext().editor.view) || bind(texts.splitBlock)() || true;
@@ -162,6 +167,8 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
     "Shift-Enter": splitBlock,
     ArrowUp: bindArrow("up"),
     ArrowDown: bindArrow("down"),
+    "Shift-ArrowUp": bindArrow("up", true),
+    "Shift-ArrowDown": bindArrow("down", true),
     "Mod-a": bind(() => getContext().editor.selectAll()),
     "Mod-Shift-z": () => getContext().editor.revertStep("redo"),
     Escape: () => (focusToolbar(), true),

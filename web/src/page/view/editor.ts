@@ -132,6 +132,10 @@ export class Editor {
     this.chosenFields = [];
   }
 
+  extendSelection(head: Position): void {
+    this.selection &&= { ...this.selection, head: createAnchor(this.session.model, head) };
+  }
+
   /** Selects the page's title if it holds the caret, and otherwise everything below it. */
   selectAll(): void {
     const { model } = this.session;
@@ -352,7 +356,10 @@ export class Editor {
   }
 
   private finishDraft(draft: Draft, base?: Transaction): void {
-    if (draft.caret) this.setCaret(draft.caret);
+    if (draft.caret) {
+      this.setCaret(draft.from);
+      if (!draft.isCollapsed) this.extendSelection(draft.caret);
+    }
     if (draft.hasChanges) void this.session.commitIntents();
     if (draft.refusal) this.listener.onRefusal(draft.refusal);
     this.render(true, base);
