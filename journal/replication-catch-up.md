@@ -23,8 +23,11 @@ needs 1.2 MB, so 45 leaves need 1.5 s with headers. Four seeds:
 
 | While away, the laptops are | Identical, ms | With history, s | Received by a laptop, MB | Sent to the desks by all, MB |
 | --- | --- | --- | --- | --- |
-| each alone | 1858-1887 | 8.6 | 1.34-1.35 | 2.8-3.1 |
-| one crew | 1608-1650, once 2396 | 9.3-10.7 | 1.15-1.19, once 1.73 | 5.5-9.0 |
+| each alone | 2188-2213 | 8.5-8.6 | 1.38-1.39 | 3.5-3.7 |
+| one crew | 1612-2317 | 8.0-11.8 | 1.15-1.66 | 5.1-10.4 |
+
+While the laptops' backlogs travelled as edits, the first row was 1858 to 1887 ms. The fake favours that: it merges edits for free, and unlike
+storage it does not combine the 44 small compositions for a laptop.
 
 A crew's edits are 1.2 MB with their history, so they are still uploaded several times, not once.
 
@@ -34,6 +37,16 @@ A crew's edits are 1.2 MB with their history, so they are still uploaded several
 | A crew's parents start at random times, for history too | 18-37 MB uploaded | 5.5-9.0 MB |
 
 A 5 MB edit crosses 1 Mbit/s with a reset every 8 s in about 45 s of virtual time; its bytes need 40.
+
+Real processes on one loaded machine:
+
+| Scenario | Identical | With history | Received by a laptop |
+| --- | --- | --- | --- |
+| 3 of 10 peers return on shared Wi-Fi, editors open, two heals | 2.9 and 3.2 s | 8.2 and 9.1 s | 1.2 and 1.3 MB |
+| 1 of 6 returns on the LAN, three heals | 0.9 to 1.8 s | 2.8 to 3.9 s | 0.9 to 1.0 MB |
+| 1 of 7 returns over 1 Mbit/s for both directions, with resets, one heal | 20.7 s | 194 s | 1.1 MB |
+
+In the last LAN heal, the transfer ended 0.2 s after the link opened, and merging took the rest. On the weak link the bytes need about 11 s.
 
 ## What failed
 
