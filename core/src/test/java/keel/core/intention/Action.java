@@ -1,6 +1,7 @@
 package keel.core.intention;
 
 import java.util.List;
+import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
 
@@ -36,6 +37,16 @@ record Action(
   /** Returns the command at the start of a chain of undos and redos. */
   Action getOriginal() {
     return undone == null ? this : undone.getOriginal();
+  }
+
+  /** Typing, inserts, splits and joins of other nodes resolve no conflict, even if it vanishes. */
+  boolean resolvesConflict(Conflict conflict) {
+    return !after.conflicts.contains(conflict)
+        && switch (kind) {
+          case MOVE, DELETE, RESTORE, SPAN, UNDO -> true;
+          case JOIN -> node.equals(conflict.node());
+          default -> false;
+        };
   }
 
   boolean hidesWord(String word) {

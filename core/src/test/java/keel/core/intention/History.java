@@ -122,21 +122,15 @@ final class History {
         view, other -> other.undone() != null && other.undone().index() == action.index());
   }
 
-  /**
-   * Returns whether {@code view} lists a matching conflict, or an author who saw one has made a
-   * command that can resolve it. Typing, inserts, splits and joins resolve no conflict.
-   */
+  /** Returns whether {@code view} lists a matching conflict, or an author has resolved one. */
   boolean isListed(View view, Predicate<Conflict> filter) {
     return view.conflicts.stream().anyMatch(filter)
         || hasAction(
             view,
             action ->
-                switch (action.kind()) {
-                  case MOVE, DELETE, RESTORE, SPAN, UNDO ->
-                      action.before().conflicts.stream()
-                          .anyMatch(filter.and(each -> !action.after().conflicts.contains(each)));
-                  default -> false;
-                });
+                action.before().conflicts.stream()
+                    .filter(filter)
+                    .anyMatch(action::resolvesConflict));
   }
 
   void addCount(String counter, long count) {
