@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.Predicate;
 import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
@@ -152,6 +153,25 @@ public final class DocumentSnapshot extends StateView {
    */
   public EncodedComposition composeState(Version unstoredEdits) {
     return StateComposer.compose(header, records, unstoredEdits);
+  }
+
+  /** Returns a test for {@code root} and its descendants, deleted ones too. It merges no text. */
+  public Predicate<Id> createSubtreeFilter(Id root) {
+    long rootId = lookUp(root).id;
+    LongOpenHashSet outsideIds = new LongOpenHashSet();
+    return id -> {
+      LongArrayList path = new LongArrayList();
+      for (Node node = lookUp(id);
+          node != null && !outsideIds.contains(node.id);
+          node = nodes.getParent(node)) {
+        if (node.id == rootId) {
+          return true;
+        }
+        path.add(node.id);
+      }
+      outsideIds.addAll(path);
+      return false;
+    };
   }
 
   /** Returns the deleted subtrees of this state. */

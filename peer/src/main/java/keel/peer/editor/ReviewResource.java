@@ -1,10 +1,9 @@
 package keel.peer.editor;
 
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.Conflict;
-import keel.core.DocumentView;
 import keel.core.Id;
-import keel.core.NodeView;
 import keel.core.Position;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.JsonReader;
@@ -13,38 +12,29 @@ import keel.peer.api.context.RequestIds;
 import keel.peer.api.read.ConflictJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
-import keel.peer.presentation.PresentationQueries;
 
 /** What the review of conflicts needs beyond {@code GET /conflicts}. */
 final class ReviewResource {
   private static final int MAX_CONFLICT_COUNT = 1000;
 
   private final ApiContext context;
-  private final PresentationQueries queries;
 
-  ReviewResource(ApiContext context, PresentationQueries queries) {
+  ReviewResource(ApiContext context) {
     this.context = context;
-    this.queries = queries;
   }
 
   /** {@code GET /nodes/{id}/conflicts}: those in a subtree, and the count for the whole manual. */
   void listSubtreeConflicts(Exchange exchange) {
-    DocumentView snapshot = context.replica().getDocument().createSnapshot();
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
     Id id = RequestIds.parseNodeId(exchange.getPathParameter(), snapshot.getRootId());
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
-          Locator locator = new Locator(queries.createPresenter(snapshot));
-          NodeView subtreeRoot = locator.tree.getNode(id);
+          Predicate<Id> isInSubtree = snapshot.createSubtreeFilter(id);
           List<Conflict> all = snapshot.listConflicts();
           List<Conflict> inSubtree =
               all.stream()
-                  .filter(
-                      conflict ->
-                          locator
-                              .tree
-                              .listPath(locator.tree.getNode(conflict.node()))
-                              .contains(subtreeRoot))
+                  .filter(conflict -> isInSubtree.test(conflict.node()))
                   .limit(MAX_CONFLICT_COUNT)
                   .toList();
           exchange.sendJson(
