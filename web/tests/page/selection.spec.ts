@@ -88,6 +88,27 @@ test("Tab selects a cell's value, and Shift+Down extends down its column", async
   await expectGrid(section.page, parseRows("Bolt,Torque,Preload", "M8,25,,16", "M10,55,,26"));
 });
 
+test("an unsaved row keeps its values in their columns when a column is deleted", async ({
+  openSection,
+}) => {
+  const section = await openSection(TORQUE_TABLE);
+  const { page } = section;
+  // The deletion is saved once the row exists, and the row once it is shown without that column.
+  for (const [url, expected] of [
+    ["**/tables/*/edits", ["", "", "", "38"]],
+    ["**/v1/edits", ["", "", "38"]],
+  ] as const) {
+    await page.route(url, async (route) => {
+      await expect(page.locator("tr").last().locator("td")).toHaveText(expected);
+      await route.continue();
+    });
+  }
+  await section.selectText("M10|");
+  await clickAction(page, "Delete column");
+  await pressKeys(page, "Tab", "Tab", "Enter", "3", "8");
+  await expectGrid(page, parseRows("Torque,Preload", "25,20,16", "50,40,26", ",,38"));
+});
+
 test("values stay under their headings when a column moves beside a merged one", async ({
   openSection,
 }) => {

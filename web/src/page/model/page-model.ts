@@ -88,12 +88,17 @@ export function createModel(reply: PageReply): PageModel {
     for (const cell of row.cells ?? []) {
       if (cell.entries.length > 0) continue;
       const column = findTable(model, row.id)!.columns![cell.columnIndex]!;
-      const id = row.id + PLACEHOLDER_SEPARATOR + column.id;
-      nodes.set(id, createEmptyNode(id, row.id, "entry", column.entryAttributes));
-      cell.entries = [id];
+      cell.entries = [addPlaceholder(model, row.id, column)];
     }
   }
   return model;
+}
+
+/** Adds the node that stands for the missing entry of `row` in `column`, and returns its id. */
+export function addPlaceholder(model: PageModel, row: NodeId, column: Column): NodeId {
+  const id = row + PLACEHOLDER_SEPARATOR + column.id;
+  model.nodes.set(id, createEmptyNode(id, row, "entry", column.entryAttributes));
+  return id;
 }
 
 export function createEmptyNode(

@@ -6,8 +6,14 @@ import type { Mark, NodeId } from "../../api/types";
 import { findCharacters, resolveAnchor, createTextPosition } from "../model/anchors";
 import type { NodeRange, Position } from "../model/anchors";
 import { computeBounds, readGrid } from "../model/grid";
-import { createEmptyNode, findTable, getSiblingId, isPlaceholder } from "../model/page-model";
-import type { Cell, PageModel, PageNode } from "../model/page-model";
+import {
+  addPlaceholder,
+  createEmptyNode,
+  findTable,
+  getSiblingId,
+  isPlaceholder,
+} from "../model/page-model";
+import type { Cell, Column, PageModel, PageNode } from "../model/page-model";
 import { sliceRuns, type Run, type TextRange } from "../model/runs";
 import { getRole } from "../model/vocabulary";
 import type { Intent, LocalNode, NodeOperation } from "./intents";
@@ -212,19 +218,26 @@ function addToGrid(model: PageModel, node: PageNode): void {
   const columns = findTable(model, node.id)?.columns;
   if (!columns) return;
   if (node.type === "row") {
-    const cells = node.children.map((id, columnIndex) => {
+    // The columns may have changed since the row was made.
+    const cells = columns.map((column, columnIndex) => {
+      const id =
+        node.children.find((entry) => isInColumn(model.nodes.get(entry)!, column)) ??
+        addPlaceholder(model, node.id, column);
       return { columnIndex, columnSpan: 1, rowSpan: 1, entries: [id] };
     });
     updateNode(model, node.id, { cells });
   } else if (node.type === "entry") {
-    const attributes = JSON.stringify(node.attributes);
-    const index = columns.findIndex((c) => JSON.stringify(c.entryAttributes) === attributes);
+    const index = columns.findIndex((column) => isInColumn(node, column));
     const cells = model.nodes.get(node.parent!)?.cells?.map((cell) => {
       if (cell.columnIndex !== index) return cell;
       return { ...cell, entries: [...cell.entries.filter((id) => !isPlaceholder(id)), node.id] };
     });
     updateNode(model, node.parent, { cells });
   }
+}
+
+function isInColumn(entry: PageNode, column: Column): boolean {
+  return JSON.stringify(entry.attributes) === JSON.stringify(column.entryAttributes);
 }
 
 function applyOperation(model: PageModel, operation: NodeOperation): void {
