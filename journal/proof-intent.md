@@ -28,6 +28,8 @@ The rejected options were rejected on paper, unless the row has numbers.
 - **A split and its undo were visible** on a node that had once been joined and was then restored. The
   superseded marker of the join made the two parts look different, so the undo became a join. Deciding
   the hypothesis of `split_and_undo_are_invisible` on Java's edits showed it in 2 of 200 histories.
+- **An undo does not bring back a pruned keep marker.** The same check showed it, in 5 of 1,500 histories.
+  Such a split is outside the theorem.
 - **Our own closed form was wrong.** A part beyond an entry's extent still inherited it, through the case
   for nested families. Every theorem held; the first differential run did not pass. Since then
   `entry_covers_what_its_author_saw` is an equivalence.

@@ -32,14 +32,16 @@ def checkDelete (s : State) (visible : List Id) (edit : Edit) : Except String (L
     return "checked delete"
 
 /-- A split and its undo meet the hypothesis of `split_and_undo_are_invisible`, unless the split
-also had to retire a rejected move or to give its node a new key, or divided text that has been
-joined. -/
+also retired a rejected move, renewed its node's key, pruned a keep marker or divided joined
+text. -/
 def checkUndoneSplit (history : List Edit) (split undo : Edit) :
     Except String (List String) := do
   let c := Composition.ofEdits [split, undo]
   if ∃ initial ∈ c.insertions, c.IsUndoneSplit initial then return ["invisible undone split"]
   if (listInsertions split.changes).any (·.kind ∈ [.skip, .target]) then
     return ["undone split with a move or skip marker"]
+  if (listRemovals split.changes).any (·.kind = .keep) then
+    return ["undone split that pruned a keep marker"]
   let joins := listKind (listInsertions (listChanges (history.filter (·.id ∈ split.seen)))) .join
   if joins.any fun join => split.changes.any (·.entry.node = join.node) then
     return ["undone split of joined text"]
