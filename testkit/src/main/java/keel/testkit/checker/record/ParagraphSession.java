@@ -22,7 +22,7 @@ final class ParagraphSession extends PageSession {
   static final String PARAGRAPH_TYPE = "simpara";
 
   private static final List<String> TEXTS =
-      List.of("Close the valve. ", "Set it to 50 Nm. ", "Open the drain. ", "Wait an hour. ");
+      List.of("Close the valve. ", "Set it to fifty Nm. ", "Open the drain. ", "Wait an hour. ");
 
   ParagraphSession(RunContext context, RandomGenerator random) {
     super(context, random, PageRead.Content.PARAGRAPHS);
@@ -53,7 +53,8 @@ final class ParagraphSession extends PageSession {
   @Override
   @Nullable Undo editPage(Page page) throws InterruptedException {
     List<JsonNode> paragraphs = page.listBlocks();
-    if (paragraphs.isEmpty()) {
+    String tokenNode = findOrCreateTokenNode(page.peer());
+    if (paragraphs.isEmpty() || tokenNode == null) {
       return null;
     }
     int index = random.nextInt(paragraphs.size());
@@ -61,11 +62,14 @@ final class ParagraphSession extends PageSession {
     int token = context.tokens().allocateToken();
     EditRecord edit;
     if (choice < 3) {
-      edit = splitParagraph(page.peer(), token, paragraphs.get(index));
+      edit = splitParagraph(page.peer(), token, tokenNode, paragraphs.get(index));
     } else if (choice < 7 && index > 0) {
-      edit = joinParagraphs(page.peer(), token, paragraphs.get(index - 1), paragraphs.get(index));
+      edit =
+          joinParagraphs(
+              page.peer(), token, tokenNode, paragraphs.get(index - 1), paragraphs.get(index));
     } else {
-      edit = typeToken(page.peer(), token, paragraphs.get(index));
+      typeToken(page.peer(), token, paragraphs.get(index));
+      return null;
     }
     // The undo of a split joins the paragraph that it created.
     String joinedNode = edit.createdIds().isEmpty() ? "" : edit.createdIds().getFirst();
@@ -74,7 +78,8 @@ final class ParagraphSession extends PageSession {
         : null;
   }
 
-  private EditRecord splitParagraph(PeerConnection peer, int token, JsonNode paragraph)
+  private EditRecord splitParagraph(
+      PeerConnection peer, int token, String tokenNode, JsonNode paragraph)
       throws InterruptedException {
     String id = paragraph.path("id").asText();
     String split = Operations.formatSplitText(id, sampleWordBoundary(paragraph));
@@ -82,26 +87,27 @@ final class ParagraphSession extends PageSession {
         peer,
         token,
         Intent.ofNode(Kind.SPLIT, id),
-        Set.of("stale_revision"),
+        Set.of("stale_revision", "unknown_node"),
         List.of(
             Operations.addRevision(split, paragraph.path("revision").asText()),
-            formatTyping(id, token)));
+            formatTyping(tokenNode, token)));
   }
 
   private EditRecord joinParagraphs(
-      PeerConnection peer, int token, JsonNode target, JsonNode paragraph)
+      PeerConnection peer, int token, String tokenNode, JsonNode target, JsonNode paragraph)
       throws InterruptedException {
     String id = paragraph.path("id").asText();
     return sendEdit(
         peer,
         token,
         Intent.ofNode(Kind.JOIN, id),
-        Set.of("not_live", "bad_range"),
+        Set.of("not_live", "bad_range", "unknown_node"),
         List.of(
-            Operations.formatJoinText(id, target.path("id").asText()), formatTyping(id, token)));
+            Operations.formatJoinText(id, target.path("id").asText()),
+            formatTyping(tokenNode, token)));
   }
 
-  private EditRecord typeToken(PeerConnection peer, int token, JsonNode paragraph)
+  private void typeToken(PeerConnection peer, int token, JsonNode paragraph)
       throws InterruptedException {
     String typing =
         Operations.formatText(
@@ -109,7 +115,7 @@ final class ParagraphSession extends PageSession {
             sampleWordBoundary(paragraph),
             0,
             context.tokens().formatToken(token));
-    return sendEdit(
+    sendEdit(
         peer,
         token,
         Intent.ofTyping(List.of()),

@@ -187,6 +187,13 @@ final class SnapshotRules {
     snapshot.changedNodes().entrySet().stream()
         .filter(entry -> entry.getValue().wasDeleted())
         .forEach(entry -> deleteTargets.add(entry.getKey()));
+    // A delete also covers the parts that were split from its node meanwhile.
+    for (EditRecord edit : appliedEdits) {
+      if (edit.intent().kind() == Intent.Kind.SPLIT
+          && deleteTargets.contains(edit.intent().node())) {
+        deleteTargets.addAll(edit.createdIds());
+      }
+    }
     verdict.countChecks(Rule.EXPLAINED_STATE, snapshot.changedNodes().size());
     snapshot
         .changedNodes()
