@@ -88,3 +88,6 @@ prefixes leave 10.3 MB, including the revision cache. A keystroke there rose fro
   listed conflict: once in 12,000 histories made to provoke it.
 - An edit and its undo still leave a head, which can change the side that a listed conflict shows, or close a conflict
   between a change and one that was undone.
+- A word that its author formed by a join, and also split or changed, is cut at the join if a concurrent move or delete
+  takes the two paragraphs apart. The piece may be one that nobody saw as a word. The checker's text workloads have no moves
+  or deletes; a variant with them found such a piece in 29 of 8,000 histories, in 4 of them without a conflict.
