@@ -27,6 +27,7 @@ import keel.storage.composition.CompositionCodec;
  * bytes KEY_COUNT SITE_COUNT  bytes of a keystroke, in the log and composed, over 2,000 paragraphs
  * hot KEY_COUNT PEER_COUNT    12 cursors in one paragraph; the peers exchange after each round
  * enter COUNT                 each paragraph is split off the previous one, and then all are read
+ * heads COUNT PEER_COUNT      each peer makes COUNT splices of one paragraph; they exchange after 4
  * </pre>
  */
 public final class TypingBenchmark {
@@ -34,6 +35,7 @@ public final class TypingBenchmark {
   private static final int PARAGRAPH_COUNT = 2000;
   private static final int KEYS_PER_BACKSPACE = 12;
   private static final int SPLITS_PER_JOIN = 20;
+  private static final int SPLICES_PER_EXCHANGE = 4;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Document> peers = new ArrayList<>();
@@ -49,7 +51,8 @@ public final class TypingBenchmark {
           case "bytes" -> benchmark.measureBytes(count, Integer.parseInt(arguments[2]));
           case "hot" -> benchmark.measureHotParagraph(count, Integer.parseInt(arguments[2]));
           case "enter" -> benchmark.measureChain(count);
-          default -> throw new IllegalArgumentException("expected: bytes, hot or enter");
+          case "heads" -> benchmark.measureHeads(count, Integer.parseInt(arguments[2]));
+          default -> throw new IllegalArgumentException("expected: bytes, hot, enter or heads");
         });
   }
 
@@ -155,6 +158,31 @@ public final class TypingBenchmark {
         (pageNanos - savedNanos) / 1000 / count,
         (conflictNanos - pageNanos) / 1000 / count,
         (getCpuNanos() - conflictNanos) / 1000 / count);
+  }
+
+  private String measureHeads(int spliceCount, int peerCount) {
+    Id node = createManual(peerCount, 1, 300).getFirst();
+    List<Edit> edits = new ArrayList<>();
+    while (edits.size() < spliceCount * peerCount) {
+      if (edits.size() % (SPLICES_PER_EXCHANGE * peerCount) == 0) {
+        broadcast(edits);
+      }
+      int peer = edits.size() % peerCount;
+      int offset = random.nextInt(peers.get(peer).getNode(node).text().length() - 8);
+      String insert = createText(random.nextInt(12));
+      edits.add(
+          commitEdit(peer, new Operation.Splice(node, offset, random.nextInt(8), insert, null)));
+    }
+    broadcast(edits);
+    long minNanos = Long.MAX_VALUE;
+    String result = "";
+    for (int round = 0; round < 10; round++) {
+      long startNanos = getCpuNanos();
+      result = peers.getFirst().createSnapshot().getConflicts(node).toString();
+      minNanos = Math.min(minNanos, getCpuNanos() - startNanos);
+    }
+    return String.format(
+        Locale.ROOT, "%.2f ms a merge, digest %x", minNanos / 1e6, result.hashCode());
   }
 
   private List<Id> createManual(int peerCount, int paragraphCount, int length) {

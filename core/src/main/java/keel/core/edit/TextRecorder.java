@@ -16,6 +16,7 @@ import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.text.TextRange;
 import keel.core.tree.Joins;
+import keel.core.tree.TextConflicts;
 import keel.core.tree.TextDifference;
 import keel.core.tree.TextResolution;
 import keel.core.tree.TextSlice;
@@ -61,6 +62,10 @@ final class TextRecorder {
       Node family = edit.nodes.getNode(resolved.id);
       WordChangeSides.listOpen(edit.nodes, resolved).forEach(side -> insertCopy(family.id, side));
       edit.removeEntries(family, EntryKind.WORD_CHANGE);
+      if (family.getList(EntryKind.TEXT_HEAD).size() > 1) {
+        TextConflicts.listDuplicateSides(family)
+            .forEach(side -> edit.removeEntry(family.id, side.id()));
+      }
       formerHeads.put(family.id, family.getList(EntryKind.TEXT_HEAD));
       edit.removeEntries(family, EntryKind.TEXT_HEAD);
       for (Entry.JoinContext join : family.<Entry.JoinContext>getList(EntryKind.JOIN_CONTEXT)) {

@@ -56,6 +56,9 @@ public final class Node {
   /** Set at least when the node has content that its deleter did not see. */
   public boolean mayHaveLateEdit;
 
+  /** The last merge of this family's text heads, which its reader validates; not stored. */
+  public @Nullable Object lastTextMerge;
+
   /** Scratch space of one traversal; not stored. */
   public int visitStamp;
 
@@ -162,6 +165,7 @@ public final class Node {
     mergedEntries = source.mergedEntries;
     childBoundaries = source.childBoundaries;
     textBoundaries = source.textBoundaries;
+    lastTextMerge = source.lastTextMerge;
     text = source.text;
     placement = source.placement;
     knownParent = null;

@@ -1,11 +1,13 @@
 package keel.core.text;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.Text;
+import org.jspecify.annotations.Nullable;
 
 /** A piece of a text that each version has either whole or not at all. Compared by identity. */
 final class Cell {
@@ -38,6 +40,10 @@ final class Cell {
   private final List<Lifetime> joins;
 
   private final boolean isCommon;
+
+  // Computed on demand. Bit 2h tells whether head h has been tested, and the next bit the result.
+  private @Nullable BitSet holderCache;
+  private @Nullable List<Change> changes;
 
   // The result of the merge.
   boolean isShown;
@@ -79,7 +85,16 @@ final class Cell {
   }
 
   boolean isIn(Branch branch) {
-    return isCommon || exists(change -> change.isSeenBy(branch.head()));
+    if (isCommon) {
+      return true;
+    }
+    holderCache = holderCache == null ? new BitSet() : holderCache;
+    int bit = 2 * branch.head();
+    if (!holderCache.get(bit)) {
+      holderCache.set(bit);
+      holderCache.set(bit + 1, exists(change -> change.isSeenBy(branch.head())));
+    }
+    return holderCache.get(bit + 1);
   }
 
   /** Returns whether {@code branch} may have unknown characters beside this cell. */
@@ -89,7 +104,7 @@ final class Cell {
 
   /** Returns whether the changes that both branches have seen give this cell. */
   boolean isInBase(Branch first, Branch second) {
-    return exists(change -> first.hasSeen(change) && second.hasSeen(change));
+    return isCommon || exists(change -> first.hasSeen(change) && second.hasSeen(change));
   }
 
   /** Returns whether {@code branch} has this cell, or had it until an author removed it. */
@@ -117,7 +132,10 @@ final class Cell {
 
   /** Returns the changes of this cell that some head has not seen. */
   List<Change> listChanges() {
-    List<Change> changes = new ArrayList<>(2);
+    if (changes != null) {
+      return changes;
+    }
+    changes = new ArrayList<>(2);
     for (List<Lifetime> lifetimes : List.of(copies, joins)) {
       for (Lifetime lifetime : lifetimes) {
         changes.add(lifetime.insertion());

@@ -28,6 +28,12 @@ public record Change(long id, @Nullable BitSet seenBy, boolean isAuthored) {
     return seenBy == null || seenBy.intersects(heads);
   }
 
+  int countViewers(BitSet heads) {
+    BitSet viewers = (BitSet) heads.clone();
+    viewers.and(seenBy == null ? heads : seenBy);
+    return viewers.cardinality();
+  }
+
   boolean isSeenBy(int head) {
     return seenBy == null || seenBy.get(head);
   }

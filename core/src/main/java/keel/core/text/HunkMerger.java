@@ -103,11 +103,16 @@ final class HunkMerger {
   }
 
   private static boolean lacksOnlyStoredBreaks(List<Cell> hunk, Branch branch, Branch other) {
-    List<Cell> different =
-        hunk.stream().filter(cell -> cell.isIn(branch) != cell.isIn(other)).toList();
-    return !different.isEmpty()
-        && different.stream()
-            .allMatch(cell -> cell.kind == Cell.Kind.BREAK && cell.isStored && cell.isIn(other));
+    boolean differs = false;
+    for (Cell cell : hunk) {
+      if (cell.isIn(branch) != cell.isIn(other)) {
+        if (cell.kind != Cell.Kind.BREAK || !cell.isStored || cell.isIn(branch)) {
+          return false;
+        }
+        differs = true;
+      }
+    }
+    return differs;
   }
 
   /** Of two branches that supersede each other, the later remains. */

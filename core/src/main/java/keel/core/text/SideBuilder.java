@@ -1,6 +1,7 @@
 package keel.core.text;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,8 @@ import keel.core.state.SiteTable;
 
 /** Describes the hidden versions of one hunk as {@link Entry.TextSide} entries. */
 final class SideBuilder {
+  private record RankedChange(Change change, int viewerCount) {}
+
   private final Hunk hunk;
   private final List<Cell> cells;
   private final Heads heads;
@@ -43,16 +46,16 @@ final class SideBuilder {
 
   void addSides(Patch patch) {
     for (Entry.TextSide side : family.<Entry.TextSide>getList(EntryKind.TEXT_SIDE)) {
-      if (side.text() != null
-          && isInHunk(side)
-          && hunk.sides().stream().anyMatch(branch -> continuesSide(branch, side))) {
+      if (side.text() != null && isInHunk(side) && isContinued(side)) {
         patch.removedEntries().add(new Patch.Item<>(family.id, side));
       }
     }
     if (hunk.sides().size() > 1) {
-      long winner = findAuthor(hunk.sides().getFirst());
+      List<Change> changes = rankChanges();
+      long winner = findAuthor(hunk.sides().getFirst(), changes);
       for (Branch branch : hunk.sides().subList(1, hunk.sides().size())) {
-        patch.insertedEntries().add(new Patch.Item<>(family.id, createSide(branch, winner)));
+        Entry side = createSide(branch, findAuthor(branch, changes), winner);
+        patch.insertedEntries().add(new Patch.Item<>(family.id, side));
       }
     }
   }
@@ -70,12 +73,18 @@ final class SideBuilder {
         && OrderKeys.compare(side.upper(), upper, sites) <= 0;
   }
 
-  /** Returns whether {@code branch} changed the text of {@code side} before anyone hid it there. */
-  private boolean continuesSide(Branch branch, Entry.TextSide side) {
-    return hasSeen(branch, side.author())
-        && !hasSeen(branch, side.winner())
-        && !hasSeen(branch, side.id())
-        && hasHadCharacters(branch, Objects.requireNonNull(side.text()));
+  /** Returns whether a branch changed the text of {@code side} before anyone hid it there. */
+  private boolean isContinued(Entry.TextSide side) {
+    Change author = heads.getChange(family, side.author());
+    Change winner = heads.getChange(family, side.winner());
+    Change hiding = heads.getChange(family, side.id());
+    return hunk.sides().stream()
+        .anyMatch(
+            branch ->
+                author.isSeenBy(branch.head())
+                    && !winner.isSeenBy(branch.head())
+                    && !hiding.isSeenBy(branch.head())
+                    && hasHadCharacters(branch, Objects.requireNonNull(side.text())));
   }
 
   /** A side can hold the changes of several authors, and names only one. */
@@ -90,30 +99,31 @@ final class SideBuilder {
     return matchedCount == text.length();
   }
 
-  private boolean hasSeen(Branch branch, long id) {
-    return heads.getChange(family, id).isSeenBy(branch.head());
-  }
-
-  /**
-   * Returns the id of the latest change of {@code branch} among those that the fewest others have.
-   */
-  private long findAuthor(Branch branch) {
+  /** Returns first the authored changes, then those that the fewest sides have, then the latest. */
+  private List<Change> rankChanges() {
+    BitSet sideHeads = new BitSet();
+    hunk.sides().forEach(branch -> sideHeads.set(branch.head()));
     return cells.stream()
         .flatMap(cell -> cell.listChanges().stream())
-        .max(
-            Comparator.comparing((Change change) -> change.isSeenBy(branch.head()))
-                .thenComparing(Change::isAuthored)
-                .thenComparingLong(change -> -countViewers(change))
-                .thenComparing(Change::id, sites::compareIds))
-        .orElseThrow()
-        .id();
+        .map(change -> new RankedChange(change, change.countViewers(sideHeads)))
+        .sorted(
+            Comparator.comparing((RankedChange each) -> !each.change.isAuthored())
+                .thenComparingInt(RankedChange::viewerCount)
+                .thenComparing((a, b) -> sites.compareIds(b.change.id(), a.change.id())))
+        .map(RankedChange::change)
+        .toList();
   }
 
-  private long countViewers(Change change) {
-    return hunk.sides().stream().filter(branch -> change.isSeenBy(branch.head())).count();
+  private static long findAuthor(Branch branch, List<Change> ranked) {
+    for (Change change : ranked) {
+      if (change.isSeenBy(branch.head())) {
+        return change.id();
+      }
+    }
+    return ranked.getFirst().id();
   }
 
-  private Entry.TextSide createSide(Branch branch, long winner) {
+  private Entry.TextSide createSide(Branch branch, long author, long winner) {
     List<Cell> own = new ArrayList<>(cells);
     own.removeIf(cell -> !cell.isIn(branch));
     while (!own.isEmpty() && own.getFirst().kind == Cell.Kind.BREAK) {
@@ -137,7 +147,6 @@ final class SideBuilder {
       }
       text.append(cell.render());
     }
-    long author = findAuthor(branch);
     return new Entry.TextSide(
         author,
         author,

@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -8,8 +9,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,6 +42,13 @@ public final class TextConflicts {
     /** Beyond its first paragraph, an offset counts one character for each break. */
     int getTo() {
       return getFrom() + shownText.length();
+    }
+  }
+
+  private record Bounds(long family, IntList lower, long upperFamily, IntList upper) {
+    static Bounds of(long family, TextSide side) {
+      return new Bounds(
+          family, IntList.of(side.lower()), side.upperFamily(), IntList.of(side.upper()));
     }
   }
 
@@ -78,6 +88,22 @@ public final class TextConflicts {
         : List.of();
   }
 
+  /** Returns all but the first copy of each open side that several peers have stored. */
+  public static List<TextSide> listDuplicateSides(Node family) {
+    Set<List<Object>> seen = new HashSet<>();
+    List<TextSide> duplicates = new ArrayList<>();
+    for (TextSide side : family.<TextSide>getList(EntryKind.TEXT_SIDE)) {
+      String text = side.text();
+      if (text != null
+          && !seen.add(
+              List.of(
+                  Bounds.of(family.id, side), side.author(), side.winner(), text, side.marks()))) {
+        duplicates.add(side);
+      }
+    }
+    return duplicates;
+  }
+
   /** Returns whether {@code side} may hold a key of {@code range}, or one of its bounds. */
   public static boolean touches(Patch.Item<TextSide> side, TextRange range, SiteTable sites) {
     boolean hasLower = side.family() == range.family().id;
@@ -89,6 +115,7 @@ public final class TextConflicts {
 
   private List<TextConflict> groupSides(Predicate<Patch.Item<TextSide>> filter) {
     List<Located> sides = new ArrayList<>();
+    Map<Bounds, Located> locatedByBounds = new HashMap<>();
     for (Node family : resolution.listFamilies()) {
       List<TextSide> all = new ArrayList<>(family.getList(EntryKind.TEXT_SIDE));
       List<TextSide> closed = all.stream().filter(side -> side.text() == null).toList();
@@ -99,7 +126,9 @@ public final class TextConflicts {
             && filter.test(item)
             && mayCoverNode(item)
             && closed.stream().noneMatch(other -> closes(other, side))) {
-          sides.add(locateSide(item));
+          Located first =
+              locatedByBounds.computeIfAbsent(Bounds.of(family.id, side), _ -> locateSide(item));
+          sides.add(new Located(item, first.spans, first.shownText));
         }
       }
     }

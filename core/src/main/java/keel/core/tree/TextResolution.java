@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.List;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.Text;
@@ -17,6 +18,9 @@ import keel.core.text.Patch;
  * of the state.
  */
 public final class TextResolution {
+  @SuppressWarnings("ArrayRecordComponent") // Compared by identity.
+  private record CachedMerge(Text text, Entry[] entries, Patch patch) {}
+
   final Joins joins;
 
   private final Patch patch;
@@ -26,13 +30,19 @@ public final class TextResolution {
   private final Long2ObjectMap<Node> families = new Long2ObjectLinkedOpenHashMap<>(2);
 
   private TextResolution(NodeSource nodes, Node family) {
-    List<Node> stored = Joins.listConnectedFamilies(nodes, family);
-    stored.sort((first, second) -> nodes.sites.compareIds(first.id, second.id));
     joins = new Joins(nodes);
-    stored.forEach(joins::addFamily);
-    TextHeads heads = new TextHeads(nodes, joins, stored);
-    overriddenJoins = heads.overriddenJoins.keySet();
-    patch = heads.size() > 1 ? new TextLayout(nodes, joins, stored, heads).merge() : Patch.EMPTY;
+    List<Node> stored = List.of(family);
+    if (family.hasKind(EntryKind.JOIN)) {
+      stored = Joins.listConnectedFamilies(nodes, family);
+      stored.sort((first, second) -> nodes.sites.compareIds(first.id, second.id));
+      stored.forEach(joins::addFamily);
+      TextHeads heads = new TextHeads(nodes, joins, stored);
+      overriddenJoins = heads.overriddenJoins.keySet();
+      patch = mergeHeads(nodes, stored, heads);
+    } else {
+      overriddenJoins = LongSet.of();
+      patch = family.hasDerivedText() ? mergeFamily(nodes, family) : Patch.EMPTY;
+    }
     stored.forEach(each -> families.put(each.id, patch.isEmpty() ? each : each.copy()));
     for (Patch.Item<Text> item : patch.removedText()) {
       Node copy = getFamily(item.family());
@@ -77,5 +87,24 @@ public final class TextResolution {
 
   public Collection<Node> listFamilies() {
     return families.values();
+  }
+
+  /** Without joins the result depends on no other node, so it is valid until this one changes. */
+  @SuppressWarnings("ReferenceEquality")
+  private Patch mergeFamily(NodeSource nodes, Node family) {
+    joins.addFamily(family);
+    if (family.lastTextMerge instanceof CachedMerge cached
+        && cached.text == family.text
+        && cached.entries == family.getEntries()) {
+      return cached.patch;
+    }
+    List<Node> stored = List.of(family);
+    Patch merged = mergeHeads(nodes, stored, new TextHeads(nodes, joins, stored));
+    family.lastTextMerge = new CachedMerge(family.text, family.getEntries(), merged);
+    return merged;
+  }
+
+  private Patch mergeHeads(NodeSource nodes, List<Node> stored, TextHeads heads) {
+    return heads.size() > 1 ? new TextLayout(nodes, joins, stored, heads).merge() : Patch.EMPTY;
   }
 }
