@@ -29,6 +29,7 @@ final class TextReverter {
   private final MarkOperations marks;
   private final List<Reverted> reverted = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
+  private @Nullable Reverted lastSkippedStep;
 
   TextReverter(EditContext edit, TextOperations texts, MarkOperations marks) {
     this.edit = edit;
@@ -40,13 +41,15 @@ final class TextReverter {
     edit.texts.openText(family);
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     Text current = family.text.slice(range.getStart(), range.getEnd());
-    if (isUnchanged(range, current, splice)) {
+    Reverted last = new Reverted(range, current, splice);
+    if (isUnchanged(range, current, splice)
+        && (lastSkippedStep == null || !areAdjacent(lastSkippedStep, last))) {
       replaceText(family, current, splice.removed());
-      reverted.add(new Reverted(range, current, splice));
+      reverted.add(last);
       return;
     }
     edit.reportSkipped(range.locateStart(edit.nodes).text().node());
-    Reverted last = new Reverted(range, current, splice);
+    lastSkippedStep = last;
     while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
       last = reverted.removeLast();
       replaceText(last.range.family(), last.splice.removed(), last.replaced);
@@ -126,7 +129,7 @@ final class TextReverter {
   /** Keystrokes at one point had the same text on one side, even if text has come between since. */
   private boolean areAdjacent(Reverted first, Reverted second) {
     return first.range.adjoins(second.range, edit.nodes)
-        || (first.range.getFirstMember() == second.range.getFirstMember()
+        || (first.range.family().id == second.range.family().id
             && (Objects.equals(first.splice.before(), second.splice.before())
                 || Objects.equals(first.splice.after(), second.splice.after())));
   }

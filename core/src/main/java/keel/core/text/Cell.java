@@ -115,6 +115,27 @@ final class Cell {
                 .allMatch(each -> each.isAuthored() || !each.isSeenBy(branch.head())));
   }
 
+  /**
+   * Returns whether {@code other} lacks this cell by an author's change that is new to its holder.
+   */
+  boolean isRemovedUnseen(Branch holder, Branch other) {
+    return kind != Kind.BREAK
+        && isIn(holder)
+        && !isIn(other)
+        && listChanges().stream()
+            .anyMatch(each -> each.isAuthored() && other.hasSeen(each) && !holder.hasSeen(each));
+  }
+
+  /** Returns whether {@code other} lacks this word of {@code holder} only by a stored merge. */
+  boolean isHiddenByMerge(Branch holder, Branch other) {
+    return kind == Kind.WORD
+        && isIn(holder)
+        && !isIn(other)
+        && !isRemovedUnseen(holder, other)
+        && (listChanges().stream().anyMatch(each -> !each.isAuthored() && other.hasSeen(each))
+            || copies.stream().anyMatch(Lifetime::isRestoredByMerge));
+  }
+
   int countHolders(List<Branch> branches) {
     if (isCommon) {
       return branches.size();

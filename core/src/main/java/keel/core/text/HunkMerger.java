@@ -91,15 +91,33 @@ final class HunkMerger {
     removeBranches(remaining, (branch, other) -> other.hasSeenAllOf(branch, changes));
     // A tree edit has overridden the removal of a break, so the word across it must not stay whole.
     removeBranches(remaining, (branch, other) -> lacksOnlyStoredBreaks(hunk, branch, other));
+    changes.removeIf(change -> !change.isAuthored());
     // The version is their common base, as after an edit and its undo.
     removeBranches(
         remaining,
         (branch, other) ->
-            hunk.stream().allMatch(cell -> cell.isIn(branch) == cell.isInBase(branch, other)));
-    // The version only stores a merge of changes that the other's author has seen too.
-    changes.removeIf(change -> !change.isAuthored());
-    removeBranches(remaining, (branch, other) -> other.hasSeenAllOf(branch, changes));
+            isBase(hunk, branch, other)
+                && !(branch.hasSeenAllOf(other, changes) && hasHiddenWord(hunk, branch, other)));
+    // The version only stores a merge of changes that the other's author has seen too. Two merges
+    // that show different sides both remain, as each may have dropped the other's hidden side.
+    removeBranches(
+        remaining,
+        (branch, other) ->
+            other.hasSeenAllOf(branch, changes) && !hasHiddenWord(hunk, branch, other));
     return remaining;
+  }
+
+  /** The undo of a removal does not revert another author's removal of the same cell. */
+  private static boolean isBase(List<Cell> hunk, Branch branch, Branch other) {
+    return hunk.stream()
+        .allMatch(
+            cell ->
+                cell.isIn(branch) == cell.isInBase(branch, other)
+                    || cell.isRemovedUnseen(branch, other));
+  }
+
+  private static boolean hasHiddenWord(List<Cell> hunk, Branch branch, Branch other) {
+    return hunk.stream().anyMatch(cell -> cell.isHiddenByMerge(branch, other));
   }
 
   private static boolean lacksOnlyStoredBreaks(List<Cell> hunk, Branch branch, Branch other) {

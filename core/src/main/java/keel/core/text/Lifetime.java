@@ -13,6 +13,10 @@ public record Lifetime(long copy, Change insertion, @Nullable Change removal) {
   /** That of content which every head has. */
   public static final Lifetime COMMON = new Lifetime(Run.ORIGINAL - 1, Change.COMMON, null);
 
+  boolean isRestoredByMerge() {
+    return copy != Run.ORIGINAL && !insertion.isAuthored();
+  }
+
   public boolean hasDisputedRemoval() {
     return removal != null && !removal.isCommon();
   }

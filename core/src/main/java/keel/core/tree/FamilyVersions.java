@@ -84,6 +84,13 @@ final class FamilyVersions {
     return endsByJoin.getOrDefault(join.markerId(), List.of());
   }
 
+  /** Pruning removes the context of a join no later than its end. */
+  boolean isUnended(Entry.Join join) {
+    return listEnds(join).isEmpty()
+        && family.<Entry.JoinContext>getList(EntryKind.JOIN_CONTEXT).stream()
+            .anyMatch(context -> context.markerId() == join.markerId());
+  }
+
   Lifetime createLifetime(long id, @Nullable Change removal) {
     return new Lifetime(id, getChange(id), removal);
   }

@@ -147,7 +147,7 @@ public final class TextConflicts {
 
   /** Another peer may have stored the same conflict, perhaps with the other side shown. */
   private boolean closes(TextSide closed, TextSide side) {
-    return (closed.author() == side.author()
+    return ((closed.author() == side.author() && closed.winner() == side.winner())
             || (closed.author() == side.winner() && closed.winner() == side.author()))
         && (OrderKeys.compare(closed.lower(), side.lower(), sites) == 0
             || OrderKeys.compare(closed.upper(), side.upper(), sites) == 0);

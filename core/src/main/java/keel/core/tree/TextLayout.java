@@ -144,6 +144,9 @@ final class TextLayout {
     for (Entry.Join join : joins.getIndex(versions.family.id).listJoinsOf(member)) {
       if (joins.getIndex(join.family()).getTarget(join) == previous) {
         lifetimes.addAll(versions.listEnds(join));
+        if (!isHost && versions.isUnended(join)) { // Its author saw it in effect.
+          lifetimes.add(versions.createLifetime(join.markerId(), null));
+        }
       }
     }
     if (!isHost) {

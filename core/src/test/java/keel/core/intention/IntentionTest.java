@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import keel.core.intention.IntentionChecker.Result;
 import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A short run of the intention checker. */
@@ -22,5 +23,17 @@ class IntentionTest {
     // Replacements on both sides of an unchanged number conflict.
     assertThat(result.counters().getOrDefault(IntentionChecker.NEEDLESS_CONFLICTS, 0L))
         .isLessThanOrEqualTo(type == WorkloadType.REPLACEMENTS ? HISTORY_COUNT / 30 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CHARACTERS, 4662 47186 89223 110032 117022 139494 430031 1370128",
+    "WORDS, 53815 102958 108910 113535 119443 143752 145553"
+  })
+  void historiesThatOnceFailedPass(WorkloadType type, String seeds) {
+    for (String seed : seeds.split(" ", -1)) {
+      assertThat(IntentionChecker.checkHistories(type, Long.parseLong(seed), 1).failures())
+          .isEmpty();
+    }
   }
 }
