@@ -69,6 +69,52 @@ test("a DocBook book has its printed numbers, and a comment is no row and does n
   await expect(getRow(page, "1.1 The anode check")).toBeVisible();
 });
 
+test("a fault isolation has its answers, limit and revisions on the page and in print", async ({
+  startPeers,
+  openEditor,
+  page: printout,
+}) => {
+  const [peer] = await startPeers(getManual("fault-s1000d.xml"), 1);
+  const page = await openEditor(peer, "Ann");
+  await printout.setContent(await peer.exportText("html"));
+  for (const sheet of [getSheet(page), printout.locator("body")]) {
+    for (const text of [
+      "Yes: Go to Step 3",
+      "No: Go to Step 2",
+      "Set [deleted: 45] 50 bar.",
+      "90 −5 +10 days",
+    ]) {
+      await expect(sheet).toContainText(text, { useInnerText: true });
+    }
+  }
+});
+
+test("a chapter that is exported alone has the numbers and references of its page", async ({
+  startPeers,
+  openEditor,
+  page: printout,
+}) => {
+  const [peer] = await startPeers(getManual("tug.xml"), 1);
+  const node = await peer.findNodeId("Pumps");
+  const page = await openEditor(peer, "Ann", node);
+  const response = await peer.api.sendRequest("GET", "/export", {
+    query: { format: "html", node },
+  });
+  await printout.setContent(await response.text());
+  await expect(getRow(page, "3 Pumps")).toBeVisible();
+  await expect(printout.getByRole("heading")).toHaveText(["3 Pumps", "Contents", "3.1 Isolation"]);
+  for (const sheet of [getSheet(page), printout.locator("body")]) {
+    await expect(sheet).toContainText("as in Chapter 1, “Plating”.");
+  }
+  const numbers = ["1", "a", "b", "5", "6"];
+  await expect(printout.locator(".marker")).toHaveText(numbers.map((number) => `${number}.`));
+  expect(
+    await page
+      .locator("[data-step]")
+      .evaluateAll((steps) => steps.map(({ dataset }) => dataset.step)),
+  ).toEqual(numbers);
+});
+
 test("a DITA topic has one row, with its keyed name, and its new title is exported", async ({
   startPeers,
   openEditor,

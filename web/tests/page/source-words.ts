@@ -62,6 +62,7 @@ function readDocument(xml: string) {
   );
   const valueAttribute =
     /(UnitOfMeasure|Number|NumberValue|CodeValue|^modelIdentCode|^assyCode|^year)$/;
+  const unitNames: Record<string, string> = { dega: "degrees", mina: "arcminutes", th06: "days" };
   const topics: string[] = [];
   const readNode = (node: Node): string => {
     if (node instanceof Text) return node.data;
@@ -72,7 +73,7 @@ function readDocument(xml: string) {
     // Reused words are counted where they are written, and may be part of a word here.
     if (node.hasAttribute("conkeyref")) return "REUSED";
     const values = Array.from(node.attributes).flatMap(({ name, value }) =>
-      valueAttribute.test(name) ? value : [],
+      valueAttribute.test(name) ? (unitNames[value] ?? value) : [],
     );
     const text = Array.from(node.childNodes, readNode).join("");
     const isWordPart =

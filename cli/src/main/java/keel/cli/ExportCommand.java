@@ -30,7 +30,9 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "One of: ${COMPLETION-CANDIDATES}, in either case. Default: jsonl.")
+      description =
+          "One of: ${COMPLETION-CANDIDATES}, in either case. Default: jsonl."
+              + " Other tools need zip for a DITA map or S1000D publication; its xml is for Keel alone.")
   ExportFormat format = ExportFormat.JSONL;
 
   @Option(

@@ -39,6 +39,8 @@ class PresentationTest {
       Lift <quantity><quantityGroup><quantityValue quantityUnitOfMeasure='kg'>40</quantityValue></quantityGroup></quantity> slowly | Lift 40 kg slowly
       Gap <quantityGroup quantityUnitOfMeasure='mm'> <quantityValue>0.7</quantityValue> <quantityTolerance quantityToleranceType='plus'>0.1</quantityTolerance><quantityTolerance quantityToleranceType='minus'>0.2</quantityTolerance></quantityGroup> | Gap 0.7 +0.1 −0.2 mm
       Set <quantityGroup quantityGroupType='minimum'><quantityValue>18</quantityValue></quantityGroup><quantityGroup quantityGroupType='maximum'><quantityValue>22</quantityValue></quantityGroup> | Set minimum 18 maximum 22
+      Heat to <quantityValue quantityUnitOfMeasure='degC'>90</quantityValue> for <quantityValue quantityUnitOfMeasure='um51'>2</quantityValue> | Heat to 90 °C for 2 um51
+      Set <changeInline changeType='delete'>45</changeInline><changeInline changeType='add'>50</changeInline>. | Set [deleted: 45] 50.
       Use <toolRef toolNumber='T-17'/> | Use tool T-17
       The <acronym><acronymTerm>PTO</acronymTerm><acronymDefinition>power take-off</acronymDefinition></acronym> | The PTO (power take-off)
       """)
@@ -60,12 +62,37 @@ class PresentationTest {
       Two <acronym>PLC</acronym>s, 5 m<superscript>2</superscript>, <emphasis>4</emphasis><emphasis role='bold'>5</emphasis> | Two PLCs, 5 m2, 45
       From <low>20</low><high>2</high> to<limit unit='bar' margin='0.5'>7</limit>. | From 20 2 to 7 bar [margin: 0.5].
       <whole>20</whole><tenths>.5</tenths> | 20 .5
+      Set <phrase revisionflag='added'>50</phrase><phrase revisionflag='deleted'>45</phrase>. | Set 50 [deleted: 45].
+      Set <emphasis role='strikethrough'>45</emphasis>50 | Set 45 50
       Set <relief pressure='12'/> | Set [relief – pressure: 12]
       <phrase condition='diesel'>Bleed</phrase> it | Bleed [condition: diesel] it
       """)
   void inlineMarkupFusesNoTextAndHidesNoValue(String markup, String expected) throws IOException {
     importBook("<chapter><title>Pumps</title><para>" + markup + "</para></chapter>");
     assertLines(expected);
+  }
+
+  @Test
+  void blockThatARevisionDeletedIsMarked() throws IOException {
+    importText(
+        """
+        <task id='t'><title>Drain</title><taskbody><context><p status='deleted'>Wait.</p></context>
+        <steps><step status='deleted'><cmd>Open it.</cmd></step><step status='new'><cmd>Vent it.</cmd></step></steps></taskbody></task>
+        """);
+    assertThat(String.join(" ", listPrintedLines()))
+        .contains("[deleted: Wait.] 1. [deleted] Open it. 2. Vent it.");
+  }
+
+  @Test
+  void exponentStaysApartFromItsBaseInPlainText() throws IOException {
+    importBook(
+        """
+        <chapter xml:id='c'><title>After 10<superscript>3</superscript> hours</title>
+        <para>The 1<superscript>st</superscript> 5 m<superscript>2</superscript> of <xref linkend='c'/></para></chapter>
+        """);
+    assertLines("The 1st 5 m2 of Chapter 1, “After 10^3 hours”");
+    assertThat(XmlFixture.exportText(document, ExportFormat.HTML))
+        .contains(">1 After 10^3 hours</a>", "After 10<sup>3</sup> hours</h2>");
   }
 
   @Test
@@ -110,7 +137,7 @@ class PresentationTest {
         """);
     assertLines("Does it leak?", "Yes: Go to Step 3", "No: Go to Step 2");
     assertThat(String.join(" ", listPrintedLines()))
-        .contains("2. Run it. 3. Stop it.", "500 −10 +25 th06");
+        .contains("2. Run it. 3. Stop it.", "500 −10 +25 days");
   }
 
   @Test

@@ -36,6 +36,9 @@ final class InlineBuilder implements PresentedText.Visitor {
   }
 
   @Override
+  public void startExponent() {}
+
+  @Override
   public void startSpan(PresentedText.Span span) {
     List<XmlNode> elements = elementFactory.apply(span);
     elements.forEach(collector::startElement);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keel.core.Mark;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public record PresentedText(String source, List<Span> spans) {
   public static final String UNPRINTED_STYLE = "unprinted";
 
   static final PresentedText EMPTY = fromString("");
+
+  private static final Pattern EXPONENT_START = Pattern.compile("\\d[-+−–]?\\d");
 
   /**
    * How one mark reads.
@@ -46,6 +49,13 @@ public record PresentedText(String source, List<Span> spans) {
     default void startSpan(Span span) {}
 
     default void endSpan(Span span) {}
+
+    /**
+     * Precedes the exponent of a number, which would extend the number in a text without styles.
+     */
+    default void startExponent() {
+      addText("^", true);
+    }
   }
 
   /** Generated {@code text} that stands before the index {@code offset} of a label. */
@@ -162,6 +172,12 @@ public record PresentedText(String source, List<Span> spans) {
     return boundaries;
   }
 
+  private boolean isExponent(Span span) {
+    return span.style.equals("superscript")
+        && span.from > 0
+        && EXPONENT_START.matcher(source).region(span.from - 1, span.to).lookingAt();
+  }
+
   private void visitText(Visitor visitor, boolean includesUnprinted, boolean isGenerated) {
     int offset = 0;
     int omittedCount = 0;
@@ -179,6 +195,9 @@ public record PresentedText(String source, List<Span> spans) {
       } else if (!boundary.isStart) {
         visitor.endSpan(span);
       } else {
+        if (omittedCount == 0 && isExponent(span)) {
+          visitor.startExponent();
+        }
         visitor.startSpan(span);
         if (span.content != null && omittedCount == 0) {
           span.content.visitText(visitor, includesUnprinted, true);

@@ -395,7 +395,9 @@ public final class Presenter {
       words = references.generateWords(element, isContainer);
     }
     String before = Whitespace.collapseRuns(findSeparator(node) + words.before()).stripLeading();
-    return words.replaceWords(before, Whitespace.collapseRuns(words.after()).stripTrailing());
+    String after = Whitespace.collapseRuns(words.after()).stripTrailing();
+    return words.replaceWords(
+        before, element.isEmpty() && before.endsWith(" ") ? after.stripLeading() : after);
   }
 
   private String findSeparator(NodeView node) {

@@ -36,6 +36,7 @@ final class Profile {
 
   static final Set<String> TECHNICAL_ATTRIBUTES = readNames("technicalAttributes");
   static final Set<String> VALUE_ATTRIBUTES = readNames("valueAttributes");
+  static final Set<String> DELETION_FLAGS = readNames("deletionFlags");
 
   /** The word before the number of a titled block. */
   static final Map<String, String> CAPTION_WORDS = readGroup("captionWord.");
@@ -43,6 +44,7 @@ final class Profile {
   static final Map<String, String> HEADINGS = readGroup("heading.");
   static final Map<String, String> TEMPLATES = readGroup("template.");
   static final Map<String, String> SEPARATORS = readGroup("separator.");
+  static final Map<String, String> UNITS = readGroup("unit.");
   static final Map<String, String> STYLES = new HashMap<>();
 
   static {

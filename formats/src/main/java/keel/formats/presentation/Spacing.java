@@ -77,7 +77,7 @@ final class Spacing {
         }
         output = afters[index];
         addWords(span.generated().after());
-        separateUnknown(index);
+        separateWords(index);
         openIndexes.remove(index);
         previousIndex = span.isPrinted() ? index : previousIndex;
       } else {
@@ -114,7 +114,7 @@ final class Spacing {
         gap = Gap.ALWAYS;
       }
     }
-    separateUnknown(index);
+    separateWords(index);
     addWords(span.generated().before());
     if (span.content() != null) {
       passText(span.content().formatPrinted());
@@ -127,14 +127,15 @@ final class Spacing {
     return style.isEmpty() || style.equals("line") || style.equals("term");
   }
 
-  private void separateUnknown(int index) {
+  /** Keeps an unknown or struck-out element apart from the words that it touches. */
+  private void separateWords(int index) {
     String type = marks.get(index).type();
-    if (gap == Gap.NONE
-        && text.spans().get(index).isPrinted()
-        && isField(index)
-        && (vocabulary.blocks.contains(type)
-            || vocabulary == Vocabulary.S1000D
-            || !Wording.isKnown(vocabulary, type))) {
+    boolean isUnknown =
+        isField(index)
+            && (vocabulary.blocks.contains(type)
+                || vocabulary == Vocabulary.S1000D
+                || !Wording.isKnown(vocabulary, type));
+    if (gap == Gap.NONE && (isUnknown || text.spans().get(index).style().equals("deleted"))) {
       gap = Gap.BETWEEN_WORDS;
     }
   }

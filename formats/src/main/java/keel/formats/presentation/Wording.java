@@ -31,6 +31,11 @@ final class Wording {
   static Presentation.Generated generateWords(
       Markup element, Vocabulary vocabulary, boolean isContainer) {
     Map<String, String> unused = new TreeMap<>(element.attributes());
+    boolean isDeleted =
+        unused
+            .entrySet()
+            .removeIf(
+                entry -> Profile.DELETION_FLAGS.contains(entry.getKey() + "." + entry.getValue()));
     String template =
         Objects.requireNonNullElse(selectRule(Profile.TEMPLATES, element.type(), unused), "");
     if (!PLACEHOLDER
@@ -50,7 +55,7 @@ final class Wording {
           if (UNIT_NAME.matcher(name).matches()
               && !element.isEmpty()
               && (!isContainer || "line".equals(Profile.STYLES.get(element.type())))) {
-            after.append(' ').append(value).append(' ');
+            after.append(' ').append(Profile.UNITS.getOrDefault(value, value)).append(' ');
           } else if (!value.isBlank() && carriesValue(element.type(), declaration, name)) {
             values.add(formatWords(name) + ": " + value);
           }
@@ -64,8 +69,15 @@ final class Wording {
       details = formatWords(element.type()) + (details.isEmpty() ? "" : " – " + details);
     }
     details = details.isEmpty() ? "" : " [" + details + "] ";
-    return Presentation.Generated.NONE.replaceWords(
-        isContainer ? before + details : before, isContainer ? after.toString() : after + details);
+    if (isContainer) {
+      return Presentation.Generated.NONE.replaceWords(
+          (isDeleted ? " [deleted] " : "") + before + details, after.toString());
+    }
+    after.append(details);
+    return isDeleted
+        ? Presentation.Generated.NONE.replaceWords(
+            " [deleted: " + before, after.toString().stripTrailing() + "] ")
+        : Presentation.Generated.NONE.replaceWords(before, after.toString());
   }
 
   /**
