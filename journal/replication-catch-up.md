@@ -48,6 +48,17 @@ Real processes on one loaded machine:
 
 In the last LAN heal, the transfer ended 0.2 s after the link opened, and merging took the rest. On the weak link the bytes need about 11 s.
 
+On 150 separate machines, with 45 laptops behind 300 Mbit/s and editors open. The next section explains each round.
+
+| Commit | Identical, s | Received by a laptop, MB | Slowest of 149 joins, s |
+| --- | --- | --- | --- |
+| `ca56df1` | 10.8, 9.6 | 3.9 | 25 |
+| `5d52661` | not within 120 | | 11.9 |
+| `d853cd6` | 6.8, 7.0, 6.1 | 2.3 | 15.1 |
+| `a71ef38` | 4.4, 2.6 | 1.4 | 9.6 |
+
+The third round made its backlog at half the rate of the first.
+
 ## What failed
 
 - **A window from the recent rate.** Through a first-in-first-out queue a window arrives as one burst, so the rate looked high, and
@@ -64,6 +75,8 @@ In the last LAN heal, the transfer ended 0.2 s after the link opened, and mergin
   composition could depend on edits outside it. A request now always ends at its source's version.
 - **A returning laptop's 440 edits as edits,** to spare the desks 45 merges. Every desk computed an event for each of the 20,000, and laptops received them uncomposed: 6.1 to 7.0 s and
   2.3 MB a laptop on 150 machines. A link's first request may be composed again, and 128 edits at once suspend the events.
+- **Serving only whole gaps of history.** After the last change, the heals took 4.4 and 2.6 s and 1.4 MB a laptop, but the history 173 s. It stood still for two minutes, probably
+  on compositions of several laptops, whose edits no one neighbour stored. A source now also serves the beginning of a gap.
 - **Two preferences for a source.** The parent took a download over from other links, and a fast link from a slow one. A laptop whose parent measured
   slow changed its source at every part. Only the second rule remains.
 - **Refusing a joiner's second request.** Its memory area waited behind 145 other joiners, so it did not become a source, and 149 joins took 25 s.

@@ -161,6 +161,7 @@ public final class HistoryDownload implements Download.Handler {
     lastRequests.keySet().removeIf(Connection::isClosed);
     lastRequests.put(source, new Request(now, changeCount + source.remote.historyPartCount()));
     ByteWriter parameters = new ByteWriter(256);
+
     listGaps().forEach(gap -> EditRanges.writeRange(parameters, gap));
     lastAppend = CompletableFuture.completedFuture(null);
     hasReceivedPart = false;
@@ -234,15 +235,59 @@ public final class HistoryDownload implements Download.Handler {
     }
   }
 
-  /** Serves, one after the other, the requested gaps of which this peer stores every edit. */
+  /** Serves, one after the other, the requested gaps that this peer stores. */
   static PartReader openReader(Context context, ByteReader parameters) {
     List<Replica.EditReader> readers = new ArrayList<>();
+    List<EditRange> ownGaps = context.replica.listHistoryGaps();
     while (parameters.hasRemaining()) {
       EditRange gap = EditRanges.readRange(parameters);
       if (Counters.copyOf(gap.to()).isCoveredBy(context.version)) {
-        Optional.ofNullable(context.replica.openEditReader(gap)).ifPresent(readers::add);
+        Optional.ofNullable(context.replica.openEditReader(gap))
+            .or(
+                () ->
+                    storesAnyFirstEdit(gap, ownGaps)
+                        ? openPrefixReader(context.replica, gap)
+                        : Optional.empty())
+            .ifPresent(readers::add);
       }
     }
     return new EditPartReader(context, readers);
+  }
+
+  /** Returns whether, for some site, the first edit of {@code gap} is outside {@code ownGaps}. */
+  private static boolean storesAnyFirstEdit(EditRange gap, List<EditRange> ownGaps) {
+    boolean[] isStored = {false};
+    gap.to()
+        .forEachSite(
+            (site, last) -> {
+              int first = gap.from().getCounter(site) + 1;
+              isStored[0] =
+                  isStored[0]
+                      || (first <= last
+                          && ownGaps.stream()
+                              .noneMatch(
+                                  own ->
+                                      first <= own.to().getCounter(site)
+                                          && first > own.from().getCounter(site)));
+            });
+    return isStored[0];
+  }
+
+  /**
+   * Reads the edits of {@code gap} up to the first that is not stored. A composition may combine
+   * the edits of several laptops, so that at first no peer stores its whole history.
+   */
+  private static Optional<Replica.EditReader> openPrefixReader(Replica replica, EditRange gap) {
+    return Optional.ofNullable(replica.openDifferenceReader(gap, false, false))
+        .map(
+            reader ->
+                _ ->
+                    reader
+                        .readNext()
+                        .thenApply(
+                            next ->
+                                next instanceof Difference.Edits(List<Edit> edits)
+                                    ? edits
+                                    : List.of()));
   }
 }

@@ -151,6 +151,23 @@ class DeliveryTest {
   }
 
   @Test
+  void gapThatNoPeerStoresWholeIsFilledFromSeveral() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    SimulatedPeer desk = cluster.peers.getFirst();
+    List<SimulatedPeer> laptops = cluster.peers.subList(1, 3);
+    for (SimulatedPeer laptop : laptops) {
+      laptop.replicator.setOnline(false);
+      laptop.isInboundBlocked = true;
+      laptop.makeEdits(200, 30);
+    }
+    laptops.forEach(laptop -> laptop.replicator.setOnline(true));
+    cluster.awaitConvergence();
+    assertThat(desk.replica.listHistoryGaps()).hasSize(2);
+    desk.replica.combineGaps();
+    assertThat(cluster.awaitHistory()).isLessThan(10_000);
+  }
+
+  @Test
   void killDoesNotRaiseTheUnsentEditCount() {
     SimulatedCluster cluster = new SimulatedCluster(1, 2);
     SimulatedPeer author = cluster.peers.getLast();

@@ -313,6 +313,16 @@ final class FakeReplica implements Replica {
     return taken;
   }
 
+  /** Makes all gaps one, as if their edits had come in one composition. */
+  void combineGaps() {
+    EditRange combined =
+        EditRanges.computeRange(
+            new Difference.Edits(edits.stream().filter(edit -> !isStored(edit)).toList()));
+    gaps.clear();
+    gaps.add(combined);
+    peer.replicator.onDocumentReplaced();
+  }
+
   @Override
   public List<EditRange> listHistoryGaps() {
     return List.copyOf(gaps);
