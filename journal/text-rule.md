@@ -40,7 +40,7 @@ cores at a load of 15 to 60. Repeats differed by up to a half.
 Run entries are a prototype of 200 lines that was not debugged, so some of its failures are its own bugs. Two kinds
 follow from the design: entries that overlap in part have lost the text that they started from, and peers that each
 store the shown text repeat it. Heads cost six times the old rule's CPU while a paragraph has 12 of them, because each
-remote edit resolves the text before and after it.
+remote edit resolved the text before and after it. Caching has since made that 200 µs.
 
 ## What the checkers corrected
 
@@ -48,6 +48,8 @@ remote edit resolves the text before and after it.
   Up to three equal characters of authors who are typing live now both stay.
 - A stored merge looked like its storer's change, and conflicted with the authors' later typing. `TextMerge` marks it.
 - A side that its author seemed to have continued was dropped, and with it another author's words.
+- Two peers stored opposite sides of one conflict, and each dropped the other's hidden side, which lost a word in 3 of
+  150,000 histories. A stored merge now gives way only to a version that has its words, or whose author removed them.
 - An undo reverted some keystrokes of a replacement and skipped the rest. Adjacent keystrokes now go together.
 - A side across joined paragraphs was looked up only by its two bounds, and so was sometimes not listed.
 - Tombstones took the first ids of an edit, by which the editor recognizes what it typed. A browser test found it.
@@ -79,8 +81,13 @@ Twelve cursors on one site interleave their ids, so each keystroke is a run. Wit
 for each run, `hot 200000 1` left 41.0 MB under word entries and 36.6 MB under heads. Blocks of 64 runs that share their key
 prefixes leave 10.3 MB, including the revision cache. A keystroke there rose from 33 to 49 µs.
 
+On a cluster, busy paragraphs had up to 45 heads. Caching which heads have a cell, ranking a hunk's changes once, and
+removing the copies of a side that several peers stored took a merge from 129 to 40 ms in `heads 4 45`, and from 300 to
+53 ms in `heads 16 8`. These were not measured separately.
+
 ## What remains
 
+- N peers that each store the same merge of N heads write N² tombstones and sides. `heads 8 45` did not finish in 20 s.
 - An edit copies its family's entry array, and a split indexes its boundaries again. Both are linear, though not yet
   visible at 4,000 paragraphs.
 - An edit is linear in the joins of its paragraph. Empty paragraphs that were joined behind the caret move along with each split.
