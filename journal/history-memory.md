@@ -88,7 +88,7 @@ The 151 MB were the top of a cycle between collections. A headroom of 20 MB inst
 
 Through HTTP one peer saved 8,000 to 9,000 edits a second on the busy machine, with a flat profile, so the run would have taken over three
 hours. Its replies would also have filled about 200 tables, each of which every save reads. `HistoryGenerator` saves in process
-without keys, at 33,000 a second on average. `docs/history.md` has the results. The run showed three more things:
+without keys, at 33,000 a second on average. [The first release's measurements](first-release-measurements.md#100000000-edits) have the results. The run showed three more things:
 
 - After about 81,000,000 edits the changed records had outgrown the checkpoint's size estimate, and no live table was merged again. There were
   almost 190 at the end. One checkpoint with the corrected policy merged them before the measurement.

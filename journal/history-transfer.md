@@ -18,7 +18,7 @@ again. After 10,000,000 edits a joiner had the memory area after 6.8 s, and an a
 - **A checkpoint's id is a hash of its content**, so a download resumes after a lost link and after a
   restart of the source.
 
-These landed together and were not measured apart; docs/history.md has the result.
+These landed together and were not measured apart. [The first release's measurements](first-release-measurements.md#history) have the result.
 
 ## Rejected
 

@@ -1,5 +1,8 @@
 # A joiner that loses its source
 
+Witnesses were removed when a joiner became able to [merge without the memory area](composition.md#a-joiner-without-the-memory-area).
+This is the design of the first release.
+
 ## Problem
 
 A joiner became editable after the live part of a checkpoint. If its source was the only holder of
