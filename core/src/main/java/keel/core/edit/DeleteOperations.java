@@ -112,7 +112,10 @@ final class DeleteOperations {
   /** The caller adds the inverse. Unless {@code wasLive}, other deletions apply as before. */
   void withdrawMarker(Node node, Entry.DeleteMarker marker, boolean wasLive) {
     entries.withdrawEntry(node, marker);
-    if (wasLive) {
+    if (!wasLive) {
+      tree.resolve(); // The earlier deletion may have been undone since.
+    }
+    if (wasLive || node.state == NodeState.LIVE) {
       entries.insertUndoMarker(node, node.id, marker.extent());
     }
     if (node.placement.id() == node.id && !node.isPart()) {

@@ -85,7 +85,7 @@ public final class CompositionIntegrator {
       try {
         var _ = nodes.getNode(delta.node);
       } catch (ArchiveUnavailableException e) {
-        if (delta.insertedEntries.stream().anyMatch(CompositionIntegrator::mayRevealNode)) {
+        if (mayRevealNode(delta)) {
           throw e;
         }
         isComplete = false;
@@ -158,6 +158,13 @@ public final class CompositionIntegrator {
         throw e;
       }
     }
+  }
+
+  /** A step does not state the kind of a removed entry; one without a successor may be a marker. */
+  private static boolean mayRevealNode(NodeDelta delta) {
+    return delta.insertedEntries.isEmpty()
+        ? !delta.removedEntries.isEmpty()
+        : delta.insertedEntries.stream().anyMatch(CompositionIntegrator::mayRevealNode);
   }
 
   private static boolean mayRevealNode(Entry entry) {

@@ -149,6 +149,29 @@ class CompositionPropertiesTest {
   }
 
   @Test
+  void joinerWaitsForTheMemoryAreaBeforeItRemovesTheLastDeleteMarker() {
+    RandomHistory history = new RandomHistory(0, false);
+    Replica first = history.replicas.get(0);
+    Replica second = history.replicas.get(1);
+    Id node = first.document.getChildren(first.document.getRootId()).getFirst();
+    List<Operation> delete = List.of(new Operation.Delete(node));
+    Id firstDelete = first.commitEdit(delete, 0).edit().getId();
+    history.synchronizeAll();
+    Id secondDelete = second.commitEdit(delete, 0).edit().getId();
+    history.synchronizeAll();
+    first.commitEdit(List.of(new Operation.Undo(firstDelete)), 0);
+    Edit undo = second.commitEdit(List.of(new Operation.Undo(secondDelete)), 0).edit();
+    Document joiner =
+        Document.open(new LiveTierStore(first.finishCheckpoints()), 0, history.random);
+
+    assertThatThrownBy(() -> joiner.integrate(List.of(undo)))
+        .isInstanceOf(ArchiveUnavailableException.class);
+
+    history.synchronizeAll();
+    assertThat(first.document.getChildren(first.document.getRootId())).contains(node);
+  }
+
+  @Test
   void survivorTakesTheLiveStateOfAJoinerWhoseSourceIsLost() {
 
     RandomHistory.forEachSeed(
