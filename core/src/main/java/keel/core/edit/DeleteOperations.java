@@ -57,7 +57,7 @@ final class DeleteOperations {
     }
     if (copies.getExtent(node).isUnbounded()) { // Otherwise a part of it stays at its key.
       copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
-      keeps.releaseNode(keeps.findNextSibling(node), node.placement.id());
+      keeps.releaseNode(keeps.findSuccessor(node), node.placement.id());
     }
     deleteNode(node, null);
     return true;

@@ -63,7 +63,7 @@ final class InsertOperations {
           () -> moves.placeNode(edit.nodes.getNode(id), parent.childFamily, key));
     } else {
       KeepMarkers keeps = new KeepMarkers(edit);
-      keeps.keepText(keeps.findNextSibling(edit.nodes.getNode(id)), id);
+      keeps.keepText(keeps.findSuccessor(edit.nodes.getNode(id)), id);
     }
     edit.inverses.add(new Inverse.DeleteNode(id));
   }

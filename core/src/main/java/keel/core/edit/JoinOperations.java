@@ -140,6 +140,7 @@ final class JoinOperations {
           node.id, new Entry.JoinMarker(edit.createId(), node.placement.id(), node.id));
     }
     moveChildren(node, target);
+    new KeepMarkers(edit).removeNewMarkers(node);
     NodeText text = NodeText.of(nodes, target);
     long markerId = deletes.insertDeleteMarker(node, true);
     insertJoin(node, markerId, text);

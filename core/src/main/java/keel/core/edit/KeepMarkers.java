@@ -7,6 +7,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
@@ -86,6 +87,28 @@ record KeepMarkers(EditContext edit) {
     return index < parent.getChildCount()
         ? edit.nodes.findVisibleNode(parent.getChild(index))
         : null;
+  }
+
+  /** Returns the node that follows the subtree of the visible {@code node} in document order. */
+  @Nullable Node findSuccessor(Node node) {
+    for (Node ancestor = node;
+        ancestor.state.isVisible() && ancestor.placement.family() != PackedIds.NONE;
+        ancestor = edit.nodes.getOwner(ancestor.placement)) {
+      Node sibling = findNextSibling(ancestor);
+      if (sibling != null) {
+        return sibling;
+      }
+    }
+    return null;
+  }
+
+  /** Removes this edit's markers from a node that it joins: they would override an equal join. */
+  void removeNewMarkers(Node node) {
+    for (Entry marker : node.getList(EntryKind.KEEP)) {
+      if (edit.hasSpent(marker.id())) {
+        edit.removeEntry(node.id, marker.id());
+      }
+    }
   }
 
   private List<Node> listWithWrappers(Node innermost) {

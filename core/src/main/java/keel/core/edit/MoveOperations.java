@@ -82,7 +82,7 @@ final class MoveOperations {
       }
     }
     keeps.keepText(oldSuccessor, node.placement.id());
-    keeps.keepText(keeps.findNextSibling(node), node.placement.id());
+    keeps.keepText(keeps.findSuccessor(node), node.placement.id());
     tree.resolve();
     edit.inverses.add(
         new Inverse.RevertMove(
@@ -156,7 +156,7 @@ final class MoveOperations {
     moved.forEach(entries::removeConflictMarkers);
     moved.removeIf(node -> node.state != NodeState.LIVE);
     List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
-    keeps.releaseNode(keeps.findNextSibling(holder), target.id());
+    keeps.releaseNode(keeps.findSuccessor(holder), target.id());
     entries.withdrawEntry(holder, target);
     if (isMoved) {
       entries.insertUndoMarker(holder, holder.id, target.extent());

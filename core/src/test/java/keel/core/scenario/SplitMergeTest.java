@@ -131,10 +131,19 @@ class SplitMergeTest {
           join t s; join s p / insert P 2 warning / P(p'A B C D E ' warning t'F ' D) / concurrent_join:t
           join s p; enter p B q / insert P 1 w / P(p'A ' q'B C D ' w s'E ' t'F ' D) / concurrent_join:s
           join t s / insert P 2 warning; undo / P(p'A B C D ' s'E F ' D) /
+          join t s / insert s 0 warning / P(p'A B C D ' s'E '(warning) t'F ' D) / concurrent_join:t
+          join t s / move D s 0 / P(p'A B C D ' s'E '(D) t'F ') / concurrent_join:t
+          join t s / insert s 0 warning; undo / P(p'A B C D ' s'E F ' D) /
+          join t s / move D s 0; undo / P(p'A B C D ' s'E F ' D) /
           """)
   void warningStaysBeforeItsStepDespiteAJoin(
       String first, String second, String expected, String conflict) {
     assertMerge(STEPS, first, second, expected, conflict);
+  }
+
+  @Test
+  void equalJoinsOfAStepWithAChildStayInEffect() {
+    assertMerge("P(s'E ' t'F '(c))", "join t s", "join t s", "P(s'E F '(c))", "concurrent_move:c");
   }
 
   @Test
