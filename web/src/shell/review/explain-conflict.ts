@@ -121,9 +121,14 @@ export function explainConflict(
         };
       }
       if (sides.some(({ action }) => action === "insert")) {
+        const isMove = sides[0]!.action === "move";
         return {
-          headline: "Split where something was inserted",
-          outcome: "The inserted item ends this section, and the item after it starts the next.",
+          headline: isMove
+            ? "Moved without an inserted item"
+            : "Split where something was inserted",
+          outcome: isMove
+            ? `The item that was inserted before this ${thing} has not moved with it.`
+            : "The inserted item ends this section, and the item after it starts the next.",
           sides: sides.map((side) =>
             side.action === "insert"
               ? { deed: `inserted ${quoteTitle(side.target)}` }

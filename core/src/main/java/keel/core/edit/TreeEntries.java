@@ -197,7 +197,9 @@ final class TreeEntries {
         highestIds.merge(PackedIds.getSiteIndex(end.member()), end.member(), Math::max);
       }
       for (Entry entry : node.getEffectiveEntries()) {
-        if (entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE) {
+        if (entry.kind() == EntryKind.TARGET
+            || entry.kind() == EntryKind.DELETE
+            || entry.kind() == EntryKind.KEEP) {
           highestIds.merge(PackedIds.getSiteIndex(entry.id()), entry.id(), Math::max);
         }
       }

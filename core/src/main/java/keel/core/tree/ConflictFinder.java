@@ -58,6 +58,7 @@ public final class ConflictFinder {
       tree.addLateEditConflict(finder.isJoined);
     } else if (node.state == NodeState.LIVE) {
       tree.addMoveAgainstDeleteConflict();
+      tree.addLeftBehindConflicts();
     }
     return finder.conflicts;
   }
@@ -96,6 +97,7 @@ public final class ConflictFinder {
         || node.hasDerivedText()
         || node.hasKind(EntryKind.TEXT_SIDE)
         || node.hasKind(EntryKind.REPETITION)
+        || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;
     }

@@ -88,6 +88,19 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     }
   }
 
+  /** The live node was moved with a run of siblings, except one that was inserted before it. */
+  void addLeftBehindConflicts() {
+    Node node = text.getNode();
+    for (Node inserted : SeparatedInserts.findLeftBehind(nodes, node)) {
+      Id id = nodes.sites.unpack(inserted.id);
+      sink.addConflict(
+          Conflict.Kind.CONCURRENT_SPLIT,
+          List.of(
+              createMoveSide(nodes, node.placement),
+              new Conflict.Side(Conflict.Action.INSERT, id, null, id)));
+    }
+  }
+
   /** The deleted node has content that its deleters did not see. */
   void addLateEditConflict(boolean isJoined) {
     Node node = text.getNode();

@@ -3,6 +3,8 @@ package keel.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import keel.core.Operation;
+import keel.core.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +141,34 @@ class SplitMergeTest {
   void warningStaysBeforeItsStepDespiteAJoin(
       String first, String second, String expected, String conflict) {
     assertMerge(STEPS, first, second, expected, conflict);
+  }
+
+  @Test
+  void insertThatAMoveOfBothNeighboursLeavesBehindIsAConflict() {
+    new Scenario(peer -> peer.insertNode(null, 0, "P(s'E ' t'F ' D)"))
+        .editOffline(SplitMergeTest::moveBothSteps)
+        .editOffline(peer -> peer.insertNode("P", 1, "warning"))
+        .assertConvergesTo("P(warning D(s'E ' t'F '))")
+        .assertConflicts("concurrent_split:t");
+  }
+
+  @Test
+  void insertThatTheMoverHasSeenIsNoConflict() {
+    new Scenario(
+            peer -> {
+              peer.insertNode(null, 0, "P(s'E ' t'F ' D)");
+              peer.insertNode("P", 1, "warning");
+            })
+        .editOffline(peer -> peer.relabelNode("D", "D"))
+        .editOffline(SplitMergeTest::moveBothSteps)
+        .assertConvergesTo("P(warning D(s'E ' t'F '))")
+        .assertConflicts();
+  }
+
+  private static void moveBothSteps(Peer peer) {
+    peer.apply(
+        new Operation.Move(peer.getId("s"), peer.getId("D"), Position.LAST),
+        new Operation.Move(peer.getId("t"), peer.getId("D"), Position.LAST));
   }
 
   @Test
