@@ -142,9 +142,14 @@ public final class Joins {
   /** Returns the nodes that were split off the end of {@code host}, or were once joined to it. */
   LongList listFormerTails(Node host) {
     Node last = listMembers(host).getLast();
+    return listFormerTails(nodes.getTextFamily(last), last.id);
+  }
+
+  /** As above, for the last {@code member} of a text. Reads only its {@code family}. */
+  LongList listFormerTails(Node family, long member) {
     LongList tails = new LongArrayList();
-    getIndex(last.textFamily).listJoinsTo(last.id).forEach(join -> tails.add(join.member()));
-    long next = findNextMember(nodes.getTextFamily(last), last.id);
+    getIndex(family.id).listJoinsTo(member).forEach(join -> tails.add(join.member()));
+    long next = findNextMember(family, member);
     if (next != PackedIds.NONE) {
       tails.add(next);
     }

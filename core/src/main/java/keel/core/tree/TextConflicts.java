@@ -241,8 +241,7 @@ public final class TextConflicts {
     Long2LongMap predecessors = new Long2LongOpenHashMap(2);
     LongList queue = LongArrayList.of(first);
     for (int index = 0; index < queue.size() && queue.getLong(index) != last; index++) {
-      Node host = Joins.findRecord(nodes, queue.getLong(index));
-      for (long next : host == null ? LongList.of() : resolution.joins.listFormerTails(host)) {
+      for (long next : listFormerTails(queue.getLong(index))) {
         if (next != first
             && predecessors.putIfAbsent(next, queue.getLong(index)) == PackedIds.NONE) {
           queue.add(next);
@@ -254,6 +253,20 @@ public final class TextConflicts {
       hosts.add(0, predecessors.getOrDefault(hosts.getLong(0), first));
     }
     return hosts;
+  }
+
+  /** The family of a {@code host} that is not fetched knows which parts follow it. */
+  private LongList listFormerTails(long host) {
+    Node record = Joins.findRecord(nodes, host);
+    if (record != null) {
+      return resolution.joins.listFormerTails(record);
+    }
+    for (Node family : resolution.listFamilies()) {
+      if (family.getBoundaries(EntryKind.TEXT_BOUNDARY).findMember(host) >= 0) {
+        return resolution.joins.listFormerTails(family, host);
+      }
+    }
+    return LongList.of();
   }
 
   private Paragraph getParagraph(Node host) {
