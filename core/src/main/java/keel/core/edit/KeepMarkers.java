@@ -50,8 +50,12 @@ record KeepMarkers(EditContext edit) {
     for (Node kept : listWithWrappers(node)) {
       if (isKept) {
         keepNode(kept, node.id);
-      } else {
-        releaseNode(kept, node.id);
+      } else if (kept.listOverriddenMarkers().isEmpty()) { // Markers of earlier typing stay.
+        kept.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
+            .filter(marker -> marker.owner() == node.id && edit.isByUndoingAuthor(marker.id()))
+            .mapToLong(Entry::id)
+            .max()
+            .ifPresent(id -> edit.removeEntry(kept.id, id));
       }
     }
   }
