@@ -105,3 +105,20 @@ node waits instead, since skipping it would show later edits before their cause.
 If its source is lost, a survivor takes its live state and becomes provisional. The first version
 failed in 99 of 400 random histories, because that state names deleted nodes that nobody has.
 `LostNodes` removes those references; 2,400 histories pass.
+
+## What a second reader found
+
+Each of these was reproduced by a test before it was fixed.
+
+- **A provisional state undid the returning source's deletion.** A receiver removes what it holds and the
+  composition lacks, but here the sender had never received it. Keeping every entry of the partial edits
+  instead would lose real removals, and telling the two apart needs a record of the partial nodes. So the
+  state says that it is provisional, and a complete peer refuses such a removal.
+- **A joiner hid a node that others showed.** The removal of its last delete marker stayed pending, when it
+  was composed with typing or had cancelled with an insertion that the joiner held. A removal names no
+  kind, so now each one waits for the memory area. The cost is that typing in a deleted node, which
+  replaces a head, delays a joiner's later edits until then. A kind bit in each removal would avoid that.
+- **A kept composition brought an edit before its cause.** A peer offers a version without its own edit that
+  awaits `fsync`; a composition that reached past that version had edits that depend on it. One that does
+  not end within the request is now composed again. A request omits the sites that the receiver holds
+  in full, so that also applies to a composition with such a site.

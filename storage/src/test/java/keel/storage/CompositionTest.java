@@ -9,6 +9,7 @@ import static keel.storage.Fixtures.saveInserts;
 import static keel.storage.Fixtures.sendChunks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.ProvisionalStateException;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
@@ -319,6 +321,59 @@ class CompositionTest {
     assertThat(origin.getDocument().listMemoryRoots()).hasSize(1);
     assertVerifies(survivorDisk);
     assertVerifies(laptopDisk);
+  }
+
+  @Test
+  void provisionalStateRemovesNoStepOfTheReturningSource() {
+    Replica survivor = joinWithHistory(origin, new MemoryDisk());
+    saveInserts(runtime, survivor, 2);
+    Id chapter = getChapter(origin, 3);
+    save(runtime, origin, new Operation.Delete(chapter));
+    Replica joiner =
+        runtime.await(joinLivePart(readChunks(runtime, origin), laptopDisk).getReplica());
+    catchUp(joiner, survivor);
+    sendChunks(runtime, readChunks(runtime, survivor), joiner.receiveCheckpoint());
+    saveInserts(runtime, joiner, 1);
+
+    // The joiner has the survivor's edits only in its state, which lacks the deletion.
+    Throwable failure = catchThrowable(() -> catchUp(joiner, origin));
+
+    assertThat(origin.getDocument().listMemoryRoots()).hasSize(1);
+    assertThat(failure).isInstanceOf(ProvisionalStateException.class);
+    catchUp(survivor, origin);
+    catchUp(joiner, origin);
+    sendChunks(runtime, readChunks(runtime, origin), joiner.receiveCheckpoint());
+    assertSameState(joiner, origin);
+    assertThat(joiner.getDocument().listMemoryRoots()).hasSize(1);
+  }
+
+  @Test
+  void keptCompositionSendsNoEditBeforeItsUnrequestedCause() {
+    Replica typist = joinWithHistory(origin, new MemoryDisk());
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    Id cause = runtime.await(Fixtures.submitInsert(origin, "cause", null)).edit();
+    runtime.await(origin.writeCheckpoint());
+    for (int count = 0; count < 10; count++) {
+      saveInserts(runtime, typist, 1);
+      catchUp(typist, origin);
+    }
+    // A peer offers this version while its own earlier edit awaits fsync.
+    EditRange requested =
+        new EditRange(
+            laptop.getSendableVersion(), FixedVersion.copyOf(typist.getSendableVersion()));
+    catchUp(origin, typist);
+    saveInserts(runtime, typist, 1);
+    catchUp(typist, origin);
+    runtime.await(origin.writeCheckpoint());
+
+    DifferenceCursor cursor = origin.readDifference(requested, false, true);
+    runtime.await(
+        laptop.mergeComposition(
+            ((Difference.Composition) Objects.requireNonNull(runtime.await(cursor.readNext())))
+                .bytes()));
+
+    assertThat(laptop.getSendableVersion().getCounter(cause.site())).isLessThan(cause.counter());
+    assertThat(laptop.getSendableVersion().getDigest()).isEqualTo(requested.to().getDigest());
   }
 
   @Test

@@ -76,7 +76,7 @@ public final class Composer {
 
   private EncodedComposition encode(CompositionEncoder encoder) {
     steps.listNetSteps().forEach(encoder::addNode);
-    return encoder.finish(editCount, clock, FixedVersion.EMPTY);
+    return encoder.finish(editCount, clock, FixedVersion.EMPTY, false);
   }
 
   private int addSite(EncodedComposition.Site site) {

@@ -107,12 +107,16 @@ public final class CompositionEncoder extends EntryEncoder {
   }
 
   /** Returns the composition; see {@link EncodedComposition.Site} for {@code omitted}. */
-  public EncodedComposition finish(int editCount, long clock, Version omitted) {
+  public EncodedComposition finish(
+      int editCount, long clock, Version omitted, boolean isProvisional) {
     if (openBlockSize > 0) {
       finishBlock();
     }
     ByteWriter header = getColumn(CompositionColumn.HEADER);
     header.writeVarint(editCount);
+    if (editCount == 0) {
+      header.writeVarint(isProvisional ? 1 : 0);
+    }
     header.writeVarint(clock);
     header.writeVarint(ranges.size() - 1);
     for (CounterRange range : ranges.subList(1, ranges.size())) {

@@ -16,11 +16,11 @@ import keel.core.MalformedDataException;
  * sorted by node, as uncompressed {@link CompositionColumn columns}. The nodes are divided into
  * blocks, which threads can decode independently. Immutable.
  *
- * <p>Layout of the header column: the edit count; the highest timestamp; the counted sites; the
- * counted symbols; and the counted blocks, each as its length in every other column. A site is its
- * id (8 bytes) and the length of its range. Unless that is 0, the counter before the range and the
- * {@link Site#omittedCounter} follow, and for a range that starts the site, its device id and start
- * timestamp.
+ * <p>Layout of the header column: the edit count; if that is 0, whether the state is provisional;
+ * the highest timestamp; the counted sites; the counted symbols; and the counted blocks, each as
+ * its length in every other column. A site is its id (8 bytes) and the length of its range. Unless
+ * that is 0, the counter before the range and the {@link Site#omittedCounter} follow, and for a
+ * range that starts the site, its device id and start timestamp.
  */
 public final class EncodedComposition {
   /**
@@ -38,6 +38,7 @@ public final class EncodedComposition {
 
   private final List<byte[]> columns;
   private final int editCount;
+  private final boolean isProvisional;
   private final long clock;
   private final List<Site> sites = new ArrayList<>();
   private final List<String> symbols = new ArrayList<>();
@@ -58,6 +59,7 @@ public final class EncodedComposition {
     this.columns = List.copyOf(columns);
     ByteReader header = new ByteReader(columns.getFirst());
     editCount = header.readInt(Integer.MAX_VALUE);
+    isProvisional = editCount == 0 && header.readInt(1) == 1;
     clock = header.readVarint();
     LongOpenHashSet siteIds = new LongOpenHashSet();
     for (int count = header.readCount(); count > 0; count--) {
@@ -88,6 +90,11 @@ public final class EncodedComposition {
   /** Returns the number of composed edits, or 0 for a whole state. */
   public int getEditCount() {
     return editCount;
+  }
+
+  /** Returns whether it is a state in which a listed node may lack steps of omitted edits. */
+  public boolean isProvisional() {
+    return isProvisional;
   }
 
   /** Returns the highest timestamp of a composed edit. */

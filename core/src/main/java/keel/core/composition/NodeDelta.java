@@ -36,6 +36,9 @@ public final class NodeDelta {
   public List<CharacterRange> insertedText = new ArrayList<>(0);
   public List<CharacterRange> removedText = new ArrayList<>(0);
 
+  /** Whether {@link #addCancelledRemovals} was due, but the node is not fetched. */
+  public boolean mayLackRemovals;
+
   public NodeDelta(long node) {
     this.node = node;
   }
@@ -124,6 +127,17 @@ public final class NodeDelta {
               present, listHeldCharacters(Text.createInitial(creation.text()), held));
     }
     removedText.addAll(CharacterSets.subtract(present, insertedText));
+  }
+
+  /** Returns whether it removes an entry or a character that one of {@code edits} inserted. */
+  public boolean removesInsertionOf(Int2ObjectMap<CounterRange> edits) {
+    for (CharacterRange range : removedText) {
+      CounterRange counters = edits.get(range.getAuthorIndex(node));
+      if (counters != null && range.selectCounters(node, counters.from(), counters.to()) != null) {
+        return true;
+      }
+    }
+    return removedEntries.longStream().anyMatch(id -> isHeld(id, edits));
   }
 
   /** Drops what the {@code held} edits insert. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import keel.core.Id;
 import keel.core.MalformedDataException;
+import keel.core.ProvisionalStateException;
 import keel.core.codec.CompositionDecoder;
 import keel.core.codec.EncodedComposition;
 import keel.core.composition.CounterRange;
@@ -36,6 +37,9 @@ final class CompositionMerge {
   /** By site index, the composed edits that the state held before. */
   private final Int2ObjectMap<CounterRange> held = new Int2ObjectOpenHashMap<>();
 
+  /** By site index, the edits whose steps the composition may lack. */
+  private final Int2ObjectMap<CounterRange> omitted = new Int2ObjectOpenHashMap<>();
+
   private final @Nullable MergedBlock[] mergedBlocks;
 
   /** Advances the version. {@link #declareSites} must have accepted {@code composition}. */
@@ -51,6 +55,9 @@ final class CompositionMerge {
       int counter = header.version.getCounterAt(index);
       if (Math.min(counter, site.to()) > site.from()) {
         held.put(index, new CounterRange(index, site.from(), Math.min(counter, site.to())));
+      }
+      if (site.omittedCounter() > 0) {
+        omitted.put(index, new CounterRange(index, 0, site.omittedCounter()));
       }
       if (site.omittedCounter() > counter) {
         omittedIds.add(PackedIds.pack(index, site.omittedCounter()));
@@ -91,7 +98,7 @@ final class CompositionMerge {
             block,
             delta -> {
               nodeIds.add(delta.node);
-              part.compositions.transform(delta, held);
+              transformDelta(part, delta);
               if (part.compositions.isIndependent(delta)) {
                 part.compositions.applyToNode(delta);
               } else {
@@ -124,7 +131,7 @@ final class CompositionMerge {
                 block,
                 delta -> {
                   nodeIds.add(delta.node);
-                  transaction.compositions.transform(delta, held);
+                  transformDelta(transaction, delta);
                   deltas.add(delta);
                 });
       }
@@ -136,6 +143,15 @@ final class CompositionMerge {
     transaction.applySteps(deltas);
 
     return composition.getClock();
+  }
+
+  private void transformDelta(Transaction target, NodeDelta delta) {
+    target.compositions.transform(delta, held);
+    if (composition.isProvisional()
+        && !header.isProvisional()
+        && delta.removesInsertionOf(omitted)) {
+      throw new ProvisionalStateException(header.sites.unpack(delta.node));
+    }
   }
 
   private void checkDistinct(LongArrayList nodeIds) {

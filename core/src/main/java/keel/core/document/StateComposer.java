@@ -43,7 +43,7 @@ final class StateComposer implements NodeStore.RecordVisitor {
         .forEach(
             id ->
                 encoder.addNode(NodeDelta.fromState(Objects.requireNonNull(records.loadNode(id)))));
-    return encoder.finish(0, header.clock, omitted.build());
+    return encoder.finish(0, header.clock, omitted.build(), header.isProvisional());
   }
 
   @Override

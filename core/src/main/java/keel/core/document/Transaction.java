@@ -60,7 +60,7 @@ final class Transaction {
 
   /** Applies transformed steps, and resolves the tree once for all of them. */
   void applySteps(List<NodeDelta> deltas) {
-    boolean isComplete = compositions.apply(deltas);
+    boolean isComplete = compositions.apply(deltas, !header.hasMemoryArea);
     tree.resolve();
     header.hasPendingSteps |= !isComplete;
   }

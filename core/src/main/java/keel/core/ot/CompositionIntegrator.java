@@ -48,6 +48,7 @@ public final class CompositionIntegrator {
       if (current != null) {
         delta.addCancelledRemovals(current, held);
       }
+      delta.mayLackRemovals = current == null;
       delta.dropHeldInsertions(held);
     }
   }
@@ -76,16 +77,20 @@ public final class CompositionIntegrator {
    * Applies transformed steps; the caller then resolves the tree. Returns false if it has skipped
    * steps within a part of the memory area that is not fetched, which no reader can see.
    *
+   * @param awaitsMemoryArea if false, a node that is not fetched is lost, and may never arrive
    * @throws ArchiveUnavailableException if the visible manual may depend on that part
    */
-  public boolean apply(List<NodeDelta> deltas) {
+  public boolean apply(List<NodeDelta> deltas, boolean awaitsMemoryArea) {
     createNodes(deltas);
     boolean isComplete = true;
     for (NodeDelta delta : deltas) {
       try {
         var _ = nodes.getNode(delta.node);
       } catch (ArchiveUnavailableException e) {
-        if (mayRevealNode(delta)) {
+        // A removal does not state the kind of its entry, which may be the last delete marker.
+        boolean mayRemoveMarker = delta.mayLackRemovals || !delta.removedEntries.isEmpty();
+        if ((awaitsMemoryArea && mayRemoveMarker)
+            || delta.insertedEntries.stream().anyMatch(CompositionIntegrator::mayRevealNode)) {
           throw e;
         }
         isComplete = false;
@@ -158,13 +163,6 @@ public final class CompositionIntegrator {
         throw e;
       }
     }
-  }
-
-  /** A step does not state the kind of a removed entry; one without a successor may be a marker. */
-  private static boolean mayRevealNode(NodeDelta delta) {
-    return delta.insertedEntries.isEmpty()
-        ? !delta.removedEntries.isEmpty()
-        : delta.insertedEntries.stream().anyMatch(CompositionIntegrator::mayRevealNode);
   }
 
   private static boolean mayRevealNode(Entry entry) {

@@ -119,7 +119,7 @@ class CompositionPropertiesTest {
   void joinerReadsTheVisibleManualAndMergesWithoutTheMemoryArea() {
     int[] pendingCount = {0};
     RandomHistory.forEachSeed(
-        300,
+        360,
         history -> {
           history.runSteps(80);
           Replica source = history.replicas.get(0);

@@ -10,6 +10,7 @@ import keel.core.ArchiveUnavailableException;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
+import keel.core.ProvisionalStateException;
 import keel.core.Version;
 import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
@@ -195,11 +196,11 @@ public final class Merger {
   }
 
   /**
-   * Later differences, also those on their way, may depend on an invalid one, so all are dropped.
+   * Later differences, also those on their way, may depend on a refused one, so all are dropped.
    */
   private void failQueued(Throwable failure) {
     handleFailure(queue.element().source, failure);
-    if (failure instanceof MalformedDataException) {
+    if (failure instanceof MalformedDataException || failure instanceof ProvisionalStateException) {
       while (!queue.isEmpty()) {
         queue.element().done.completeExceptionally(failure);
         removeQueued();

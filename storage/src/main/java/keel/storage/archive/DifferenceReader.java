@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import keel.core.Difference;
 import keel.core.Edit;
+import keel.core.Version;
 import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 import keel.storage.CompositionPolicy;
@@ -42,6 +43,7 @@ public final class DifferenceReader {
   private final CompositionPolicy policy;
   private final HistoryReader edits;
   private final SiteRanges requested;
+  private final Version requestedEnd;
   private final List<KeptComposition> keptCompositions;
 
   /** The compositions of the examined segment that are worth sending, the largest first. */
@@ -65,6 +67,7 @@ public final class DifferenceReader {
     this.policy = policy;
     this.requested = requested;
     this.state = state;
+    requestedEnd = requested.toEditRange().to();
     edits = new HistoryReader(disk, segments, SiteRanges.decode(requested.encode()));
     keptCompositions = new ArrayList<>(kept);
   }
@@ -168,8 +171,11 @@ public final class DifferenceReader {
           && summary.editCount() >= policy.minEditCount()
           && requested.countOverlap(summary.ranges())
               >= MIN_MISSING_SHARE * summary.counterCount()) {
-        candidates.add(
-            new Candidate(kept, SiteRanges.decode(summary.ranges()), summary.editCount()));
+        SiteRanges ranges = SiteRanges.decode(summary.ranges());
+        // An edit beyond the request may depend on an earlier one that is not requested either.
+        if (ranges.isCoveredBy(requestedEnd)) {
+          candidates.add(new Candidate(kept, ranges, summary.editCount()));
+        }
       }
     }
     candidates.sort(Comparator.comparingInt(Candidate::editCount).reversed());
