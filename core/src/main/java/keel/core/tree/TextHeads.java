@@ -160,6 +160,10 @@ final class TextHeads implements Heads {
         }
       }
     }
+    // A split that moves a join leaves its entry in the former target, so a link can be one-way.
+    for (long family : linksByFamily.keySet()) {
+      byFamily.putIfAbsent(family, head.entry::covers);
+    }
     return byFamily;
   }
 }

@@ -172,6 +172,17 @@ class CompositionPropertiesTest {
   }
 
   @Test
+  void textWithAOneWayJoinLinkIsReadableAndConverges() {
+    RandomHistory history = new RandomHistory(366, true);
+    history.runSteps(80);
+    Replica replica = history.replicas.getFirst();
+
+    assertEqualsDelivery(replica.document, listEdits(replica.log));
+    history.synchronizeAll();
+    assertEqualsDelivery(replica.document, listEdits(history.replicas.getLast().log));
+  }
+
+  @Test
   void survivorTakesTheLiveStateOfAJoinerWhoseSourceIsLost() {
 
     RandomHistory.forEachSeed(
