@@ -101,8 +101,8 @@ record FinalChecker(Simulation simulation) {
   }
 
   /**
-   * A state may stay provisional only if faults have destroyed a disk. The peers must still show
-   * the same manual.
+   * A state may stay provisional only if faults have destroyed the disk of a partial edit. The
+   * peers must still show the same manual.
    */
   private void checkProvisionalState(Machine machine, Document document) {
     simulation.countBranch(Branch.STATE_STAYED_PROVISIONAL);
@@ -110,13 +110,22 @@ record FinalChecker(Simulation simulation) {
     for (Machine other : simulation.machines) {
 
       Document otherDocument = getDocument(other);
-      if (!TreeView.read(document, false).isEquivalent(TreeView.read(otherDocument, false))) {
+      if (!TreeView.read(document, true).isEquivalent(TreeView.read(otherDocument, true))
+          || !document.listConflicts().equals(otherDocument.listConflicts())) {
         throw new Violation("P2", machine + " and " + other + " show different manuals");
       }
     }
-    if (!simulation.hasDestroyedDisk()) {
-      throw new Violation("P2", machine + " stays provisional, although no disk is lost");
+    BitSet partialEdits = simulation.ledger.selectEdits(document.getPartialEdits());
+    if (simulation.ledger.listRecords(partialEdits).stream()
+        .noneMatch(record -> isDestroyed(record.disk()))) {
+      throw new Violation("P2", machine + " stays provisional, although no author's disk is lost");
     }
+  }
+
+  /** Returns whether a directory is damaged or gone. */
+  private boolean isDestroyed(DiskRecord disk) {
+    return disk.flippedBitCount > 0
+        || simulation.machines.stream().noneMatch(machine -> machine.diskRecord.equals(disk));
   }
 
   private static Document getDocument(Machine machine) {

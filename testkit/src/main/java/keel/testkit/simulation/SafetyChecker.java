@@ -44,12 +44,15 @@ final class SafetyChecker {
     }
     Observation observation = new Observation(edits, tree, document.getTreeHash());
     if (document.getPartialEdits().getDigest() != 0) {
-      return observation; // It lacks steps of lost edits, and says so.
+      checkProvisionalTree(tree, edits, ledger.selectEdits(document.getPartialEdits()));
+      return observation;
     }
     Observation first = firstObservations.get(edits);
     // The hash covers the memory area, where steps may be pending.
     boolean hasEqualHash =
-        first == null || document.hasPendingSteps() || first.treeHash == observation.treeHash;
+        first == null
+            || (document.hasPendingSteps() && !tree.hasMemoryArea())
+            || first.treeHash == observation.treeHash;
     if (first != null && (!hasEqualHash || !first.tree.isEquivalent(tree))) {
       throw new Violation("P2", "two peers show different trees for the edits " + edits);
     }
@@ -63,13 +66,26 @@ final class SafetyChecker {
     return observation;
   }
 
+  /** Only the nodes of {@code partialEdits}, and of edits that depend on them, may be missing. */
+  private void checkProvisionalTree(TreeView tree, BitSet edits, BitSet partialEdits) {
+    for (EditRecord record : ledger.listRecords(Ledger.subtract(edits, partialEdits))) {
+      if (!record.dependencies().intersects(partialEdits)) {
+        checkCreatedNodes(tree, record);
+      }
+    }
+  }
+
+  private static void checkCreatedNodes(TreeView tree, EditRecord record) {
+    for (Id node : record.created()) {
+      if (tree.hasMemoryArea() && !tree.nodesById().containsKey(node)) {
+        throw new Violation("P4", "node " + node + " of edit " + record.index() + " is lost");
+      }
+    }
+  }
+
   private void checkTree(TreeView tree, List<EditRecord> records) {
     for (EditRecord record : records) {
-      for (Id node : record.created()) {
-        if (tree.hasMemoryArea() && !tree.nodesById().containsKey(node)) {
-          throw new Violation("P4", "node " + node + " of edit " + record.index() + " is lost");
-        }
-      }
+      checkCreatedNodes(tree, record);
       for (Id node : record.moved()) {
         if (tree.hasMemoryArea() && !tree.isVisible(node)) {
           checkRemoval(tree, node, record, records);
