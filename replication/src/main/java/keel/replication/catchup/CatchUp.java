@@ -4,7 +4,6 @@ import keel.replication.stream.Inbox;
 import keel.replication.stream.Merger;
 import keel.replication.stream.Streams;
 import keel.replication.transfer.Transfers;
-import keel.replication.version.EditRanges;
 import keel.replication.wire.Context;
 
 /** Joins the streams, their merge and the three downloads, and starts each when it is due. */
@@ -46,14 +45,11 @@ public final class CatchUp {
     return state.countArrivingEdits() + merger.getQueuedEditCount();
   }
 
-  /** Returns the most ids that one neighbour has and this peer lacks. */
+  /** Returns an estimate of the most ids that remain to be downloaded from one neighbour. */
   public long countBacklogIds() {
     long idCount = 0;
     for (Inbox inbox : streams.listInboxes()) {
-      idCount =
-          Math.max(
-              idCount,
-              EditRanges.countIds(EditRanges.subtract(inbox.getRemoteVersion(), context.version)));
+      idCount = Math.max(idCount, state.estimateRemainingIds(inbox.getRemoteVersion()));
     }
     return idCount;
   }

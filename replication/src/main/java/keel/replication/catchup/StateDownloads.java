@@ -173,6 +173,22 @@ final class StateDownloads {
     return editCount;
   }
 
+  /**
+   * Estimates the ids of {@code remoteVersion} that remain to be downloaded. The ids of an
+   * incomplete part count in proportion to its missing bytes.
+   */
+  long estimateRemainingIds(Version remoteVersion) {
+    Version[] held = {context.version, merger.getQueuedVersion()};
+    long idCount = EditRanges.countIds(EditRanges.subtract(remoteVersion, held));
+    for (Job job : jobs) {
+      if (job.partial != null && job.isPartCoveredBy(remoteVersion)) {
+        long partIdCount = EditRanges.countIds(EditRanges.subtract(job.partial.range().to(), held));
+        idCount -= (long) ((double) partIdCount * job.download.getPartialFraction());
+      }
+    }
+    return Math.max(0, idCount);
+  }
+
   /** Starts the downloads that are due, and returns the time at which to call it again. */
   long startDownloads() {
     Version[] held = {context.version, merger.getQueuedVersion()};

@@ -86,6 +86,11 @@ public final class Download {
     return partial == null ? 0 : progressMillis - partial.millis;
   }
 
+  /** Returns the fraction of the incomplete part's bytes that has arrived, or 0 without one. */
+  public double getPartialFraction() {
+    return partial == null ? 0 : (double) partial.bytes.size() / Math.max(1, partial.size);
+  }
+
   /** Starts a transfer; none may be in progress. */
   public void requestParts(Connection connection, byte[] parameters) {
     source = connection;
