@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operating system's lock on the file {@code lock} of a {@link LocalDisk}. Thread-safe. */
 final class DirectoryLock implements Closeable {
+  static final String FILE_NAME = "lock";
+
   /** Closing any descriptor of a file drops its POSIX lock, so a process opens it only once. */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
@@ -34,7 +36,7 @@ final class DirectoryLock implements Closeable {
   /** Returns null if a conflicting lock is held. */
   static @Nullable DirectoryLock tryAcquire(LocalDisk disk, Path directory, boolean isShared)
       throws IOException {
-    DirectoryLock lock = new DirectoryLock(disk, directory.toRealPath().resolve("lock"));
+    DirectoryLock lock = new DirectoryLock(disk, directory.toRealPath().resolve(FILE_NAME));
     if (!LOCKED_PATHS.add(lock.path)) {
       return null;
     }

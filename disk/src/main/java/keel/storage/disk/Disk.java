@@ -41,7 +41,10 @@ public interface Disk {
 
   void syncDirectory() throws IOException;
 
-  /** Locks the directory until the result is closed; returns null if a conflicting lock is held. */
+  /**
+   * Locks the directory until the result is closed; returns null if a conflicting lock is held. On
+   * a real disk, an exclusive lock also makes the existing files and their names durable.
+   */
   @Nullable Closeable tryLock(boolean isShared) throws IOException;
 
   /**

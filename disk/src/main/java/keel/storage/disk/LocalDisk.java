@@ -120,13 +120,15 @@ public final class LocalDisk implements Disk {
     DirectoryLock lock = DirectoryLock.tryAcquire(this, directory, isShared);
     if (lock != null && !isShared) {
       exclusiveLock = lock;
-      if (!isPosix) {
-        try {
+      try {
+        if (isPosix) {
+          syncInheritedFiles();
+        } else {
           OwnerOnlyAccess.restrictDirectory(directory, listFiles());
-        } catch (IOException e) {
-          lock.close();
-          throw e;
         }
+      } catch (IOException e) {
+        lock.close();
+        throw e;
       }
     }
     return lock;
@@ -168,6 +170,25 @@ public final class LocalDisk implements Disk {
       failure.addSuppressed(e);
     }
     return failure;
+  }
+
+  private void syncInheritedFiles() throws IOException {
+    // Opening a FIFO would block.
+    List<String> names =
+        listFiles().stream().filter(name -> Files.isRegularFile(directory.resolve(name))).toList();
+    InheritedFiles.syncFiles(this, names, false);
+    syncDirectory();
+    Path parent = directory.toRealPath().getParent();
+    if (parent != null) {
+      try {
+        syncPath(parent);
+      } catch (IOException e) {
+        // A parent that is unreadable, or on a read-only file system, may not support a sync.
+        if (Files.isReadable(parent) && Files.isWritable(parent)) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void syncPath(Path path) throws IOException {

@@ -131,13 +131,7 @@ public final class WindowsDisk extends ForwardingDisk {
       return lock;
     }
     try {
-      for (String name : disk.listFiles()) {
-        try (DiskFile file = disk.openFile(name, true)) {
-          file.sync();
-        } catch (FileSystemException ignored) {
-          // It may be a directory, or a read-only file of the user.
-        }
-      }
+      InheritedFiles.syncFiles(disk, disk.listFiles(), true);
     } catch (IOException e) {
       lock.close();
       throw e;

@@ -12,7 +12,7 @@ import keel.testkit.process.Polling;
 
 /** Makes system calls of a real peer fail until it is closed. It skips the test without strace. */
 record SystemCallFault(Process tracer, Path log) implements AutoCloseable {
-  private static final Path STRACE = Path.of("/usr/bin/strace");
+  static final Path STRACE = Path.of("/usr/bin/strace");
 
   /**
    * Fails the comma-separated {@code calls} with {@code error}, on {@code files} or else on all.
