@@ -29,7 +29,7 @@ Two thirds of a merge run on one thread. No hardware limit has been shown.
 ## One laptop behind a proxy
 
 It took 3.0 to 3.1 s against the first release's 0.75 to 0.88 s. With dropped packets it took 0.9 to 1.8 s on a loaded machine.
-The guess, unchecked, is that probes whose handshake got no answer wait for their timeout.
+The likely cause, unchecked, is `PROMPT_HANDSHAKE_MILLIS`: a probe whose handshake gets no answer counts as promising for 3 s.
 
 ## The fault run
 
@@ -37,7 +37,7 @@ The guess, unchecked, is that probes whose handshake got no answer wait for thei
 paused, and the founder lost power as the heal began. 61,159 edits were acknowledged, and P1, P3, P4 and P6 held.
 
 - **P5 failed** because the founder did not start again: both copies of its manifest were invalid. Its directory had been unpacked
-  from an archive and never synced, which is the likely cause.
+  from an archive and never synced, which is the likely cause. A peer now syncs the files that it inherits; the run was not repeated.
 - **P2 failed:** the other 149 peers gave seven different exports, the last of which began 31.6 s after the fault window. Most laptops formed one group.
   Two minutes after the heal all 149 had one version and tree hash. The cause is unknown.
 
