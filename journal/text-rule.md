@@ -9,7 +9,7 @@ rule must be a function of the entries, leave live typing at one point alone, an
 ## Candidates
 
 - **Word entries** (`282496f`): the first release's rule, with compositions.
-- **Run entries** (`benchmarks/alternatives/run-entries.patch`): each keystroke rewrites one entry that holds its
+- **Run entries** (`benchmarks/alternatives/run-entries.patch`, added in `d219aa0`; it does not apply to later rules): each keystroke rewrites one entry that holds its
   author's whole run of changed words. Of colliding entries one is shown.
 - **Heads** (chosen): each edit of a text replaces the heads that it saw by one with its version vector, and each
   removal leaves a tombstone. From those, a reader rebuilds what each concurrent author saw, divides the versions
