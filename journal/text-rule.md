@@ -98,3 +98,19 @@ removing the copies of a side that several peers stored took a merge from 129 to
 - A word that its author formed by a join, and also split or changed, is cut at the join if a concurrent move or delete
   takes the two paragraphs apart. The piece may be one that nobody saw as a word. The checker's text workloads have no moves
   or deletes; a variant with them found such a piece in 29 of 8,000 histories, in 4 of them without a conflict.
+
+## An unexplained fusion on real peers
+
+With numeric tokens that several peers inserted and erased in one paragraph, real peers once showed a token fused with the
+next word, although its author wrote a space. Some tokens were missing, and some erased ones were shown again. Commit `82578ca`
+removed those edits from the fault checker and says that the tokens were conflict sides. Nobody verified that.
+
+Suspects from reading the code, none tested:
+
+1. `Tombstones.selectExcess` can prune a space's tombstone and keep that of its word.
+2. `RevisionMerger` stores a text that no author saw whole, and later merges treat it as authored.
+3. `SideBuilder.hasHadCharacters` matches a side as a subsequence, so similar tokens can match by accident.
+4. Pruning removes all `TEXT_MERGE` entries, so a hidden token can later look like an author's erasure.
+
+The intention checker saves no edit against a stale revision, and its histories have at most 30 steps. A seeded run of the
+former workload, with stale revisions and history length varied separately, would tell the suspects apart.
