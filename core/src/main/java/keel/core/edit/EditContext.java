@@ -187,7 +187,8 @@ final class EditContext implements StepSink {
   }
 
   @Override
-  public void insertEntry(long node, Entry entry) {
+  public void insertEntry(long node, Entry original) {
+    Entry entry = EncodedText.normalizeEntry(original);
     texts.recordStep(
         node,
         entry,
@@ -219,7 +220,7 @@ final class EditContext implements StepSink {
 
   @Override
   public void insertText(long family, int[] key, String characters, long copy) {
-    integrator.insertText(family, key, characters, copy);
+    integrator.insertText(family, key, EncodedText.normalizeString(characters), copy);
     encoder.insertText(family, key, characters, copy);
   }
 

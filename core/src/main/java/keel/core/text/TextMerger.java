@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -21,6 +22,9 @@ import keel.core.state.Text;
 public final class TextMerger {
   /** The words and spaces that the rules read beside a change: up to three groups of a number. */
   private static final int CONTEXT_TOKEN_COUNT = 8;
+
+  /** In a longer piece, the words between this many characters at each end form one cell. */
+  private static final int PIECE_CONTEXT_LENGTH = 256;
 
   private final Heads heads;
   private final SiteTable sites;
@@ -104,9 +108,15 @@ public final class TextMerger {
     Text stored = range.family().text;
     int index = stored.getRank(range.lower(), sites);
     while (!queue.isEmpty()) {
+      // The key of a gap follows its first code unit, and so may lie inside a surrogate pair.
       int rank = stored.getRank(queue.element().run().key(), sites);
+      if (queue.element().kind() == Piece.Kind.GAP
+          && rank < stored.length()
+          && Character.isLowSurrogate(stored.charAt(rank))) {
+        rank++;
+      }
       addCommonText(range, index, rank, gaps);
-      index = rank + addFirstPiece(range, queue, rank);
+      index = rank + addFirstPiece(range, queue, rank, gaps);
     }
     addCommonText(range, index, stored.getRank(range.upper(), sites), gaps);
     if (!gaps.isEmpty()) {
@@ -129,7 +139,7 @@ public final class TextMerger {
    * Adds the characters with the least keys of {@code queue}, as far as they have the same copies
    * and nothing lies between them. Returns how many of them are stored, from {@code rank} on.
    */
-  private int addFirstPiece(TextRange range, PriorityQueue<Piece> queue, int rank) {
+  private int addFirstPiece(TextRange range, PriorityQueue<Piece> queue, int rank, List<Gap> gaps) {
     Piece first = queue.element();
     int[] key = first.run().key();
     List<Piece> group = new ArrayList<>(1);
@@ -139,7 +149,13 @@ public final class TextMerger {
       length = Math.min(length, group.getLast().run().length());
     }
     if (!queue.isEmpty()) {
-      length = Math.min(length, first.countKeysBelow(queue.element().run().key(), sites));
+      int count = first.countKeysBelow(queue.element().run().key(), sites);
+      length =
+          Math.min(
+              length,
+              queue.element().kind() == Piece.Kind.GAP
+                  ? Words.findCodePointEnd(first.characters(), count)
+                  : count);
     }
     Text stored = range.family().text;
     boolean isStored = stored.getRankAfter(key, sites) > rank;
@@ -161,8 +177,12 @@ public final class TextMerger {
     }
     if (first.kind() == Piece.Kind.TEXT) {
       Piece piece = first.slice(0, length);
-      addTokens(
-          range, Text.fromRuns(piece.characters(), new Run[] {piece.run()}), isStored, copies);
+      addText(
+          range,
+          Text.fromRuns(piece.characters(), new Run[] {piece.run()}),
+          isStored,
+          copies,
+          gaps);
     } else {
       Cell.Kind kind = first.kind() == Piece.Kind.GAP ? Cell.Kind.GAP : Cell.Kind.BREAK;
       addCell(kind, range, Text.EMPTY, false, copies, joins);
@@ -184,7 +204,7 @@ public final class TextMerger {
     }
     List<Lifetime> copies = List.of(Lifetime.COMMON);
     if (from < headEnd) {
-      addTokens(range, stored.slice(from, headEnd), true, copies);
+      addText(range, stored.slice(from, headEnd), true, copies, gaps);
     }
     if (headEnd < tailStart) {
       addCell(Cell.Kind.ELIDED, range, Text.EMPTY, true, copies, List.of());
@@ -192,6 +212,38 @@ public final class TextMerger {
     if (tailStart < to) {
       addTokens(range, stored.slice(tailStart, to), true, copies);
     }
+  }
+
+  /**
+   * Adds {@code text}, which each version has whole or not at all. No hunk ends far from its ends
+   * and from those of {@code gaps}, so the number of cells does not depend on its length.
+   */
+  private void addText(
+      TextRange range, Text text, boolean isStored, List<Lifetime> copies, List<Gap> gaps) {
+    int start = 0;
+    if (text.length() > 2 * PIECE_CONTEXT_LENGTH) {
+      String characters = text.getCharacters();
+      int previousEnd = 0;
+      for (int end :
+          IntStream.concat(
+                  gaps.stream().mapToInt(gap -> text.getRankAfter(gap.last(), sites)),
+                  IntStream.of(text.length()))
+              .sorted()
+              .distinct()
+              .toArray()) {
+        int from = Math.min(end, previousEnd + PIECE_CONTEXT_LENGTH);
+        from = Words.findTokenEnd(text, Words.findEnd(characters, from), end);
+        int to = Words.findStart(characters, Math.max(previousEnd, end - PIECE_CONTEXT_LENGTH));
+        to = Words.findTokenStart(text, to, previousEnd);
+        if (from < to) {
+          addTokens(range, text.slice(start, from), isStored, copies);
+          addCell(Cell.Kind.WORD, range, text.slice(from, to), isStored, copies, List.of());
+          start = to;
+        }
+        previousEnd = end;
+      }
+    }
+    addTokens(range, text.slice(start, text.length()), isStored, copies);
   }
 
   private void addTokens(TextRange range, Text text, boolean isStored, List<Lifetime> copies) {

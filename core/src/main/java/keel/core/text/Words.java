@@ -39,6 +39,13 @@ public final class Words {
     return end;
   }
 
+  /** Returns {@code offset}, or the next offset if it is inside a surrogate pair. */
+  public static int findCodePointEnd(String text, int offset) {
+    return offset < text.length() && Character.isLowSurrogate(text.charAt(offset))
+        ? offset + 1
+        : offset;
+  }
+
   public static boolean isInsideWord(CharSequence text, int offset) {
     return 0 < offset
         && offset < text.length()

@@ -281,15 +281,16 @@ final class FamilyVersions {
     }
   }
 
-  /** Divides {@code run} where a head has seen only a part of it. */
+  /** Divides {@code run} where a head has seen only a part of it, between code points. */
   private void addRun(Run run, String characters, long copy, @Nullable Change removal) {
     Change insertion = getInsertion(run, copy);
+    int half = Words.findCodePointEnd(characters, run.length() / 2);
     if (copy != Run.ORIGINAL
+        || half == run.length()
         || insertion.isCommon()
         || insertion.isEquivalentTo(getChange(run.getNewestId() - run.length() + 1))) {
       addPiece(new Piece(run.key(), characters, new Lifetime(copy, insertion, removal)));
     } else {
-      int half = run.length() / 2;
       addRun(run.slice(0, half), characters.substring(0, half), copy, removal);
       addRun(run.slice(half, run.length()), characters.substring(half), copy, removal);
     }

@@ -27,6 +27,7 @@ public final class IntentionChecker {
     SEPARATE_RANGES,
     LIVE_TYPING,
     TRACED_CHARACTERS,
+    SURROGATE_PAIRS,
     TRACED_WORDS,
     HOT_PARAGRAPH;
 
@@ -41,7 +42,9 @@ public final class IntentionChecker {
             case REPLACEMENTS -> new ReplacementWorkload();
             case SEPARATE_RANGES -> new SeparateRangeWorkload();
             case LIVE_TYPING -> new LiveTypingWorkload();
-            case TRACED_CHARACTERS -> new TracedCharacterWorkload();
+            case TRACED_CHARACTERS -> new TracedCharacterWorkload('A');
+            case SURROGATE_PAIRS ->
+                new TracedCharacterWorkload(TracedCharacterWorkload.FIRST_SUPPLEMENTARY_LETTER);
             case TRACED_WORDS -> new TracedWordWorkload();
             case HOT_PARAGRAPH -> new HotParagraphWorkload();
           };

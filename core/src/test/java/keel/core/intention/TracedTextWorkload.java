@@ -152,9 +152,15 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
     return typed.toString();
   }
 
+  static int countCodePoints(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
   private void pruneTombstones(Author author, NodeView paragraph, RandomGenerator random) {
     if (!paragraph.text().isEmpty()) {
-      Splice removal = new Splice(random.nextInt(paragraph.text().length()), 1, "");
+      String text = paragraph.text();
+      int offset = text.offsetByCodePoints(0, random.nextInt(countCodePoints(text)));
+      Splice removal = new Splice(offset, Character.charCount(text.codePointAt(offset)), "");
       history.performAndUndo(
           author,
           paragraph.id(),

@@ -86,19 +86,21 @@ abstract class Workload {
   /** Replaces a range as one edit or with one edit for each key, and checks the author's text. */
   Action replaceText(
       Author author, Id node, int offset, int deleteCount, String insert, boolean isKeyByKey) {
+    String text = author.view.nodes.get(node).text();
     List<List<Operation>> edits = new ArrayList<>();
     if (isKeyByKey) {
-      for (int index = deleteCount - 1; index >= 0; index--) {
-        edits.add(List.of(new Operation.Splice(node, offset + index, 1, "", null)));
+      for (int end = offset + deleteCount; end > offset; end = text.offsetByCodePoints(end, -1)) {
+        int start = text.offsetByCodePoints(end, -1);
+        edits.add(List.of(new Operation.Splice(node, start, end - start, "", null)));
       }
-      for (int index = 0; index < insert.length(); index++) {
-        String key = insert.substring(index, index + 1);
+      for (int index = 0; index < insert.length(); index = insert.offsetByCodePoints(index, 1)) {
+        String key = Character.toString(insert.codePointAt(index));
         edits.add(List.of(new Operation.Splice(node, offset + index, 0, key, null)));
       }
     } else {
       edits.add(List.of(new Operation.Splice(node, offset, deleteCount, insert, null)));
     }
-    String text = author.view.nodes.get(node).text();
+
     String description =
         "at " + offset + " -" + deleteCount + " +'" + insert + (isKeyByKey ? "' by keys" : "'");
     Action action = history.perform(author, Action.Kind.TYPE, node, description, edits);
