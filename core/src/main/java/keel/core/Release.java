@@ -15,4 +15,5 @@ public record Release(
     long timeMillis,
     long versionDigest,
     String sha256,
-    int conflictCount) {}
+    int conflictCount,
+    MergeRules rules) {}

@@ -174,8 +174,9 @@ class CorruptionTest {
     MemoryDisk newer = disk.copyAfterKill();
 
     try (DiskFile file = newer.openFile("checkpoint", true)) {
-      file.write(0, FileFormat.CHECKPOINT.encodeHeader(3), FileFormat.HEADER_BYTES);
+      file.write(
+          0, FileFormat.CHECKPOINT.encodeHeader(FileFormat.VERSION + 1), FileFormat.HEADER_BYTES);
     }
-    assertFails(Code.TOO_NEW, "version 3", () -> open(runtime, newer));
+    assertFails(Code.TOO_NEW, "version 4", () -> open(runtime, newer));
   }
 }

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.Mark;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
@@ -22,6 +23,7 @@ import keel.core.state.SiteTable;
 
 /** Reads what {@link EntryEncoder} wrote. Bad input throws {@link MalformedDataException}. */
 abstract class EntryDecoder {
+  static final int CONFLICT_COUNT_BITS = 27;
 
   private static final int[] NO_KEY = {};
   private static final Entry.Tombstone.RemovalOrder[] REMOVAL_ORDERS =
@@ -123,15 +125,7 @@ abstract class EntryDecoder {
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case RETRACTION -> new Entry.Retraction(id, readId());
-      case RELEASE ->
-          new Entry.ReleaseMarker(
-              id,
-              readContent(),
-              readContent(),
-              readSignedNumber(),
-              readLong(),
-              readContent(),
-              readInt(Integer.MAX_VALUE));
+      case RELEASE -> readRelease(id);
       case DISMISSAL -> new Entry.Dismissal(id, readLong());
       case CHILD_BOUNDARY, TEXT_BOUNDARY ->
           new Entry.Boundary(id, kind, readKey(), readId(), PackedIds.NONE);
@@ -204,6 +198,24 @@ abstract class EntryDecoder {
         generation,
         causes[header >> EntryEncoder.CAUSE_SHIFT],
         range);
+  }
+
+  private Entry.ReleaseMarker readRelease(long id) {
+    String name = readContent();
+    String author = readContent();
+    long timeMillis = readSignedNumber();
+    long versionDigest = readLong();
+    String sha256 = readContent();
+    int packed = readInt((MergeRules.values().length << CONFLICT_COUNT_BITS) - 1);
+    return new Entry.ReleaseMarker(
+        id,
+        name,
+        author,
+        timeMillis,
+        versionDigest,
+        sha256,
+        packed & ((1 << CONFLICT_COUNT_BITS) - 1),
+        MergeRules.values()[packed >>> CONFLICT_COUNT_BITS]);
   }
 
   private Entry.Markup readMarkup(long id) {

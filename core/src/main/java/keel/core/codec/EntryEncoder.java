@@ -235,13 +235,15 @@ abstract class EntryEncoder {
     }
   }
 
+  /** The rules are the upper bits of the last number, which were 0 in format 2. */
   private void writeRelease(Entry.ReleaseMarker release) {
     writeContent(release.name());
     writeContent(release.author());
     writeSignedNumber(release.timeMillis());
     writeLong(release.versionDigest());
     writeContent(release.sha256());
-    writeNumber(release.conflictCount());
+    writeNumber(
+        (release.rules().ordinal() << EntryDecoder.CONFLICT_COUNT_BITS) | release.conflictCount());
   }
 
   private void writeValue(Entry.Value value) {

@@ -43,7 +43,7 @@ public class CachingView extends StateView {
     NodeSource uncached = this.source.getNodes();
     Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
     nodes =
-        new NodeSource(header.sites) {
+        new NodeSource(uncached) {
           // Reading a view, its children and its conflicts asks for one node three times.
           private final @Nullable Node[] recentNodes = new Node[RECENT_NODE_COUNT];
 

@@ -27,7 +27,7 @@ final class ReadRecorder extends NodeSource {
   }
 
   private ReadRecorder(NodeSource source, Long2ObjectOpenHashMap<Node> cache) {
-    super(source.sites);
+    super(source);
     this.source = source;
     this.cache = cache;
   }

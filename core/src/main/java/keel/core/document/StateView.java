@@ -16,6 +16,7 @@ import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.NodeView;
@@ -240,6 +241,15 @@ abstract class StateView implements DocumentView {
     if (node.state == NodeState.RETAINED) {
       candidates.addAll(ChildLists.getVisibleChildren(nodes, node));
     }
+  }
+
+  public final MergeRules getRules() {
+    return getNodes().getRules();
+  }
+
+  /** Makes a new snapshot show the text of a release that was issued under {@code rules}. */
+  public final void setRules(MergeRules rules) {
+    getNodes().setRules(rules);
   }
 
   public final Releases getReleases() {

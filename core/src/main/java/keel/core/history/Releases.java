@@ -37,7 +37,8 @@ public final class Releases {
                         marker.timeMillis(),
                         marker.versionDigest(),
                         marker.sha256(),
-                        marker.conflictCount()))
+                        marker.conflictCount(),
+                        marker.rules()))
             .sorted(Comparator.comparingLong(Release::timeMillis).thenComparing(Release::id))
             .toList();
   }

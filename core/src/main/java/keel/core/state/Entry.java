@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import keel.core.MergeRules;
 
 /**
  * An immutable element of one of a node's lists. {@link EntryOrder} fixes its position among all
@@ -298,8 +299,21 @@ public sealed interface Entry {
       long timeMillis,
       long versionDigest,
       String sha256,
-      int conflictCount)
+      int conflictCount,
+      MergeRules rules)
       implements Entry {
+    /** Creates the marker of a new release. */
+    public ReleaseMarker(
+        long id,
+        String name,
+        String author,
+        long timeMillis,
+        long versionDigest,
+        String sha256,
+        int conflictCount) {
+      this(id, name, author, timeMillis, versionDigest, sha256, conflictCount, MergeRules.CURRENT);
+    }
+
     @Override
     public EntryKind kind() {
       return EntryKind.RELEASE;

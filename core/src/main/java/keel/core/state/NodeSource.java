@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
 import keel.core.MalformedDataException;
+import keel.core.MergeRules;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one state, by packed id. */
@@ -18,11 +19,27 @@ public abstract class NodeSource {
   private final Long2ObjectLinkedOpenHashMap<Object> derivedTexts =
       new Long2ObjectLinkedOpenHashMap<>(1);
   private long derivedVersion;
+  private MergeRules rules = MergeRules.CURRENT;
 
   private final NodeOutline scratchOutline = new NodeOutline();
 
   protected NodeSource(SiteTable sites) {
     this.sites = sites;
+  }
+
+  /** Creates another source of the state that {@code source} has. */
+  protected NodeSource(NodeSource source) {
+    this(source.sites);
+    rules = source.rules;
+  }
+
+  public final MergeRules getRules() {
+    return rules;
+  }
+
+  /** Call it before any text is read. */
+  public final void setRules(MergeRules rules) {
+    this.rules = rules;
   }
 
   /** Returns the node with {@code id}, or null. May throw {@link ArchiveUnavailableException}. */

@@ -93,6 +93,7 @@ public abstract class StateReader {
 
   /** Throws unless the export of {@code snapshot} has the hash that {@code release} records. */
   static void verifyRelease(Release release, DocumentSnapshot snapshot) {
+    snapshot.setRules(release.rules());
     String sha256 = Formats.hashManual(snapshot);
     if (!sha256.equals(release.sha256())) {
       throw new HttpException(
@@ -110,13 +111,16 @@ public abstract class StateReader {
 
   private PastState openRelease(Release release, History history) {
     PastState state = cache.findState(formatKey(release));
-    return state != null
-        ? state
-        : buildState(
-            formatKey(release),
-            history.readVersion(release),
-            history,
-            snapshot -> verifyRelease(release, snapshot));
+    if (state == null) {
+      state =
+          buildState(
+              formatKey(release),
+              history.readVersion(release),
+              history,
+              snapshot -> verifyRelease(release, snapshot));
+    }
+    state.setRules(release.rules());
+    return state;
   }
 
   private SelectedState openDated(OffsetDateTime time, History history) {

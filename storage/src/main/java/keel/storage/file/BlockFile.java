@@ -42,7 +42,8 @@ public final class BlockFile {
 
   private static BlockFile readIndex(Disk disk, DiskFile file, String name, FileFormat format)
       throws IOException {
-    format.checkHeader(name, file.read(0, FileFormat.HEADER_BYTES));
+    byte[] header = file.read(0, FileFormat.HEADER_BYTES);
+    format.checkHeader(name, header);
     long footerEnd = file.getSize() - TRAILER_BYTES;
     ByteBuffer trailer = ByteBuffer.wrap(file.read(footerEnd, TRAILER_BYTES));
     int footerLength = trailer.getInt();
@@ -65,7 +66,7 @@ public final class BlockFile {
       throw new MalformedDataException("the block lengths do not add up to the file size");
     }
     CRC32C outer = new CRC32C();
-    outer.update(format.encodeHeader());
+    outer.update(header);
     outer.update(footer);
     outer.update(trailer.array());
     byte[] metadata = reader.readBytes(footerLength - reader.getPosition());

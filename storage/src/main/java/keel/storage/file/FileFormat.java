@@ -28,7 +28,11 @@ public enum FileFormat {
   TRANSFER_CHUNK("KLCH");
 
   public static final int HEADER_BYTES = 12;
-  private static final int VERSION = 2;
+  public static final int VERSION = 3;
+
+  /** Version 3 only adds to the encodings, so a file of version 2 is read as it is. */
+  private static final int MIN_VERSION = 2;
+
   private static final int SECTOR_BYTES = 4096;
 
   private final int magic;
@@ -66,7 +70,7 @@ public enum FileFormat {
           StorageException.Code.TOO_NEW,
           name + " has format version " + version + ", expected " + VERSION + "; upgrade Keel");
     }
-    if (version < VERSION) {
+    if (version < MIN_VERSION) {
       throw new StorageException(
           StorageException.Code.TOO_OLD,
           name

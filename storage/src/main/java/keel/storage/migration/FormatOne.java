@@ -21,18 +21,17 @@ import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the files of format version 1.
+ * Converts the files of format version 1, and the manifest of version 2, which makes that release
+ * refuse the directory.
  *
- * <p>Version 2 only adds to the encodings of edits, records, blocks and log records. So an edit has
- * the same bytes on every peer, whenever that peer migrates, and a large file only needs a new
+ * <p>Each version only adds to the encodings of edits, records, blocks and log records. So an edit
+ * has the same bytes on every peer, whenever that peer migrates, and a large file only needs a new
  * header.
  */
 final class FormatOne {
-  private static final int VERSION = 1;
-
   private FormatOne() {}
 
-  /** Returns the format of the file {@code name} if it has version 1, and otherwise null. */
+  /** Returns the format of the file {@code name} if it needs a conversion, and otherwise null. */
   static @Nullable FileFormat findFormat(String name, DiskFile file) throws IOException {
 
     FileFormat format = matchHeader(file, 0);
@@ -54,7 +53,7 @@ final class FormatOne {
   /**
    * Converts a file of two envelopes. If both are damaged, so is the result.
    *
-   * @param tables the directory, in which tables have version 2
+   * @param tables the directory, in which tables are converted
    */
   static byte[] convertEnvelopes(FileFormat format, byte[] bytes, Disk tables) {
     int half = bytes.length / 2;
@@ -63,6 +62,9 @@ final class FormatOne {
       byte[] copy = Arrays.copyOfRange(bytes, start, start + half);
       if (ByteBuffer.wrap(copy).getInt(end) == FileFormat.computeChecksum(copy, end)) {
         byte[] payload = Arrays.copyOfRange(copy, FileFormat.HEADER_BYTES, end);
+        if (!hasVersion(format, copy, 1)) {
+          return format.encodeTwice(Encodings.readField(new ByteReader(payload)));
+        }
         return format.encodeTwice(
             format == FileFormat.CHECKPOINT ? convertCheckpoint(payload, tables) : payload);
       }
@@ -74,12 +76,18 @@ final class FormatOne {
     if (offset + FileFormat.HEADER_BYTES <= file.getSize()) {
       byte[] header = DiskFiles.readRange(file, offset, FileFormat.HEADER_BYTES);
       for (FileFormat format : FileFormat.values()) {
-        if (Arrays.equals(header, format.encodeHeader(VERSION))) {
+        if (hasVersion(format, header, 1)
+            || (format == FileFormat.MANIFEST && hasVersion(format, header, 2))) {
           return format;
         }
       }
     }
     return null;
+  }
+
+  private static boolean hasVersion(FileFormat format, byte[] bytes, int version) {
+    return Arrays.equals(
+        Arrays.copyOf(bytes, FileFormat.HEADER_BYTES), format.encodeHeader(version));
   }
 
   /** Only the document header changes: its version, and its hash, which now covers all content. */

@@ -3,7 +3,9 @@ package keel.storage.migration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
@@ -23,23 +25,55 @@ public final class Migration {
     List<String> names = new ArrayList<>(disk.listFiles());
     // The earlier release reads the manifest first, and from then on refuses the directory.
     names.sort(Comparator.comparing(name -> !name.startsWith(FileNames.MANIFEST)));
-    for (String name : names) {
-      if (FileNames.isReserved(name) || SalvageFile.isSalvageName(name)) {
-        migrateFile(disk, name);
-      }
+    Map<String, FileFormat> formats = findFormats(disk, names);
+    writeReplacements(disk, formats);
+    for (Map.Entry<String, FileFormat> file : formats.entrySet()) {
+      commitFile(disk, file.getKey(), file.getValue());
     }
   }
 
-  private static void migrateFile(Disk disk, String name) throws IOException {
-    FileFormat format;
-    try (DiskFile file = disk.openFile(name, false)) {
-      format = FormatOne.findFormat(name, file);
+  private static Map<String, FileFormat> findFormats(Disk disk, List<String> names)
+      throws IOException {
+    Map<String, FileFormat> formats = new LinkedHashMap<>();
+    for (String name : names) {
+      if (FileNames.isReserved(name) || SalvageFile.isSalvageName(name)) {
+        try (DiskFile file = disk.openFile(name, false)) {
+          FileFormat format = FormatOne.findFormat(name, file);
+          if (format != null) {
+            formats.put(name, format);
+          }
+        }
+      }
     }
-    if (format == null) {
-      return;
+    return formats;
+  }
+
+  /**
+   * Takes all the space first, so that a full disk leaves a directory that the earlier release
+   * opens.
+   */
+  private static void writeReplacements(Disk disk, Map<String, FileFormat> formats)
+      throws IOException {
+    List<String> temporaryNames = new ArrayList<>();
+    try {
+      for (Map.Entry<String, FileFormat> file : formats.entrySet()) {
+        if (FormatOne.hasEnvelopes(file.getValue())) {
+          temporaryNames.add(file.getKey() + FileNames.TEMPORARY_SUFFIX);
+          DiskFiles.writeFile(
+              disk,
+              temporaryNames.getLast(),
+              DiskFiles.readFile(new MigratedView(disk), file.getKey()));
+        }
+      }
+    } catch (IOException e) {
+      temporaryNames.forEach(name -> DiskFiles.deleteQuietly(disk, name));
+      throw e;
     }
+  }
+
+  private static void commitFile(Disk disk, String name, FileFormat format) throws IOException {
     if (FormatOne.hasEnvelopes(format)) {
-      DiskFiles.replaceFile(disk, name, DiskFiles.readFile(new MigratedView(disk), name));
+      disk.renameFile(name + FileNames.TEMPORARY_SUFFIX, name);
       disk.syncDirectory();
     } else {
       // The header lies within one sector, and a copy of the archive might not fit on the disk.

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import keel.core.DocumentView;
+import keel.core.MergeRules;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.table.RecordTable;
@@ -15,6 +16,7 @@ public final class PastState {
   private final Document document;
   private final List<RecordTable> tables;
   private final Map<Function<DocumentView, ?>, Object> indexes = new ConcurrentHashMap<>();
+  private MergeRules rules = MergeRules.CURRENT;
 
   PastState(Document document, TableStore store) {
     this.document = document;
@@ -23,7 +25,14 @@ public final class PastState {
 
   /** Returns a view for one thread. */
   public synchronized DocumentSnapshot createSnapshot() {
-    return document.createSnapshot();
+    DocumentSnapshot snapshot = document.createSnapshot();
+    snapshot.setRules(rules);
+    return snapshot;
+  }
+
+  /** Sets the rules of the release that this state belongs to. */
+  public synchronized void setRules(MergeRules rules) {
+    this.rules = rules;
   }
 
   /** Returns what the constant {@code builder} makes of this state. It runs once. */

@@ -18,6 +18,7 @@ import keel.storage.checkpoint.ManifestFile;
 import keel.storage.disk.Disk;
 import keel.storage.disk.LocalDisk;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.RepairRequest;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,12 @@ class MigrationTest {
   private final TestRuntime runtime = new TestRuntime(1);
 
   @ParameterizedTest
-  @CsvSource({"workstation,", "laptop, DIRECTORY_SYNC", "laptop, FILE_SYNC"})
+  @CsvSource({
+    "format-1/workstation,",
+    "format-1/laptop, DIRECTORY_SYNC",
+    "format-1/laptop, FILE_SYNC",
+    "format-2/laptop,"
+  })
   void survivesACrashAtEachStep(String name, NameCommit windowsCommit) throws IOException {
     MemoryDisk released = loadFixture(name);
     if (windowsCommit != null) {
@@ -58,7 +64,7 @@ class MigrationTest {
 
   @Test
   void damagedFileOfTheReleaseIsRepaired() throws IOException {
-    MemoryDisk released = loadFixture("workstation");
+    MemoryDisk released = loadFixture("format-1/workstation");
     Document expected = openOrRepair(released.copyAfterKill());
     for (String name : released.listFiles().stream().filter(FileNames::isReserved).toList()) {
       for (int offset : List.of(7, 20)) {
@@ -70,9 +76,35 @@ class MigrationTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"format-1/tablet", "format-2/tablet"})
+  void fullDiskLeavesEveryFileConvertedOrNone(String name) throws IOException {
+    MemoryDisk released = loadFixture(name);
+    int failureCount = 0;
+    for (int freeBytes = 0; freeBytes <= 32_768; freeBytes += 4096) {
+      MemoryDisk disk = released.copyAfterKill();
+      disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+      try {
+        Migration.migrateFiles(disk);
+      } catch (IOException e) {
+        failureCount++;
+        assertThat(disk.listFiles()).hasSameElementsAs(released.listFiles());
+        for (String file : released.listFiles()) {
+          assertThat(DiskFiles.readFile(disk, file))
+              .as(file)
+              .isEqualTo(DiskFiles.readFile(released, file));
+        }
+        continue;
+      }
+      assertThat(DiskFiles.readFile(disk, FileNames.MANIFEST))
+          .startsWith(FileFormat.MANIFEST.encodeHeader());
+    }
+    assertThat(failureCount).isBetween(1, 8);
+  }
+
   @Test
   void olderFormatIsNotCalledCorrupt() throws IOException {
-    MemoryDisk released = loadFixture("tablet");
+    MemoryDisk released = loadFixture("format-1/tablet");
     assertFails(StorageException.Code.TOO_OLD, "migrates it", () -> ManifestFile.read(released));
     assertVerifies(released);
   }
@@ -89,7 +121,7 @@ class MigrationTest {
   }
 
   private static MemoryDisk loadFixture(String name) throws IOException {
-    Disk source = new LocalDisk(Path.of("../testkit/fixtures/format-1", name));
+    Disk source = new LocalDisk(Path.of("../testkit/fixtures", name));
     MemoryDisk disk = new MemoryDisk();
     for (String file : source.listFiles()) {
       DiskFiles.writeFile(disk, file, DiskFiles.readFile(source, file));

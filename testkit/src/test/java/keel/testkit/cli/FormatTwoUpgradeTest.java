@@ -1,0 +1,143 @@
+package keel.testkit.cli;
+
+import static keel.testkit.cli.Workspace.KEEL;
+import static keel.testkit.cli.Workspace.createInsert;
+import static keel.testkit.cli.Workspace.queryPeer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import keel.testkit.process.Directories;
+import keel.testkit.process.Json;
+import keel.testkit.process.Launcher;
+import keel.testkit.process.PeerClient;
+import keel.testkit.process.PeerProcess;
+import keel.testkit.process.Polling;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs this build on the data that format 2 wrote; see testkit/fixtures/README.md. */
+class FormatTwoUpgradeTest {
+  private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures/format-2");
+
+  @TempDir Path directory;
+  private Workspace workspace;
+
+  @BeforeEach
+  void createWorkspace() {
+    workspace = new Workspace(directory);
+  }
+
+  @AfterEach
+  void killPeers() {
+    workspace.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"workstation", "laptop", "tablet", "backup"})
+  void directoryOpensWhole(String name) throws Exception {
+    Path data = copyFixture(name);
+    PeerClient client = workspace.startPeer(data).createClient();
+
+    assertThat(FIXTURES.resolve("expected", name, "version.txt"))
+        .hasContent(client.getStatus().get("version").asText());
+    assertThat(Json.parseLines(client.getExport("all")))
+        .containsExactlyElementsOf(readExpected(name, "export"));
+    assertThat(client.getJson("/conflicts?limit=1000").findValuesAsText("node"))
+        .containsAll(
+            readExpected(name, "conflicts").stream()
+                .map(item -> item.get("node").asText())
+                .toList());
+    assertThat(client.getJson("/memory").get("items"))
+        .containsExactlyElementsOf(readExpected(name, "memory"));
+    for (JsonNode receipt : readExpected(name, "receipts")) {
+      Object body = Map.of("operations", List.of(createInsert("root", "retried")));
+      JsonNode reply =
+          client
+              .sendRequest("POST", "/edits", body, "Idempotency-Key", receipt.get("key").asText())
+              .parseJson();
+      assertThat(reply.get("edit")).isEqualTo(receipt.at("/reply/edit"));
+    }
+    assertThat(KEEL.runCommand("export", "--data", data, "--format", "html").requireSuccess())
+        .contains("data:image/svg+xml");
+    assertThat(queryPeer("verify", data)).contains("is valid");
+    assertThat(client.getStatus().get("repairs")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"laptop", "backup", "publisher"})
+  void releasesKeepTheirBytesOnTheIssuerAndOnAJoiner(String name) throws Exception {
+    Path data = copyFixture(name);
+    assertReleases(name, data);
+    workspace.startPeer(data).createClient();
+    assertReleases(name, data);
+
+    Path joined = directory.resolve("joiner");
+    PeerClient joiner =
+        workspace.startPeer(joined, "--join", queryPeer("invite", data).strip()).createClient();
+    Polling.waitUntil("the history", () -> joiner.getStatus().get("hasHistory").asBoolean());
+    assertReleases(name, joined);
+  }
+
+  @Test
+  void peersConvergeWithTheirUnsentEditsAndReleases() throws Exception {
+    PeerProcess workstation = workspace.startPeer(copyFixture("workstation"));
+    List<PeerClient> clients = new ArrayList<>(List.of(workstation.createClient()));
+    for (String name : List.of("laptop", "tablet")) {
+      clients.add(
+          workspace
+              .startPeer(copyFixture(name), "--peer", workstation.awaitEndpoint().listen())
+              .createClient());
+    }
+    PeerClient.awaitSameVersion(clients);
+
+    for (PeerClient client : clients) {
+      Polling.waitUntil("the history", () -> client.getStatus().get("hasHistory").asBoolean());
+      assertThat(client.getExport("all")).isEqualTo(clients.getFirst().getExport("all"));
+    }
+    for (String name : List.of("workstation", "laptop", "tablet")) {
+      for (JsonNode receipt : readExpected(name, "receipts")) {
+        assertThat(clients.getLast().hasEdit(receipt.at("/reply/edit").asText(), 0))
+            .as("%s", receipt)
+            .isTrue();
+      }
+      assertReleases("laptop", directory.resolve(name));
+    }
+  }
+
+  private Path copyFixture(String name) throws IOException {
+    Directories.copyRecursively(FIXTURES.resolve(name), directory.resolve(name));
+    return directory.resolve(name);
+  }
+
+  private static void assertReleases(String name, Path data) throws Exception {
+    List<JsonNode> releases = readExpected(name, "releases");
+    assertThat(releases).isNotEmpty();
+    for (JsonNode release : releases) {
+      String export =
+          KEEL.runCommand("export", "--data", data, "--release", release.get("name").asText())
+              .requireSuccess();
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256").digest(export.getBytes(StandardCharsets.UTF_8));
+      assertThat(HexFormat.of().formatHex(hash))
+          .as("%s", release)
+          .isEqualTo(release.get("sha256").asText());
+    }
+  }
+
+  private static List<JsonNode> readExpected(String name, String list) throws IOException {
+    return Json.parseLines(Files.readString(FIXTURES.resolve("expected", name, list + ".jsonl")));
+  }
+}
