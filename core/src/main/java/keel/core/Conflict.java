@@ -50,6 +50,12 @@ public record Conflict(
    * @param value the label, attribute value or whole text of the range that the party wrote
    * @param target the parent that it chose, the node that it deleted, the sibling that it split
    *     off, or the node that it joined or put between
+   * @param marks those of a hidden text {@code value}
    */
-  public record Side(Action action, Id entry, @Nullable String value, @Nullable Id target) {}
+  public record Side(
+      Action action, Id entry, @Nullable String value, @Nullable Id target, List<Mark> marks) {
+    public Side(Action action, Id entry, @Nullable String value, @Nullable Id target) {
+      this(action, entry, value, target, List.of());
+    }
+  }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.core.Conflict;
 import keel.formats.xml.ConflictNotes;
+import keel.formats.xml.InlineContent;
 
 /** The field {@code conflicts} of a line of JSON Lines. */
 final class DisputeJson {
@@ -34,7 +35,10 @@ final class DisputeJson {
         json.writeNumberField("to", dispute.to());
       }
       json.writeFieldName("values");
-      json.writeArray(dispute.values().toArray(String[]::new), 0, dispute.values().size());
+      json.writeArray(
+          dispute.values().stream().map(InlineContent::text).toArray(String[]::new),
+          0,
+          dispute.values().size());
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -56,7 +60,7 @@ final class DisputeJson {
     String attribute = null;
     int from = 0;
     int to = 0;
-    List<String> values = null;
+    List<InlineContent> values = null;
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       switch (name) {
         case "kind" -> kind = readKind(reader);
@@ -85,11 +89,11 @@ final class DisputeJson {
     return KINDS.get(names.indexOf(name));
   }
 
-  private static List<String> readValues(JsonReader reader) throws IOException {
+  private static List<InlineContent> readValues(JsonReader reader) throws IOException {
     reader.expectArray();
-    List<String> values = new ArrayList<>();
+    List<InlineContent> values = new ArrayList<>();
     while (reader.nextElement()) {
-      values.add(reader.readString());
+      values.add(new InlineContent(reader.readString(), List.of()));
     }
     return values;
   }

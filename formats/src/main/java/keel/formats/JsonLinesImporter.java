@@ -117,14 +117,18 @@ final class JsonLinesImporter {
     }
     if (!disputes.isEmpty()) {
       for (ConflictNotes.Dispute dispute : disputes) {
-        if (!isBoundary(text, dispute.to())) {
+        if (!isBoundary(text, dispute.from())
+            || !isBoundary(text, dispute.to())
+            || dispute.from() > dispute.to()) {
           throw createError(
-              "a conflict has to=%d; expected 0 to %d, outside surrogate pairs"
-                  .formatted(dispute.to(), text.length()));
+              "a conflict has from=%d, to=%d; expected 0 <= from <= to <= %d, outside surrogate pairs"
+                  .formatted(dispute.from(), dispute.to(), text.length()));
         }
       }
+      InlineContent shown = new InlineContent(text, marks);
       InlineContent annotated =
-          ConflictNotes.annotateText(new InlineContent(text, marks), disputes);
+          ConflictNotes.annotateText(
+              shown, disputes.stream().map(dispute -> dispute.inheritMarks(shown)).toList());
       text = annotated.text();
       marks = annotated.marks();
       label = ConflictNotes.annotateLabel(label, disputes);

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import keel.core.Edit;
 import keel.core.EmptyNodeStore;
+import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
@@ -110,6 +112,34 @@ class ConflictExportTest {
     XmlFixture.runProgram(List.of("pandoc", "--from", "docbook", xml.toString(), "-o", docx));
     assertThat(XmlFixture.runProgram(List.of("pandoc", "--to", "plain", docx)))
         .contains(TEXT, TITLE);
+  }
+
+  @Test
+  void hiddenSideKeepsItsExponent() throws IOException {
+    NodeContent root =
+        new NodeContent(
+            "para",
+            "",
+            "At 103 Pa",
+            Map.of(),
+            List.of(new Mark(5, 6, "superscript", Map.of())),
+            List.of());
+    second.integrate(
+        List.of(XmlFixture.applyEdit(first, new Operation.Insert(null, Position.LAST, root))));
+    XmlFixture.applyEdit(first, new Operation.Splice(first.getRootId(), 3, 1, "2", null));
+    first.integrate(
+        List.of(
+            XmlFixture.applyEdit(
+                second, new Operation.Splice(first.getRootId(), 3, 1, "4", null))));
+    Document copy =
+        SourceFixture.importSources(
+            directory, "a.jsonl", XmlFixture.exportText(first, ExportFormat.JSONL));
+    for (Document document : List.of(first, copy)) {
+      for (ExportFormat format : List.of(ExportFormat.HTML, ExportFormat.XML)) {
+        assertThat(SourceFixture.extractText(XmlFixture.exportText(document, format)))
+            .contains("20^3", "40^3");
+      }
+    }
   }
 
   private void createConflicts(String xml) throws IOException {

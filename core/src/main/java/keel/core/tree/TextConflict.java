@@ -71,7 +71,8 @@ public record TextConflict(
     return versions.stream()
         .map(
             each ->
-                new Conflict.Side(Conflict.Action.EDIT, sites.unpack(each.author), each.text, null))
+                new Conflict.Side(
+                    Conflict.Action.EDIT, sites.unpack(each.author), each.text, null, each.marks))
         .toList();
   }
 }

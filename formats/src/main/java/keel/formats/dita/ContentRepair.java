@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import keel.formats.schema.ContentState;
 import keel.formats.schema.ElementType;
+import keel.formats.xml.Flattening;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
 import keel.formats.xml.TableStructure;
@@ -32,9 +33,10 @@ final class ContentRepair {
   /** Bounds the recursion. Deeper content is written as it is. */
   private static final int MAX_DEPTH = 400;
 
+  private static final List<String> ITEM_NAMES = List.of("step", "substep", "li", "choice", "sli");
   private static final List<List<String>> EQUIVALENT_NAMES =
       List.of(
-          List.of("step", "substep", "li", "choice", "sli"),
+          ITEM_NAMES,
           List.of("ol", "steps", "substeps"),
           List.of("ul", "steps-unordered", "choices"),
           List.of("p", "cmd", "shortdesc"),
@@ -117,6 +119,7 @@ final class ContentRepair {
   private List<XmlNode> placeChildren() {
     pending.addAll(element.getChildren());
     moveTitleForward();
+    renameItems();
     while (!pending.isEmpty()) {
       XmlNode child = pending.pop();
       if (child.isIgnorable()) {
@@ -133,6 +136,16 @@ final class ContentRepair {
     closeContainer();
     element.setChildren(placed);
     return overflow;
+  }
+
+  /** What precedes an item can only be moved into it once it has the name that its list admits. */
+  private void renameItems() {
+    String itemName = state.findFirstAccepted(ITEM_NAMES);
+    for (XmlNode child : pending) {
+      if (itemName != null && ITEM_NAMES.contains(child.name) && !child.name.equals(itemName)) {
+        Tags.renameElement(child, itemName);
+      }
+    }
   }
 
   /** The editor hides a title node, so content may have been put in front of it. */
@@ -182,7 +195,9 @@ final class ContentRepair {
         && (openContainer.name.equals(child.name) || groupNames.contains(openContainer.name))) {
       openContainer.insertChildren(
           Integer.MAX_VALUE,
-          groupNames.contains(openContainer.name) ? List.of(child) : child.getChildren());
+          groupNames.contains(openContainer.name)
+              ? List.of(child)
+              : Translator.wrapInlineRuns(child.getChildren(), "p"));
     } else if (requiredName.equals("cmd") && child.isInline) {
       wrapChildren(child, requiredName);
     } else if (LEADING_NAMES.contains(requiredName)) {
@@ -192,6 +207,12 @@ final class ContentRepair {
       wrapChildren(child, groupName);
     } else if (child.isInline && !state.acceptsName(XmlNode.TEXT) && holdsContent) {
       wrapChildren(child, "p");
+    } else if (child.name.equals("xref")
+        && state.acceptsName("ph")
+        && !element.name.equals("xref")) {
+      XmlNode phrase = createElement("ph", List.of(child));
+      phrase.isInline = true;
+      acceptChild(phrase);
     } else if (holdsContent) {
       pushChildren(flattenElement(child));
     } else if (child.name.equals("note")
@@ -299,7 +320,8 @@ final class ContentRepair {
 
   /** Returns what stands for {@code child} where it is not allowed but its content may be. */
   private List<XmlNode> flattenElement(XmlNode child) {
-    List<XmlNode> content = new ArrayList<>(file.selectChildren(child.getChildren()));
+    List<XmlNode> content =
+        Flattening.spellOutContent(child, file.selectChildren(child.getChildren()));
     if (child.name.equals("title")) {
       content = List.of(createBold(content));
     } else if (child.name.equals("note")) {

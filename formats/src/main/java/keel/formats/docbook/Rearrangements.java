@@ -3,6 +3,7 @@ package keel.formats.docbook;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import keel.formats.xml.Flattening;
 import keel.formats.xml.Translator;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlNode;
@@ -93,7 +94,7 @@ final class Rearrangements {
       nodes.add(
           createHeading(XmlNode.createElement("title", List.of(XmlNode.createText(signalWord)))));
     }
-    for (XmlNode child : element.getChildren()) {
+    for (XmlNode child : Flattening.spellOutContent(element, element.getChildren())) {
       nodes.add(child.name.equals("title") ? createHeading(child) : child);
     }
     if (element.getChildren().isEmpty()) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import keel.core.Conflict;
-import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.presentation.Link;
@@ -39,7 +38,6 @@ final class ElementFactory {
   private record TitleOverride(Id titleNode, String label) {}
 
   private final ManualIndex index;
-  private final DocumentView document;
 
   private final ManualTree tree;
   private final PictureElements pictures;
@@ -48,7 +46,7 @@ final class ElementFactory {
   ElementFactory(ManualIndex index, PictureElements pictures) {
     this.pictures = pictures;
     this.index = index;
-    document = index.document;
+
     tree = index.presenter.tree;
     targetVocabulary = index.vocabulary;
   }
@@ -124,12 +122,19 @@ final class ElementFactory {
     children.addAll(createInlineNodes(node, content, element));
     appendChildren(node, childNodes, element, override, children);
     if (element.name.equals("tgroup") || element.name.endsWith("table")) {
-      children = TableGrids.layOutChildren(document, element, children);
+      children = TableGrids.layOutChildren(index, element, children);
       return TableStructure.normalizeChildren(element, children);
     }
-    if (targetVocabulary != Vocabulary.S1000D
+    if (targetVocabulary == Vocabulary.GENERIC
         || element.attributes.containsKey(Reserved.UNCHECKED_CONTENT)) {
       return children;
+    } else if (targetVocabulary != Vocabulary.S1000D) {
+      // A step of DITA may have several groups.
+      boolean needsGroup =
+          element.name.equals("step")
+              && (targetVocabulary.isDocBook()
+                  || children.stream().anyMatch(child -> child.name.endsWith("step")));
+      return needsGroup ? Translator.groupSubsteps(children) : children;
     }
     String wrapperName = Translator.findTextWrapper(targetVocabulary, element.name);
     return S1000dStructure.normalizeChildren(

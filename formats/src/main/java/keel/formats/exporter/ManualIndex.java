@@ -82,7 +82,7 @@ public final class ManualIndex {
 
   private final Map<Id, List<Conflict>> allConflicts = new HashMap<>();
   private @Nullable TargetIndex targetIndex;
-  private int retainedCount;
+  private final Set<Id> retainedNodes = new HashSet<>();
   private final Set<Id> referencedNodes = new TreeSet<>();
   private final Set<@Nullable Id> parentNodes = new HashSet<>();
   private int conflictCount;
@@ -159,7 +159,11 @@ public final class ManualIndex {
   }
 
   public int getRetainedCount() {
-    return retainedCount;
+    return retainedNodes.size();
+  }
+
+  boolean isRetained(Id node) {
+    return retainedNodes.contains(node);
   }
 
   public List<Conflict> getConflicts(Id node) {
@@ -247,7 +251,7 @@ public final class ManualIndex {
   }
 
   private void indexGaps(Id parent) {
-    retainedCount++;
+    retainedNodes.add(parent);
     Set<Id> visible = new HashSet<>(document.getChildren(parent));
     Id next = null;
     for (Id child : document.getContentChildren(parent).reversed()) {

@@ -114,6 +114,9 @@ final class PictureElements {
 
   /** Makes {@code element} valid for the repairs, which run before {@link #resolveUri}. */
   private void deferUri(XmlNode element, String hash) {
+    if (PictureReferences.overridesKey(element.attributes)) {
+      element.setAttribute("keyref", null);
+    }
     element.setAttribute(Blob.ATTRIBUTE, null);
     element.setAttribute(Reserved.BLOB, hash);
     String uri = PictureReferences.findUri(element.attributes, index.declarations);

@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.table.CalsAttributes;
 import keel.core.table.Grid;
+import keel.formats.presentation.Grids;
+import keel.formats.xml.Reserved;
 import keel.formats.xml.TableStructure;
+import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlNode;
 
 /** Writes a table whose columns were edited as the rectangle that {@link Grid} reads from it. */
@@ -26,19 +28,29 @@ public final class TableGrids {
   private TableGrids() {}
 
   /** Returns the children of {@code table}, laid out if it has column identities. */
-  static List<XmlNode> layOutChildren(
-      DocumentView document, XmlNode table, List<XmlNode> children) {
+  static List<XmlNode> layOutChildren(ManualIndex index, XmlNode table, List<XmlNode> children) {
     List<XmlNode> rows = TableStructure.listRows(children);
     boolean needsLayout = hasLayoutAttribute(table);
     for (XmlNode row : rows) {
+      // Anything but an entry, such as the notice in a retained row, would take a column.
+      boolean isChecked = !row.attributes.containsKey(Reserved.UNCHECKED_CONTENT);
+      needsLayout |= row.nodeId != null && index.isRetained(row.nodeId);
       for (XmlNode entry : row.getChildren()) {
-        needsLayout |= hasLayoutAttribute(entry);
+        needsLayout |=
+            hasLayoutAttribute(entry)
+                || (isChecked
+                    && index.vocabulary != Vocabulary.GENERIC
+                    && !entry.isIgnorable()
+                    && !TableStructure.isEntry(entry));
       }
     }
     if (!needsLayout || rows.isEmpty()) {
       return children;
     }
-    Grid grid = Grid.read(document, Objects.requireNonNull(table.nodeId));
+    Grid grid =
+        Grids.readGrid(
+            index.presenter.tree,
+            index.presenter.tree.getNode(Objects.requireNonNull(table.nodeId)));
     Map<Id, XmlNode> rowsById = new HashMap<>();
     rows.forEach(row -> rowsById.put(row.nodeId, row));
     for (Grid.Row gridRow : grid.rows()) {
@@ -52,10 +64,10 @@ public final class TableGrids {
       }
     }
     int specificationIndex = !result.isEmpty() && result.getFirst().name.equals("title") ? 1 : 0;
-    for (int index = 0; index < grid.columns().size(); index++) {
+    for (int column = 0; column < grid.columns().size(); column++) {
       result.add(
-          specificationIndex + index,
-          new XmlNode("colspec", CalsAttributes.getColumnAttributes(grid, index)));
+          specificationIndex + column,
+          new XmlNode("colspec", CalsAttributes.getColumnAttributes(grid, column)));
     }
     if (table.name.equals("tgroup")) {
       table.setAttribute("cols", Integer.toString(grid.columns().size()));

@@ -17,6 +17,7 @@ import keel.core.table.Grid;
 import keel.formats.Json;
 import keel.formats.comparison.ChangeBars;
 import keel.formats.exporter.TableGrids;
+import keel.formats.presentation.Grids;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BodyRenderer {
   private static final int MAX_REUSE_DEPTH = 50;
+  private static final Set<Role> ROW_ROLES = Set.of(Role.ROW, Role.ROWS);
 
   /** What a whole page adds to the presentation of its nodes. The defaults suit an excerpt. */
   public interface Page {
@@ -88,6 +90,7 @@ public final class BodyRenderer {
   private final XmlHandler output;
   private final TextRenderer texts;
   private final Deque<Task> tasks = new ArrayDeque<>();
+  private final Map<Id, Table> reusedTables = new HashMap<>();
   private long remainingReusedCount;
 
   /** {@code maxReusedCount} bounds the nodes that nested content references can generate. */
@@ -109,10 +112,13 @@ public final class BodyRenderer {
     runTasks(List.of(() -> renderNode(tree.getNode(node), new Context("div", 2, 0, Table.NONE))));
   }
 
-  /** Renders the text and the children of {@code source}, as they stand where it is reused. */
-  public void renderReused(Id source) throws IOException {
-    runTasks(
-        List.of(() -> renderReused(tree.getNode(source), new Context("div", 2, 0, Table.NONE))));
+  /**
+   * Renders what {@code reference} reuses: the content of {@code source}, and the rest of a range.
+   */
+  public void renderReused(NodeView reference, Id source) throws IOException {
+    Context context = new Context("div", 2, 0, Table.NONE);
+    pushReusedRange(reference, context);
+    runTasks(List.of(() -> renderReused(tree.getNode(source), context)));
   }
 
   private void runTasks(List<Task> first) throws IOException {
@@ -134,11 +140,15 @@ public final class BodyRenderer {
   }
 
   private void renderNode(NodeView node, Context context) throws IOException {
-    renderNode(node, context, node.attributes());
+    renderNode(node, context, node.attributes(), null);
   }
 
-  /** {@code spans} has the {@code colspan} and {@code rowspan} of a cell. */
-  private void renderNode(NodeView node, Context context, Map<String, String> spans)
+  /**
+   * {@code spans} has the {@code colspan} and {@code rowspan} of a cell. {@code number} replaces
+   * that of the node.
+   */
+  private void renderNode(
+      NodeView node, Context context, Map<String, String> spans, @Nullable String number)
       throws IOException {
     if (!context.parentTag.isEmpty()
         && (!presenter.isPrintedContent(node) || presenter.isPlaceholder(node))) {
@@ -148,7 +158,8 @@ public final class BodyRenderer {
           remainingReusedCount == 0 ? "[Further reused content is omitted.]" : null, context);
       return;
     }
-    Presentation presentation = presenter.presentNode(node);
+    pushReusedRange(node, context);
+    Presentation presentation = presenter.presentNode(node).replaceNumber(number);
     Role role = presentation.role();
     String tag = selectTag(node, role, context.parentTag);
     if (tag.equals("div") || tag.equals("section")) {
@@ -200,10 +211,10 @@ public final class BodyRenderer {
       renderAlert("[A content reference includes itself.]", context);
       return;
     }
-    Context inner =
-        new Context(context.parentTag, context.level, context.reuseDepth + 1, context.table);
+    Context inner = enterReuse(source, context);
     Presentation presentation = presenter.presentNode(source);
     texts.renderLine(presentation, enclosesChildren(source));
+    pushReusedRange(source, inner);
     renderChildren(source, presentation, inner);
   }
 
@@ -266,13 +277,14 @@ public final class BodyRenderer {
       NodeView node, Presentation presentation, List<Id> children, Context outer)
       throws IOException {
     boolean isTable =
-        presentation.role() == Role.TABLE
+        (presentation.role() == Role.TABLE || node.type().equals("entrytbl"))
             && children.stream()
                 .map(child -> Role.fromType(tree.getType(child)))
-                .anyMatch(role -> role == Role.ROW || role == Role.ROWS);
+                .anyMatch(ROW_ROLES::contains);
     Context context = isTable ? openTable(node, outer) : outer;
-    Grid.Row row = context.table.rows.get(node.id());
-    List<Grid.Cell> cells = row == null ? List.of() : row.cells();
+    Grid.Row row = context.parentTag.equals("tr") ? context.table.rows.get(node.id()) : null;
+    List<Grid.Cell> cells =
+        row == null || presentation.reusedNode() != null ? List.of() : row.cells();
     Set<Id> laidOut = new HashSet<>();
     for (Grid.Cell cell : cells) {
       for (NodeView entry : cell.entries()) {
@@ -321,10 +333,47 @@ public final class BodyRenderer {
 
   private Context openTable(NodeView table, Context outer) throws IOException {
     openElement("table");
-    Grid grid = Grid.read(tree.getDocument(), table.id());
+    return new Context("table", outer.level, outer.reuseDepth, readTable(table));
+  }
+
+  private Table readTable(NodeView table) {
+    Grid grid = Grids.readGrid(tree, table);
     Map<Id, Grid.Row> rows = new HashMap<>();
     grid.rows().forEach(row -> rows.put(row.node().id(), row));
-    return new Context("table", outer.level, outer.reuseDepth, new Table(grid.columns(), rows));
+    return new Table(grid.columns(), rows);
+  }
+
+  /** Reused rows have the layout of the table that they stand in. */
+  private Context enterReuse(NodeView source, Context context) {
+    NodeView table = source;
+    while (table.parent() != null && ROW_ROLES.contains(Role.fromType(table.type()))) {
+      table = tree.getNode(table.parent());
+    }
+    return new Context(
+        context.parentTag,
+        context.level,
+        context.reuseDepth + 1,
+        table.id().equals(source.id())
+            ? context.table
+            : reusedTables.computeIfAbsent(table.id(), id -> readTable(tree.getNode(id))));
+  }
+
+  /** Schedules the rest of the range that {@code reference} reuses. Its items count on. */
+  private void pushReusedRange(NodeView reference, Context context) {
+    List<Task> next = new ArrayList<>();
+    int itemCount = 0;
+    for (Id id :
+        context.reuseDepth < MAX_REUSE_DEPTH
+            ? presenter.listFurtherReusedNodes(reference)
+            : List.<Id>of()) {
+      NodeView node = tree.getNode(id);
+      String number =
+          Role.fromType(node.type()) == Role.ITEM
+              ? presenter.numberFollowingItem(reference, ++itemCount).shown()
+              : null;
+      next.add(() -> renderNode(node, enterReuse(node, context), node.attributes(), number));
+    }
+    pushTasks(next);
   }
 
   private void renderCell(NodeView row, Grid.Cell cell, Context context, List<Task> ending)
@@ -335,7 +384,8 @@ public final class BodyRenderer {
       renderNode(
           tree.getNode(cell.entries().getFirst().id()),
           context,
-          Map.of("colspan", columnSpan, "rowspan", rowSpan));
+          Map.of("colspan", columnSpan, "rowspan", rowSpan),
+          null);
       return;
     }
     openElement("td", "colspan", columnSpan, "rowspan", rowSpan);

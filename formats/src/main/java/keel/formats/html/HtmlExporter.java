@@ -71,7 +71,7 @@ public final class HtmlExporter {
         <head>
         <meta charset="utf-8">
         <meta http-equiv="Content-Security-Policy" \
-        content="default-src 'none'; img-src 'self' file: data:; style-src 'unsafe-inline'">
+        content="default-src 'none'; img-src data:; style-src 'unsafe-inline'">
         <meta name="viewport" content="width=device-width, initial-scale=1">
         <meta name="keel-version" content="%1$s">
         <title>%2$s</title>

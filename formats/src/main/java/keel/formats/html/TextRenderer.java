@@ -2,7 +2,6 @@ package keel.formats.html;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,7 +12,6 @@ import keel.formats.presentation.Link;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Role;
-import keel.formats.xml.DitaReferences;
 import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
@@ -159,18 +157,11 @@ final class TextRenderer {
     return anchor == null ? null : createElement("a", "href", "#" + anchor);
   }
 
-  /** Returns null unless showing the image needs no request to another host. */
+  /** Returns null unless the picture is stored. A path could name any file of the reader. */
   private static @Nullable XmlNode createImage(
       Presentation.Generated generated, String description) {
-    if (generated.blob() != null && !description.isEmpty()) {
-      return createElement("img", BLOB_ATTRIBUTE, generated.blob(), "alt", description.strip());
-    }
-    String path = generated.image();
-    boolean isLocal =
-        !path.isEmpty()
-            && !description.isEmpty()
-            && !DitaReferences.isAbsolute(path.strip().toLowerCase(Locale.ROOT))
-            && Character.isLetterOrDigit(path.replaceFirst("^[._]+/?", "x").charAt(0));
-    return isLocal ? createElement("img", "src", path, "alt", description.strip()) : null;
+    return generated.blob() == null || description.isEmpty()
+        ? null
+        : createElement("img", BLOB_ATTRIBUTE, generated.blob(), "alt", description.strip());
   }
 }

@@ -9,11 +9,13 @@ import java.io.StringReader;
 import java.io.UnsupportedEncodingException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLResolver;
@@ -21,6 +23,8 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.transform.stream.StreamSource;
 import keel.formats.ImportException;
+import keel.formats.schema.Schema;
+import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlHandler;
@@ -56,6 +60,7 @@ final class DocumentReader {
   private final Entities entities;
   private final StringBuilder pendingText = new StringBuilder();
   private @Nullable XMLStreamReader2 openReader;
+  private @Nullable Path declaredBase;
   private boolean keepsDefaultAttributes;
   private boolean isUnicode = true;
   private long fileSize;
@@ -85,8 +90,8 @@ final class DocumentReader {
           case XMLStreamConstants.DTD -> {
             prolog.readDeclarations(reader);
             prolog.readDoctype(reader, entities.getStandardExternalId());
-            // The export names an external DTD again, but repeats no ATTLIST of this file.
-            keepsDefaultAttributes = reader.getText().contains("<!ATTLIST");
+            keepsDefaultAttributes =
+                !entities.hasReadStandardDtd() || reader.getText().contains("<!ATTLIST");
           }
           case XMLStreamConstants.START_ELEMENT -> {
             readElement(reader, handler);
@@ -109,6 +114,13 @@ final class DocumentReader {
     return openReader == null ? file : entities.getFile(openReader.getLocation().getSystemId());
   }
 
+  /** Returns where {@code picture} stands, which may be in an included file. */
+  PictureImporter.Location takePictureLocation(XmlNode picture) {
+    return Objects.requireNonNullElseGet(
+        includes.pictureLocations.remove(picture),
+        () -> new PictureImporter.Location(file, 1, null, prolog));
+  }
+
   int getLineNumber() {
     return openReader == null ? 1 : Math.max(1, openReader.getLocation().getLineNumber());
   }
@@ -123,14 +135,36 @@ final class DocumentReader {
     XmlNode element = readStartTag(reader);
     if (!XINCLUDE_NAMESPACE.equals(reader.getNamespaceURI())) {
       includes.enterElement(element);
+      Path outerBase = declaredBase;
+      declaredBase = findDeclaredBase(element);
+      if (PictureImporter.namesPicture(element)) {
+        includes.pictureLocations.put(
+            element,
+            new PictureImporter.Location(getCurrentFile(), getLineNumber(), declaredBase, prolog));
+      }
       handler.startElement(element);
       readContent(reader, handler);
       handler.endElement();
+      declaredBase = outerBase;
       includes.leaveElement();
     } else if (reader.getLocalName().equals("include")) {
       readInclude(reader, element, handler);
     } else {
       throw createError("<" + element.name + "> is not inside an XInclude include element");
+    }
+  }
+
+  /** Returns the file against which {@code xml:base} resolves paths in {@code element}, or null. */
+  private @Nullable Path findDeclaredBase(XmlNode element) throws ImportException {
+    String uri = element.attributes.getOrDefault("xml:base", "");
+    if (uri.isEmpty() || DitaReferences.isAbsolute(uri)) {
+      return declaredBase;
+    }
+    try {
+      return Objects.requireNonNullElseGet(declaredBase, this::getCurrentFile)
+          .resolveSibling(DitaReferences.getPath(uri) + (uri.endsWith("/") ? "index.xml" : ""));
+    } catch (InvalidPathException e) {
+      throw createError("xml:base=\"" + uri + "\" is not a valid path: " + e.getReason());
     }
   }
 
@@ -219,16 +253,26 @@ final class DocumentReader {
       attributes.put("xmlns", Vocabulary.DOCBOOK_NAMESPACE);
     }
     for (int index = 0; index < reader.getAttributeCount(); index++) {
-      if (keepsDefaultAttributes || reader.isAttributeSpecified(index)) {
-        String prefix = Objects.requireNonNullElse(reader.getAttributePrefix(index), "");
-        String localName = reader.getAttributeLocalName(index);
-        String key = prefix.isEmpty() ? localName : (prefix + ':' + localName).intern();
+      String prefix = Objects.requireNonNullElse(reader.getAttributePrefix(index), "");
+      String localName = reader.getAttributeLocalName(index);
+      String key = prefix.isEmpty() ? localName : (prefix + ':' + localName).intern();
+      if (keepsDefaultAttributes
+          || reader.isAttributeSpecified(index)
+          || !isStandardAttribute(name, key)) {
         String value = checkDecoded(reader.getAttributeValue(index));
         sources.addContent(NODE_COST + value.length());
         attributes.put(key.startsWith(Reserved.PREFIX) ? Reserved.ESCAPE_PREFIX + key : key, value);
       }
     }
     return new XmlNode(name, attributes);
+  }
+
+  /** The default of such an attribute is technical, and the export names its DTD again. */
+  private static boolean isStandardAttribute(String elementName, String name) {
+    return name.matches("class|domains|specializations|ditaarch:.*|xml:space")
+        || Stream.of(Vocabulary.DOCBOOK4, Vocabulary.DITA)
+            .map(vocabulary -> Schema.getSchema(vocabulary).findType(elementName))
+            .anyMatch(type -> type != null && type.declaresAttribute(name));
   }
 
   /** The parser decodes an invalid byte of a legacy encoding as U+FFFD, without an error. */
@@ -255,7 +299,10 @@ final class DocumentReader {
         };
     factory.setProperty(WstxInputProperties.P_ENTITY_RESOLVER, entityResolver);
     factory.setProperty(
-        WstxInputProperties.P_DTD_RESOLVER, (XMLResolver) entities::openDeclarations);
+        WstxInputProperties.P_DTD_RESOLVER,
+        (XMLResolver)
+            (publicId, systemId, baseUri, name) ->
+                entities.openDeclarations(publicId, systemId, baseUri, name, getLineNumber()));
     factory.setProperty(
         WstxInputProperties.P_UNDECLARED_ENTITY_RESOLVER,
         (XMLResolver) (_, _, _, name) -> entities.expandUndeclared(name));

@@ -9,8 +9,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.transform.stream.StreamSource;
+import keel.formats.ImportException;
 import keel.formats.xml.Resources;
 import keel.formats.xml.Whitespace;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,16 @@ final class Entities implements AutoCloseable {
   private static final Properties STANDARD_ENTITIES =
       Resources.readProperties(Entities.class, "entities.properties");
 
+  /** Names of standard characters that are also words, which a custom DTD may use for its text. */
+  private static final Set<String> AMBIGUOUS_NAMES =
+      Resources.parseNames(
+          "block bottom cap check comp cross cup dot flat gap image int male female map marker mid models num order par part phone prod prop sim star sub sum sup target top");
+
+  /** Matches the public or system id of a DTD or entity set that a standards body publishes. */
+  private static final Pattern STANDARD_ID =
+      Pattern.compile(
+          "(?i)//(OASIS|W3C)//|ISO ?(8879|9573)|(oasis-open|docbook|w3|s1000d)\\.org/|[ /]docbookx?\\.dtd$");
+
   private final SourceTree sources;
   private final Path documentFile;
   private final List<InputStream> openedInputs = new ArrayList<>();
@@ -31,6 +44,10 @@ final class Entities implements AutoCloseable {
   private @Nullable String skippedDtdNote;
   private String standardExternalId = "";
   private long byteCount;
+  private boolean hasReadStandardDtd;
+
+  /** Whether a skipped DTD is not standard, and so may declare any entity. */
+  private boolean hasSkippedCustomDtd;
 
   Entities(SourceTree sources, Path documentFile) {
     this.sources = sources;
@@ -41,6 +58,10 @@ final class Entities implements AutoCloseable {
   /** Returns the external id of the DocBook DTD that a chain of local DTDs ended at, or "". */
   String getStandardExternalId() {
     return standardExternalId;
+  }
+
+  boolean hasReadStandardDtd() {
+    return hasReadStandardDtd;
   }
 
   /** Returns the document's file and those of the entities so far, in the order opened. */
@@ -62,21 +83,31 @@ final class Entities implements AutoCloseable {
 
   /** Opens the DOCTYPE's external subset, or the parameter entity {@code name}. */
   StreamSource openDeclarations(
-      @Nullable String publicId, String systemId, @Nullable String baseUri, @Nullable String name)
+      @Nullable String publicId,
+      String systemId,
+      @Nullable String baseUri,
+      @Nullable String name,
+      int lineNumber)
       throws XMLStreamException {
     if (publicId != null && publicId.contains("DTD DocBook") && standardExternalId.isEmpty()) {
       standardExternalId = Prolog.formatExternalId(publicId, systemId);
     }
+    boolean isStandard = STANDARD_ID.matcher(publicId + " " + systemId).find();
     try {
-      return openSource(systemId, baseUri);
+      StreamSource source = openSource(systemId, baseUri);
+      hasReadStandardDtd |= isStandard && !systemId.endsWith(".ent");
+      return source;
     } catch (SourceTree.UnavailableException e) {
-      boolean isStandard = publicId != null || systemId.endsWith(".dtd") || systemId.contains("//");
       if (name != null && !isStandard) {
-        throw new XMLStreamException(describeUnavailable("%" + name, systemId, e));
+        // Its declarations would override all later ones.
+        sources.addMissingFile(
+            new ImportException(
+                getFile(baseUri), lineNumber, describeUnavailable("%" + name, systemId, e)));
       }
-      if (skippedDtdNote == null) {
+      if (skippedDtdNote == null || !isStandard) {
         skippedDtdNote = "the DTD \"" + systemId + "\" " + e.getMessage();
       }
+      hasSkippedCustomDtd |= !isStandard;
       return new StreamSource(new StringReader(""), documentFile.toUri().toString());
     } catch (IOException e) {
       throw new XMLStreamException(e);
@@ -86,7 +117,7 @@ final class Entities implements AutoCloseable {
   /** Returns the replacement text of an entity that the document does not declare. */
   String expandUndeclared(String name) throws XMLStreamException {
     String codePoints = STANDARD_ENTITIES.getProperty(name);
-    if (codePoints == null) {
+    if (codePoints == null || (hasSkippedCustomDtd && AMBIGUOUS_NAMES.contains(name))) {
       throw new XMLStreamException(
           "the entity &%s; is not declared%s"
               .formatted(name, skippedDtdNote == null ? "" : " (" + skippedDtdNote + ")"));

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,6 +34,10 @@ final class Includes {
   /** The files that are being read again to resolve a pointer into themselves. */
   private final Set<Path> rereadFiles = new HashSet<>();
 
+  /** Where each picture element stands, until the importer has taken it. */
+  final IdentityHashMap<XmlNode, PictureImporter.Location> pictureLocations =
+      new IdentityHashMap<>();
+
   String getDefaultNamespace() {
     return Objects.requireNonNullElse(defaultNamespaces.peek(), "");
   }
@@ -53,12 +58,18 @@ final class Includes {
   @Nullable Failure resolveInclude(DocumentReader parent, XmlNode include, XmlHandler handler)
       throws IOException {
     String href = include.attributes.getOrDefault("href", "");
-    String pointer = include.attributes.getOrDefault("xpointer", "");
+    String pointer =
+        include.attributes.getOrDefault("xpointer", include.attributes.getOrDefault("fragid", ""));
     String parse = include.attributes.getOrDefault("parse", "xml");
     if (href.contains("#") || !(parse.equals("xml") || parse.equals("text"))) {
       throw parent.createError(
           "the include has href=\"%s\" and parse=\"%s\", expected no fragment, and xml or text"
               .formatted(href, parse));
+    }
+    if (parse.equals("text") && !pointer.isEmpty()) {
+      throw parent.createError(
+          "the include has parse=\"text\" and the xpointer or fragid \"%s\", which is not supported"
+              .formatted(pointer));
     }
     Path file;
     try {

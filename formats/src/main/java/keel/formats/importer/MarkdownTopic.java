@@ -140,6 +140,8 @@ final class MarkdownTopic {
           case Emphasis _ -> XmlNode.createElement("i", children);
           case StrongEmphasis _ -> XmlNode.createElement("b", children);
           case Paragraph _ -> XmlNode.createElement("p", children);
+          case Heading _ ->
+              XmlNode.createElement("p", List.of(XmlNode.createElement("b", children)));
           case BlockQuote _ -> XmlNode.createElement("lq", children);
           case BulletList _ -> XmlNode.createElement("ul", children);
           case OrderedList list -> createOrderedList(list, children);

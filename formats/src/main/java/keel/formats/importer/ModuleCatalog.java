@@ -28,8 +28,8 @@ final class ModuleCatalog {
   /** Ends the reading of a file whose identification is complete, or that is no module. */
   private static final class StopException extends IOException {}
 
-  /** A {@code dmIdent}, or the like in a reference. The issue and the language may be empty. */
-  record Identity(String code, String issue, String language) {
+  /** A {@code dmIdent}, or the like in a reference. All but the code may be empty. */
+  record Identity(String code, String extension, String issue, String language) {
     /** Returns null if {@code element} holds no code. */
     static @Nullable Identity readElement(XmlNode element) {
       XmlNode code =
@@ -38,6 +38,7 @@ final class ModuleCatalog {
           ? null
           : new Identity(
               ModuleCodes.formatCode(code.name, code.attributes),
+              joinValues(element, "identExtension", "extensionProducer", "extensionCode"),
               joinValues(element, "issueInfo", "issueNumber", "inWork"),
               joinValues(element, "language", "languageIsoCode", "countryIsoCode"));
     }
@@ -59,7 +60,7 @@ final class ModuleCatalog {
     Path directory = Objects.requireNonNull(publication.getParent());
     for (Path file : sources.listFiles(directory, MAX_DIRECTORY_DEPTH)) {
       String name = file.getFileName().toString().toUpperCase(Locale.ROOT);
-      boolean hasStandardName = name.matches("[DP]MC-.*");
+      boolean hasStandardName = name.matches("[DP]M[CE]-.*");
       Identity identity =
           name.endsWith(".XML") && (hasStandardName || directory.equals(file.getParent()))
               ? readIdentity(sources, file, hasStandardName)
@@ -77,8 +78,17 @@ final class ModuleCatalog {
    * Returns the newest issue that {@code reference} admits, preferably in the publication's
    * language.
    */
-  @Nullable Path findFile(Identity reference) {
-    return modulesByCode.getOrDefault(reference.code, List.of()).stream()
+  @Nullable Path findFile(Identity reference) throws SourceTree.UnavailableException {
+    List<Module> candidates = modulesByCode.getOrDefault(reference.code, List.of());
+    List<String> extensions =
+        candidates.stream().map(module -> module.identity.extension).distinct().toList();
+    boolean admitsAny = reference.extension.isEmpty() && !extensions.contains("");
+    if (admitsAny && extensions.size() > 1) {
+      throw new SourceTree.UnavailableException(
+          "has the variants " + extensions + ", and the reference has no identExtension", false);
+    }
+    return candidates.stream()
+        .filter(module -> admitsAny || reference.extension.equals(module.identity.extension))
         .filter(
             module -> reference.issue.isEmpty() || reference.issue.equals(module.identity.issue))
         .filter(

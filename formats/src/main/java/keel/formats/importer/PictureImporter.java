@@ -22,6 +22,7 @@ import keel.formats.picture.PictureFiles;
 import keel.formats.picture.PictureType;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.PictureReferences;
+import keel.formats.xml.Reserved;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class PictureImporter {
 
   private static final int MAX_QUOTED_LENGTH = 200;
+
+  /** Where an element stands; {@code declaredBase} is the file that {@code xml:base} names. */
+  record Location(Path file, int lineNumber, @Nullable Path declaredBase, Prolog prolog) {}
 
   private final SourceTree sources;
   private final Path entryFile;
@@ -94,16 +98,20 @@ public final class PictureImporter {
     }
   }
 
+  static boolean namesPicture(XmlNode element) {
+    String href = element.attributes.getOrDefault("href", "");
+    return PictureReferences.ELEMENTS.contains(element.name)
+        || (element.attributes.containsKey("keys")
+            && (PictureReferences.isPicturePath(href) || href.startsWith("data:image/")));
+  }
+
   /** Gives {@code element} the hash of the picture that it names, if any. */
   void importElement(DocumentReader reader, XmlNode element) {
-    String href = element.attributes.getOrDefault("href", "");
-    boolean isKeyDefinition =
-        element.attributes.containsKey("keys")
-            && (PictureReferences.isPicturePath(href) || href.startsWith("data:image/"));
-    if (!isKeyDefinition && !PictureReferences.ELEMENTS.contains(element.name)) {
+    if (!namesPicture(element)) {
       return;
     }
-    String uri = PictureReferences.findUri(element.attributes, reader.prolog.declarations);
+    Location location = reader.takePictureLocation(element);
+    String uri = PictureReferences.findUri(element.attributes, location.prolog.declarations);
     String entityName = PictureReferences.findEntityName(element.attributes);
     List<String> uris = new ArrayList<>(Stream.ofNullable(uri).toList());
     if (entityName != null) {
@@ -111,11 +119,16 @@ public final class PictureImporter {
     }
     try {
       if (!uris.isEmpty() && !importDataUri(element)) {
-        element.setAttribute(Blob.ATTRIBUTE, addFirstFile(reader.getCurrentFile(), uris));
+        element.setAttribute(
+            Blob.ATTRIBUTE,
+            addFirstFile(Objects.requireNonNullElse(location.declaredBase, location.file), uris));
+      }
+      if (!uris.isEmpty() && element.attributes.containsKey("keyref")) {
+        element.setAttribute(Reserved.FALLBACK_BLOB, element.attributes.get(Blob.ATTRIBUTE));
       }
     } catch (IOException e) {
       addWarning(
-          reader.getCurrentFile() + ":" + reader.getLineNumber(),
+          location.file + ":" + location.lineNumber,
           Objects.requireNonNullElse(uri, entityName),
           e instanceof FileSystemException ? "cannot be read" : e.getMessage());
     }

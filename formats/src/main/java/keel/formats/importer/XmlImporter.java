@@ -288,8 +288,12 @@ public final class XmlImporter {
         addReference(
             Use.PRINTED,
             Whitespace.normalizeText(
-                "the module %s %s %s"
-                    .formatted(identity.code(), identity.issue(), identity.language())),
+                "the module %s %s %s %s"
+                    .formatted(
+                        identity.code(),
+                        identity.extension(),
+                        identity.issue(),
+                        identity.language())),
             () -> findModule(identity));
       }
     }

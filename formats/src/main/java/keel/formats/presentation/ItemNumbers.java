@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.xml.Vocabulary;
@@ -28,11 +29,16 @@ final class ItemNumbers {
   private final Map<Id, Ordinals> ordinalsByList = ManualTree.createCache();
   private final Map<Id, List<Id>> listsByAncestor = ManualTree.createCache();
 
-  ItemNumbers(ManualTree tree) {
+  private final ToIntFunction<NodeView> itemCounter;
+
+  /** {@code itemCounter} returns how many items a DITA item stands for. */
+  ItemNumbers(ManualTree tree, ToIntFunction<NodeView> itemCounter) {
+    this.itemCounter = itemCounter;
     this.tree = tree;
   }
 
-  Numeral numberItem(NodeView item) {
+  /** Numbers the item that is {@code offset} items after {@code item}. */
+  Numeral numberItem(NodeView item, int offset) {
     if (findList(item) == null) {
       return Numeral.NONE;
     }
@@ -54,8 +60,9 @@ final class ItemNumbers {
       String numeration =
           list.attributes()
               .getOrDefault("numeration", NUMERATIONS.get(depth++ % NUMERATIONS.size()));
+      int ordinal = getOrdinals(list).byItem.getOrDefault(step.id(), 1);
       String own =
-          Numeral.formatOrdinal(getOrdinals(list).byItem.getOrDefault(step.id(), 1), numeration);
+          Numeral.formatOrdinal(ordinal + (step.id().equals(item.id()) ? offset : 0), numeration);
       path = path.isEmpty() ? own : path + "." + own;
       shown = isS1000dStep || "inherit".equals(list.attributes().get("inheritnum")) ? path : own;
     }
@@ -124,7 +131,8 @@ final class ItemNumbers {
           list.type().equals("orderedlist")
               ? parseNumber(tree.getNode(item), "override", next)
               : next;
-      ordinals.put(item, next++);
+      ordinals.put(item, next);
+      next += tree.isDita(list) ? itemCounter.applyAsInt(tree.getNode(item)) : 1;
     }
     return new Ordinals(ordinals, next);
   }

@@ -36,19 +36,17 @@ public record Presentation(
   /**
    * What an element's name and attributes add to its content.
    *
-   * @param image the path of the picture that {@code after} describes, or empty
-   * @param blob the hash of that picture, if it is stored
+   * @param blob the hash of the picture that {@code after} describes, if it is stored
    */
-  public record Generated(
-      String before, String after, @Nullable Link link, String image, @Nullable String blob) {
+  public record Generated(String before, String after, @Nullable Link link, @Nullable String blob) {
     static final Generated NONE = new Generated("", "", null);
 
     Generated(String before, String after, @Nullable Link link) {
-      this(before, after, link, "", null);
+      this(before, after, link, null);
     }
 
     Generated replaceWords(String newBefore, String newAfter) {
-      return new Generated(newBefore, newAfter, link, image, blob);
+      return new Generated(newBefore, newAfter, link, blob);
     }
   }
 
@@ -65,6 +63,23 @@ public record Presentation(
         PresentedText.fromString(node.text()),
         Generated.NONE,
         null);
+  }
+
+  /** Returns this with {@code newNumber}, unless that is null. */
+  public Presentation replaceNumber(@Nullable String newNumber) {
+    return newNumber == null
+        ? this
+        : new Presentation(
+            role,
+            style,
+            heading,
+            newNumber,
+            labelNode,
+            title,
+            notices,
+            text,
+            generated,
+            reusedNode);
   }
 
   /** Returns the printed text with the generated words. */

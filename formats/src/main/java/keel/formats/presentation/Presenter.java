@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
@@ -21,6 +22,7 @@ import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Titles;
 import keel.formats.xml.Whitespace;
+import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +53,7 @@ public final class Presenter {
     this.tree = tree;
     titles = new TitleFinder(tree);
     sections = new SectionNumbers(tree, titles);
-    items = new ItemNumbers(tree);
+    items = new ItemNumbers(tree, this::countItems);
     targets = new Targets(tree, index);
     references = new ReferencePresenter(this, tree, targets, sections);
     texts = new TextPresenter(tree, references);
@@ -63,7 +65,7 @@ public final class Presenter {
   public static boolean mayGenerateText(NodeView node) {
     return !node.marks().isEmpty()
         || !node.attributes().isEmpty()
-        || Profile.TEMPLATES.containsKey(node.type())
+        || Profile.TEMPLATES.containsKey(Profile.getRuleName(node.type()))
         || Profile.HEADINGS.containsKey(node.type())
         || (node.label().isEmpty()
             && node.text().isEmpty()
@@ -90,7 +92,7 @@ public final class Presenter {
     boolean isPlain =
         role == Role.HIDDEN
             || role == Role.COMMENT
-            || reused != null
+            || (reused != null && !ReferencePresenter.isReuse(element))
             || (element.isEmpty() && !notices.isEmpty() && node.type().equals("safetyRqmts"));
     return new Presentation(
         role,
@@ -118,7 +120,9 @@ public final class Presenter {
       return Role.HIDDEN;
     }
     Role role = Role.fromType(node.type());
-    if (role == Role.NOTE) {
+    if (role == Role.HIDDEN && !isHidden(node)) {
+      return node.type().equals("col") ? Role.ENTRY : Role.OTHER;
+    } else if (role == Role.NOTE) {
       // DITA states the severity in an attribute; a plain manual may state it as the title.
       NodeView source = Objects.requireNonNullElse(findReusedNode(node), node);
       Role severity =
@@ -136,7 +140,15 @@ public final class Presenter {
   public boolean isPrintedContent(NodeView node) {
     return !Origin.isOmitted(node, tree.getOrigin(node).vocabulary())
         && !node.attributes().containsKey(Reserved.LABEL)
-        && Role.fromType(node.type()) != Role.HIDDEN;
+        && !isHidden(node);
+  }
+
+  /** An element that lays out columns is hidden only while it holds no text. */
+  public boolean isHidden(NodeView node) {
+    return Role.fromType(node.type()) == Role.HIDDEN
+        && (node.type().equals(XmlNode.INSTRUCTION)
+            || node.type().equals("reltable")
+            || isBlank(node));
   }
 
   /** Returns whether {@code node} is an empty child that a DTD requires in a content reference. */
@@ -173,7 +185,7 @@ public final class Presenter {
       return sections.numberCaption(node, captionWord);
     } else if (Role.fromType(node.type()) == Role.ITEM) {
       String anchors = references.numberCallout(node);
-      return anchors.isEmpty() ? items.numberItem(node) : new Numeral(anchors, anchors, anchors);
+      return anchors.isEmpty() ? items.numberItem(node, 0) : new Numeral(anchors, anchors, anchors);
     }
     NodeView section =
         tree.isReferencedTopic(node) ? tree.getNode(Objects.requireNonNull(node.parent())) : node;
@@ -261,20 +273,13 @@ public final class Presenter {
 
   /** Presents the element {@code mark} of the text of {@code node} by itself. */
   PresentedText presentMark(NodeView node, Mark mark) {
-    List<Mark> marks = new ArrayList<>();
-    for (Mark inner : node.marks()) {
-      if (mark.from() <= inner.from() && inner.to() <= mark.to()) {
-        marks.add(
-            new Mark(
-                inner.from() - mark.from(),
-                inner.to() - mark.from(),
-                inner.type(),
-                inner.attributes()));
-      }
-    }
-    return texts.presentText(
-        new Markup("", Map.of(), node, false),
-        new InlineContent(node.text().substring(mark.from(), mark.to()), marks));
+    return presentContent(
+        node, new InlineContent(node.text(), node.marks()).extractRange(mark.from(), mark.to()));
+  }
+
+  /** Presents {@code content}, a part of the text of {@code holder}, by itself. */
+  public PresentedText presentContent(NodeView holder, InlineContent content) {
+    return texts.presentText(new Markup("", Map.of(), holder, false), content);
   }
 
   /** Returns the printed titles and texts of {@code root} and its descendants, as one line. */
@@ -293,12 +298,15 @@ public final class Presenter {
               .append(presentation.title().formatPrinted())
               .append(' ')
               .append(presentation.formatText());
-          if (presentation.reusedNode() != null) {
-            text.append(' ')
-                .append(
-                    references.formatContent(
-                        new Targets.Target(tree.getNode(presentation.reusedNode()), null)));
-          }
+          Stream.concat(
+                  Stream.ofNullable(presentation.reusedNode()),
+                  listFurtherReusedNodes(node).stream())
+              .forEach(
+                  id ->
+                      text.append(' ')
+                          .append(
+                              references.formatContent(
+                                  new Targets.Target(tree.getNode(id), null))));
           return true;
         });
     return Whitespace.normalizeText(text.toString());
@@ -368,7 +376,44 @@ public final class Presenter {
         && tree.findTopic(node) == null;
   }
 
-  private @Nullable NodeView findReusedNode(NodeView node) {
+  /** Returns the siblings after its reused node that the {@code conrefend} of {@code node} adds. */
+  public List<Id> listFurtherReusedNodes(NodeView node) {
+    return Objects.requireNonNullElse(findReusedRange(node), List.of());
+  }
+
+  /** Returns the number of the item that is {@code offset} items after {@code item}. */
+  public Numeral numberFollowingItem(NodeView item, int offset) {
+    return items.numberItem(item, offset);
+  }
+
+  private int countItems(NodeView item) {
+    return 1
+        + (int)
+            listFurtherReusedNodes(item).stream()
+                .filter(id -> Role.fromType(tree.getType(id)) == Role.ITEM)
+                .count();
+  }
+
+  /** Returns null unless {@code conrefend} names the reused node or a later sibling of it. */
+  private @Nullable List<Id> findReusedRange(NodeView node) {
+    String end = node.attributes().get("conrefend");
+    NodeView first = end == null ? null : findReusedNode(node);
+    if (end == null || first == null || first.parent() == null) {
+      return null;
+    }
+    List<Id> siblings = tree.getChildren(tree.getNode(first.parent()));
+    int start = siblings.indexOf(first.id());
+    for (int index = start; index < siblings.size(); index++) {
+      if (DitaReferences.getTargetId(end)
+          .equals(tree.getNode(siblings.get(index)).attributes().get("id"))) {
+        return siblings.subList(start + 1, index + 1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the node whose content stands in {@code node} by reference, or null. */
+  public @Nullable NodeView findReusedNode(NodeView node) {
     if (node.attributes().isEmpty()) {
       return null;
     }
@@ -386,7 +431,7 @@ public final class Presenter {
     NodeView node = element.holder();
     Presentation.Generated words = Presentation.Generated.NONE;
     if (ReferencePresenter.isReuse(element)) {
-      words = words.replaceWords("", references.presentReusedText(element).formatPrinted());
+      words = generateReuseWords(element);
     } else if (namesRemoteTopic(node) && tree.isSection(node)) {
       Map<String, String> attributes = new TreeMap<>(node.attributes());
       attributes.keySet().retainAll(Set.of("href", "keyref", "format", "scope"));
@@ -401,10 +446,28 @@ public final class Presenter {
         before, element.isEmpty() && before.endsWith(" ") ? after.stripLeading() : after);
   }
 
+  /** DITA discards the text of a content reference itself, which an author may yet have typed. */
+  private Presentation.Generated generateReuseWords(Markup reference) {
+    NodeView node = reference.holder();
+    String conditions = Wording.formatConditions(reference.type(), reference);
+    if (findReusedNode(node) == null) {
+      return new Presentation.Generated(
+          conditions,
+          (node.text().isEmpty() ? "" : " ")
+              + references.presentReusedText(reference).formatPrinted(),
+          null);
+    } else if (reference.attributes().containsKey("conrefend") && findReusedRange(node) == null) {
+      conditions += targets.describeMissing(reference.getAttribute("conrefend")) + " ";
+    }
+    return node.text().isEmpty()
+        ? new Presentation.Generated(conditions, "", null)
+        : new Presentation.Generated(conditions + "[replaced by reused content: ", "]", null);
+  }
+
   private String findSeparator(NodeView node) {
     NodeView parent =
         Role.fromType(node.type()) == Role.OTHER ? tree.findNode(node.parent()) : null;
-    if (parent == null || !Profile.SEPARATORS.containsKey(parent.type())) {
+    if (parent == null || !Profile.SEPARATORS.containsKey(Profile.getRuleName(parent.type()))) {
       return "";
     }
     int index = tree.getChildren(parent).indexOf(node.id());
@@ -423,7 +486,7 @@ public final class Presenter {
     }
     return Profile.HEADING_ROWS.contains(node.type())
         ? "heading"
-        : Profile.STYLES.getOrDefault(node.type(), "");
+        : Profile.STYLES.getOrDefault(Profile.getRuleName(node.type()), "");
   }
 
   /** A note whose title is only its severity needs no second heading. */

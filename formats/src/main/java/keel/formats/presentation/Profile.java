@@ -64,6 +64,13 @@ final class Profile {
     return UNPRINTED.contains(type) && (vocabulary != Vocabulary.GENERIC || type.startsWith("#"));
   }
 
+  /** Returns the name under which the tables list {@code type}: without the prefix of MathML. */
+  static String getRuleName(String type) {
+    int colonIndex = type.indexOf(':');
+    String localName = colonIndex < 0 ? "" : type.substring(colonIndex + 1);
+    return "line".equals(STYLES.get(localName)) ? localName : type;
+  }
+
   private static Set<String> readNames(String key) {
     return Resources.parseNames(TABLE.getProperty(key));
   }

@@ -80,11 +80,7 @@ final class ReferencePresenter {
     }
     Presentation.Generated reference = presentReference(element);
     return new Presentation.Generated(
-        words.before(),
-        reference.after() + words.after(),
-        reference.link(),
-        reference.image(),
-        reference.blob());
+        words.before(), reference.after() + words.after(), reference.link(), reference.blob());
   }
 
   List<Presentation.Notice> listNotices(Markup element) {
@@ -172,7 +168,7 @@ final class ReferencePresenter {
           path.isEmpty() ? element.findAttribute("infoEntityIdent", "entityref", "keyref") : path;
       String blob = targets.findImageBlob(element);
       String words = name != null ? " [Image: " + name + "] " : blob != null ? " [Image] " : "";
-      return new Presentation.Generated("", words, null, path, blob);
+      return new Presentation.Generated("", words, null, blob);
     } else if (type.equals("keycap") && element.isEmpty()) {
       return createWords(Wording.capitalizeWord(element.getAttribute("function")), null);
     }

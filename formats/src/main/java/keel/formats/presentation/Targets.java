@@ -10,6 +10,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,10 @@ final class Targets {
   /** Returns the hash that an image or the definition of its key names, or null. */
   @Nullable String findImageBlob(Markup image) {
     NodeView definition = findKeyDefinition(image, "keyref");
-    return Blob.findHash(definition != null ? definition.attributes() : image.attributes());
+    return Blob.findHash(
+        definition != null && !PictureReferences.overridesKey(image.attributes())
+            ? definition.attributes()
+            : image.attributes());
   }
 
   /** Returns the path of an image, relative to the imported file where that is known. */

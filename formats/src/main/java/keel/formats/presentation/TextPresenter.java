@@ -40,12 +40,38 @@ final class TextPresenter {
         .arrangeWords(parent);
   }
 
+  /** The element's own template is that of its target. A range within a text is not resolved. */
+  private static Presentation.Generated generateReuseWords(Markup reference) {
+    Presentation.Generated words =
+        Wording.generateWords(
+            new Markup("ph", reference.attributes(), reference.holder(), false),
+            Vocabulary.DITA,
+            false);
+    String end = reference.getAttribute("conrefend");
+    return end.isEmpty()
+        ? words
+        : words.replaceWords(words.before(), " [missing: " + end + "] " + words.after());
+  }
+
   private PresentedText.Span presentRange(NodeView holder, Mark mark, Vocabulary vocabulary) {
+    Markup element = new Markup(mark.type(), mark.attributes(), holder, false);
+    if (ReferencePresenter.isReuse(element)) { // Its target replaces its own text.
+      Presentation.Generated words = generateReuseWords(element);
+      String text =
+          words.before() + references.presentReusedText(element).formatPrinted() + words.after();
+      return new PresentedText.Span(
+          mark.from(),
+          mark.to(),
+          PresentedText.UNPRINTED_STYLE,
+          words.replaceWords("", text),
+          null,
+          null);
+    }
     String style = selectStyle(mark, vocabulary);
     Presentation.Generated generated =
         style.equals(PresentedText.UNPRINTED_STYLE)
             ? Presentation.Generated.NONE
-            : generateWords(new Markup(mark.type(), mark.attributes(), holder, false));
+            : generateWords(element);
     return new PresentedText.Span(mark.from(), mark.to(), style, generated, null, null);
   }
 
@@ -76,6 +102,7 @@ final class TextPresenter {
       }
     } else if (ReferencePresenter.isReuse(element)) {
       content = references.presentReusedText(element);
+      generated = generateReuseWords(element);
     } else if (!number.isEmpty()) {
       content = PresentedText.fromString(number);
     } else {

@@ -38,7 +38,8 @@ final class Wording {
             .removeIf(
                 entry -> Profile.DELETION_FLAGS.contains(entry.getKey() + "." + entry.getValue()));
     String template =
-        Objects.requireNonNullElse(selectRule(Profile.TEMPLATES, element.type(), unused), "");
+        Objects.requireNonNullElse(
+            selectRule(Profile.TEMPLATES, Profile.getRuleName(element.type()), unused), "");
     if (!PLACEHOLDER
         .matcher(template)
         .results()
@@ -81,17 +82,27 @@ final class Wording {
         : Presentation.Generated.NONE.replaceWords(before, after.toString());
   }
 
+  /** Returns the words that the attributes of a content reference put before the reused content. */
+  static String formatConditions(String type, Markup reference) {
+    Map<String, String> attributes = new TreeMap<>(reference.attributes());
+    attributes.values().removeIf("-dita-use-conref-target"::equals);
+    return generateWords(
+            new Markup(type, attributes, reference.holder(), false), Vocabulary.DITA, true)
+        .before();
+  }
+
   /**
    * Returns the text between a child {@code previousType} of {@code parent} and the next, or null.
    */
   static @Nullable String findSeparator(
       String parentType, Map<String, String> parentAttributes, String previousType) {
-    if (!Profile.SEPARATORS.containsKey(parentType)) {
+    if (!Profile.SEPARATORS.containsKey(Profile.getRuleName(parentType))) {
       return null;
     }
     return previousType.equals("shortcut")
         ? " "
-        : selectRule(Profile.SEPARATORS, parentType, new TreeMap<>(parentAttributes));
+        : selectRule(
+            Profile.SEPARATORS, Profile.getRuleName(parentType), new TreeMap<>(parentAttributes));
   }
 
   /** Returns whether {@code type} has a style or is defined by the schema of {@code vocabulary}. */

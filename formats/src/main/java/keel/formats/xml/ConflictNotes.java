@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.StringJoiner;
+import java.util.Set;
 import java.util.TreeMap;
 import keel.core.Conflict;
 import keel.core.Mark;
@@ -27,7 +27,27 @@ public final class ConflictNotes {
    * @param values the shown value first
    */
   public record Dispute(
-      Conflict.Kind kind, @Nullable String attribute, int from, int to, List<String> values) {}
+      Conflict.Kind kind,
+      @Nullable String attribute,
+      int from,
+      int to,
+      List<InlineContent> values) {
+    /** Gives each value the marks that it shares with the disputed range of {@code shown}. */
+    public Dispute inheritMarks(InlineContent shown) {
+      InlineContent range = shown.extractRange(from, to);
+      InlineContent styles =
+          new InlineContent(
+              range.text(), range.marks().stream().filter(mark -> !range.isObject(mark)).toList());
+      return new Dispute(
+          kind,
+          attribute,
+          from,
+          to,
+          values.stream()
+              .map(value -> TextAlignment.applyChange(styles, styles.text(), value.text()))
+              .toList());
+    }
+  }
 
   private ConflictNotes() {}
 
@@ -46,7 +66,10 @@ public final class ConflictNotes {
                     conflict.from(),
                     conflict.to(),
                     conflict.sides().stream()
-                        .map(side -> Objects.requireNonNullElse(side.value(), ""))
+                        .map(
+                            side ->
+                                new InlineContent(
+                                    Objects.requireNonNullElse(side.value(), ""), side.marks()))
                         .toList()))
         .toList();
   }
@@ -66,24 +89,36 @@ public final class ConflictNotes {
     for (Dispute dispute :
         disputes.stream().sorted(Comparator.comparingInt(Dispute::to).reversed()).toList()) {
       if (dispute.kind == Conflict.Kind.CONCURRENT_TEXT) {
-        result = insertNote(result, dispute.to, formatNote(dispute));
+        result = insertNote(result, dispute.to, createNote(dispute));
       } else if (dispute.kind == Conflict.Kind.CONCURRENT_ATTRIBUTE && !content.text().isEmpty()) {
-        result = insertNote(result, result.text().length(), formatNote(dispute));
+        result = insertNote(result, result.text().length(), createNote(dispute));
       }
     }
     return result;
   }
 
   public static String formatNote(Dispute dispute) {
-    StringJoiner sides = new StringJoiner(" or ");
-    dispute.values.stream()
-        .skip(1)
-        .forEach(value -> sides.add(value.isEmpty() ? "deleted" : "written as “" + value + "”"));
-    return "[CONFLICT: "
-        + (dispute.attribute == null ? "" : dispute.attribute + " ")
-        + "also "
-        + sides
-        + "]";
+    return createNote(dispute).text();
+  }
+
+  /** A hidden value keeps its marks, without which 10³ would read as 103. */
+  private static InlineContent createNote(Dispute dispute) {
+    StringBuilder note =
+        new StringBuilder(
+            "[CONFLICT: " + (dispute.attribute == null ? "" : dispute.attribute + " ") + "also ");
+    List<Mark> marks = new ArrayList<>();
+    for (int index = 1; index < dispute.values.size(); index++) {
+      InlineContent value = dispute.values.get(index);
+      note.append(index > 1 ? " or " : "")
+          .append(value.text().isEmpty() ? "deleted" : "written as “");
+      for (Mark mark : value.marks()) {
+        Map<String, String> attributes = new TreeMap<>(mark.attributes());
+        attributes.keySet().removeAll(Set.of("id", "xml:id"));
+        marks.add(new Mark(mark.from(), mark.to(), mark.type(), attributes).shift(note.length()));
+      }
+      note.append(value.text()).append(value.text().isEmpty() ? "" : "”");
+    }
+    return new InlineContent(note.append(']').toString(), marks);
   }
 
   private static boolean hidesValue(Conflict conflict) {
@@ -95,12 +130,12 @@ public final class ConflictNotes {
     };
   }
 
-  private static InlineContent insertNote(InlineContent content, int offset, String note) {
+  private static InlineContent insertNote(InlineContent content, int offset, InlineContent note) {
     String text = content.text();
     String lead = offset > 0 && !Character.isWhitespace(text.charAt(offset - 1)) ? " " : "";
     String insertion =
         lead
-            + note
+            + note.text()
             + (offset < text.length() && Character.isLetterOrDigit(text.charAt(offset)) ? " " : "");
     List<Mark> marks = new ArrayList<>();
     for (Mark mark : content.marks()) {
@@ -112,7 +147,8 @@ public final class ConflictNotes {
               mark.attributes()));
     }
     int start = offset + lead.length();
-    marks.add(new Mark(start, start + note.length(), "emphasis", NOTE_ATTRIBUTES));
+    marks.add(new Mark(start, start + note.text().length(), "emphasis", NOTE_ATTRIBUTES));
+    note.marks().forEach(mark -> marks.add(mark.shift(start)));
     return new InlineContent(text.substring(0, offset) + insertion + text.substring(offset), marks);
   }
 }

@@ -75,67 +75,24 @@ public record InlineContent(String text, List<Mark> marks) {
   }
 
   /**
-   * Returns this title with the plain text {@code label}. Only the part that differs is replaced,
-   * so the markup around it and all objects stay.
+   * Returns this title with the plain text {@code label}. Only the parts that differ are replaced,
+   * so the other markup and all objects stay.
    */
   public InlineContent applyLabel(String label) {
-    if (Titles.computeLabel(text).equals(label)) {
-      return this;
-    }
-    int start = 0;
-    int labelStart = 0;
-    while (start < text.length() && labelStart < label.length()) {
-      if (text.charAt(start) == label.charAt(labelStart)) {
-        labelStart++;
-      } else if (text.charAt(start) != Mark.OBJECT_CHARACTER) {
-        break;
-      }
-      start++;
-    }
-    int end = text.length();
-    int labelEnd = label.length();
-    while (end > start && labelEnd > labelStart) {
-      if (text.charAt(end - 1) == label.charAt(labelEnd - 1)) {
-        labelEnd--;
-      } else if (text.charAt(end - 1) != Mark.OBJECT_CHARACTER) {
-        break;
-      }
-      end--;
-    }
-    // Neither end of the replaced range may divide a surrogate pair.
-    if (start > 0 && Character.isHighSurrogate(text.charAt(start - 1))) {
-      start--;
-      labelStart--;
-    }
-    if (end < text.length() && Character.isLowSurrogate(text.charAt(end))) {
-      end++;
-      labelEnd++;
-    }
-    return replaceRange(start, end, label.substring(labelStart, labelEnd));
+    String oldLabel = Titles.computeLabel(text);
+    return oldLabel.equals(label) ? this : TextAlignment.applyChange(this, oldLabel, label);
   }
 
-  private InlineContent replaceRange(int start, int end, String replacement) {
-    StringBuilder result = new StringBuilder().append(text, 0, start).append(replacement);
-    int[] newOffsets = new int[text.length() + 1];
-    for (int offset = 0; offset <= text.length(); offset++) {
-      newOffsets[offset] = offset < start ? offset : result.length();
-      if (offset >= start
-          && offset < text.length()
-          && (offset >= end || text.charAt(offset) == Mark.OBJECT_CHARACTER)) {
-        result.append(text.charAt(offset));
-      }
-    }
-    List<Mark> newMarks = new ArrayList<>();
-    for (Mark mark : marks) {
-      boolean coversChange = mark.from() <= start && end <= mark.to() && start < end;
-      int from =
-          mark.from() == start && coversChange && !isObject(mark) ? start : newOffsets[mark.from()];
-      int to = mark.to() == start ? start : newOffsets[mark.to()];
-      if (from < to) {
-        newMarks.add(new Mark(from, to, mark.type(), mark.attributes()));
-      }
-    }
-    return new InlineContent(result.toString(), newMarks);
+  /** Returns the text from {@code from} to {@code to}, with the marks that lie within it. */
+  public InlineContent extractRange(int from, int to) {
+    return new InlineContent(
+        text.substring(from, to),
+        marks.stream()
+            .filter(mark -> from <= mark.from() && mark.to() <= to)
+            .map(
+                mark ->
+                    new Mark(mark.from() - from, mark.to() - from, mark.type(), mark.attributes()))
+            .toList());
   }
 
   /**

@@ -35,8 +35,9 @@ public final class ModuleCodes {
 
   /** Returns the written form of a {@code dmCode} or {@code pmCode}. */
   public static String formatCode(String type, Map<String, String> attributes) {
+    String learnCode = attributes.containsKey("learnCode") ? "-{learnCode}{learnEventCode}" : "";
     return Pattern.compile("\\{(\\w+)}")
-        .matcher(TEMPLATES.getOrDefault(type, ""))
+        .matcher(TEMPLATES.getOrDefault(type, "") + learnCode)
         .replaceAll(name -> Matcher.quoteReplacement(attributes.getOrDefault(name.group(1), "")));
   }
 

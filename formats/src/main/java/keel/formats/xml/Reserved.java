@@ -16,6 +16,9 @@ public final class Reserved {
   /** During an export: the hash of the picture whose URI the element is to get. */
   public static final String BLOB = PREFIX + "blob";
 
+  /** On a DITA image with a key: the hash of the picture that only stands in for that key. */
+  public static final String FALLBACK_BLOB = PREFIX + "fallback-blob";
+
   /** On a cross-reference: the id of the target node. */
   public static final String TARGET = PREFIX + "target";
 

@@ -42,10 +42,18 @@ public final class S1000dStructure {
           part.name = part.name.equals("title") ? "para" : part.name;
           result.add(part);
         }
+      } else if (child.name.equals("programlisting")
+          && !child.attributes.containsKey(Reserved.UNCHECKED_TAG)) {
+        child.name = "verbatimText";
+        child.isInline = true;
+        result.add(wrapList(element, child));
       } else {
         child.name = isProcedure ? "sequentialList" : child.name;
         result.add(LISTS.contains(child.name) ? wrapList(element, child) : child);
       }
+    }
+    if (STEP_PARENTS.contains(element.name)) {
+      result = moveWarningsIntoSteps(element, result);
     }
     if (element.name.equals("proceduralStep")) {
       moveWarningsForward(result);
@@ -53,7 +61,28 @@ public final class S1000dStructure {
     return result;
   }
 
-  /** S1000D has lists only within paragraphs. */
+  /** Moves the warnings, cautions and notes between two steps to the start of the second. */
+  private static List<XmlNode> moveWarningsIntoSteps(XmlNode parent, List<XmlNode> children) {
+    List<XmlNode> result = new ArrayList<>();
+    int stepEnd = parent.name.equals("mainProcedure") ? 0 : -1; // A step has warnings of its own.
+
+    for (XmlNode child : children) {
+      if (child.name.equals("proceduralStep")) {
+        List<XmlNode> strays = result.subList(stepEnd < 0 ? result.size() : stepEnd, result.size());
+        if (strays.stream().anyMatch(node -> node.name.matches("warning|caution|note"))) {
+          List<XmlNode> content = child.pinChildren();
+          child.insertChildren(
+              !content.isEmpty() && content.getFirst().name.equals("title") ? 1 : 0, strays);
+          strays.clear();
+        }
+        stepEnd = result.size() + 1;
+      }
+      result.add(child);
+    }
+    return result;
+  }
+
+  /** S1000D has lists and listings only within paragraphs. */
   private static XmlNode wrapList(XmlNode parent, XmlNode list) {
     String wrapperName = Translator.findTextWrapper(Vocabulary.S1000D, parent.name);
     return Vocabulary.S1000D.textContainers.contains(parent.name)

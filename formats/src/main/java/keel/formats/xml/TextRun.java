@@ -59,6 +59,8 @@ public record TextRun(String text, List<Mark> marks) {
   private static boolean isObject(Vocabulary vocabulary, XmlNode node) {
     return node.getChildren().isEmpty()
         || vocabulary.objects.contains(node.name)
+        || node.attributes.containsKey("conref")
+        || node.attributes.containsKey("conkeyref")
         || node.getChildren().stream().anyMatch(child -> vocabulary.blocks.contains(child.name));
   }
 }

@@ -3,6 +3,7 @@ package keel.formats.xml;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ public final class Translator {
           proceduralStep=para listItem=para levelledPara=para
           """);
 
+  private static final Set<String> SUBSTEP_NAMES = Set.of("step", "substep", "substeps");
+
   private Translator() {}
 
   /** Renames {@code element} and its attributes. */
@@ -77,6 +80,38 @@ public final class Translator {
       }
       (run == null ? result : run).add(node);
     }
+    return result;
+  }
+
+  /**
+   * Puts the steps among the {@code children} of a step, and all between them, into one {@code
+   * substeps}, as the manual numbers them in one sequence.
+   */
+  public static List<XmlNode> groupSubsteps(List<XmlNode> children) {
+    List<XmlNode> parts =
+        children.stream().filter(child -> SUBSTEP_NAMES.contains(child.name)).toList();
+    if (parts.size() < 2) {
+      return children;
+    }
+    List<XmlNode> result = new ArrayList<>(children);
+    List<XmlNode> range =
+        result.subList(result.indexOf(parts.getFirst()), result.indexOf(parts.getLast()) + 1);
+    XmlNode group = XmlNode.createElement("substeps", List.of());
+    List<XmlNode> content = new ArrayList<>();
+    for (XmlNode node : range) {
+      if (!node.name.equals("substeps")) {
+        content.add(node);
+      } else if (group.attributes.isEmpty()
+          || group.attributes.entrySet().containsAll(node.attributes.entrySet())) {
+        group = group.attributes.isEmpty() ? node : group;
+        content.addAll(node.pinChildren());
+      } else {
+        return children; // A merge would lose an id or a condition.
+      }
+    }
+    group.setChildren(content);
+    range.clear();
+    range.add(group);
     return result;
   }
 

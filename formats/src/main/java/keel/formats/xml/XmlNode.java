@@ -42,6 +42,9 @@ public final class XmlNode {
   /** The DITA file or S1000D module within which ids are unique, in an export; else empty. */
   public String scope = "";
 
+  /** How this element reads if it is empty, such as a reference, in an export. */
+  public Supplier<String> generatedWords = () -> "";
+
   private List<XmlNode> children = List.of();
   private @Nullable Supplier<List<XmlNode>> childLoader;
 

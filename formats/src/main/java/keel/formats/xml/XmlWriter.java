@@ -168,7 +168,9 @@ public final class XmlWriter implements XmlHandler {
           buffer,
           resolveAttributeName(name.substring(Reserved.ESCAPE_PREFIX.length()), element),
           value);
-    } else if (!name.startsWith(Reserved.PREFIX) && !name.startsWith(DECLARATION_PREFIX)) {
+    } else if (!(name.equals("xmlns") && value.matches(RESERVED_NAMESPACES))
+        && !name.startsWith(Reserved.PREFIX)
+        && !name.startsWith(DECLARATION_PREFIX)) {
       appendAttribute(buffer, resolveAttributeName(name, element), value);
     }
   }

@@ -18,7 +18,6 @@ import keel.core.search.SearchText;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
-import keel.formats.presentation.Role;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.Whitespace;
 
@@ -123,7 +122,7 @@ final class ManualSearch {
     presenter.tree.cacheNode(source);
     NodeView node = presenter.findTitleOwner(source);
     String text = node.text();
-    if (Role.fromType(node.type()) == Role.HIDDEN) {
+    if (presenter.isHidden(node)) {
       text = "";
     } else if (Presenter.mayGenerateText(node)) {
       Presentation presentation = presenter.presentNode(node);

@@ -67,7 +67,7 @@ final class PresentationWriter {
       json.writeStringField("reusedNode", presentation.reusedNode().toString());
       json.writeArrayFieldStart("reused");
       new BodyRenderer(presenter, new BodyRenderer.Page() {}, new ElementWriter(), MAX_REUSED_COUNT)
-          .renderReused(presentation.reusedNode());
+          .renderReused(node, presentation.reusedNode());
       json.writeEndArray();
     }
     json.writeEndObject();

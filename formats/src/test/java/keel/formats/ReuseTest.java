@@ -1,0 +1,126 @@
+package keel.formats;
+
+import static keel.formats.SourceFixture.SVG;
+import static keel.formats.SourceFixture.formatMap;
+import static keel.formats.SourceFixture.formatTask;
+import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.SourceFixture.importSources;
+import static keel.formats.SourceFixture.listIds;
+import static keel.formats.SourceFixture.printText;
+import static keel.formats.XmlFixture.applyEdit;
+import static keel.formats.XmlFixture.exportFiles;
+import static keel.formats.XmlFixture.exportText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import keel.core.Mark;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DITA content references read as DITA defines them. */
+class ReuseTest {
+  @TempDir Path directory;
+
+  @Test
+  void rangeShowsAndNumbersAllItsSteps() throws IOException {
+    String steps =
+        "<steps><step conref='b.dita#b/stop' conrefend='b.dita#b/%s'><cmd/></step><step><cmd>Open</cmd></step></steps>";
+    String source =
+        formatTask(
+            "b",
+            "<steps><step id='stop'><cmd>Stop</cmd></step><step><cmd>Lock</cmd></step><step id='vent'><cmd>Vent</cmd></step><step><cmd>Fill</cmd></step></steps>");
+    assertThat(
+            printText(
+                importSources(
+                    directory,
+                    "a.dita",
+                    formatTask("a", steps.formatted("vent")),
+                    "b.dita",
+                    source)))
+        .endsWith("1. Stop 2. Lock 3. Vent 4. Open");
+    assertThat(
+            printText(
+                importSources(
+                    directory,
+                    "a.dita",
+                    formatTask("a", steps.formatted("absent")),
+                    "b.dita",
+                    source)))
+        .contains("[missing: b.dita#b/absent]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+<p product='tug' conref='#a/p'/> | [product: tug] Use 160 Nm
+<p status='deleted' conref='#a/p'/> | [deleted] Use 160 Nm
+<p conref='#a/p'>145 Nm</p> | [replaced by reused content: 145 Nm] Use 160 Nm
+<p>To <ph product='tug' conref='#a/ph'/>.</p> | To 160 Nm [product: tug].
+<p>To <ph conref='#a/ph'>145 Nm</ph>.</p> | To 160 Nm.
+""")
+  void referenceShowsItsTargetAndConditions(String reference, String expected) throws IOException {
+    assertThat(
+            printText(
+                importSources(
+                    directory,
+                    "a.dita",
+                    formatTopic("a", "<p id='p'>Use <ph id='ph'>160 Nm</ph></p>" + reference))))
+        .endsWith(expected);
+  }
+
+  @Test
+  void markOverTextShowsItsTarget() throws IOException {
+    Document document =
+        importSources(directory, "a.dita", formatTopic("a", "<p>Use <ph id='ph'>160</ph></p>"));
+    applyEdit(
+        document,
+        new Operation.Insert(
+            document.getRootId(),
+            Position.LAST,
+            new NodeContent(
+                "p",
+                "",
+                "To 145 Nm",
+                Map.of(),
+                List.of(new Mark(3, 6, "ph", Map.of("conref", "#a/ph"))),
+                List.of())));
+    assertThat(printText(document)).endsWith("To 160 Nm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "href='fallback.svg'"})
+  void replacedPictureOverridesItsKey(String fallback) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<keydef keys='k' href='k.svg' format='svg'/><topicref href='a.dita'/>"),
+            "a.dita",
+            formatTopic("a", "<fig><image keyref='k' " + fallback + "/></fig>"),
+            "k.svg",
+            SVG.formatted("key"),
+            "fallback.svg",
+            SVG.formatted("fallback"));
+    assertThat(exportText(document, ExportFormat.HTML))
+        .contains(
+            document.getNode(listIds(document, "keydef").getFirst()).attributes().get("blob"));
+    String hash = "ab".repeat(32);
+    applyEdit(
+        document, new Operation.SetAttribute(listIds(document, "image").getFirst(), "blob", hash));
+    assertThat(exportText(document, ExportFormat.HTML)).contains(hash);
+    assertThat(exportFiles(document).get("a.dita")).doesNotContain("keyref");
+  }
+}

@@ -1,0 +1,108 @@
+package keel.formats;
+
+import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.SourceFixture.importSources;
+import static keel.formats.SourceFixture.printText;
+import static keel.formats.SourceFixture.writeSources;
+import static keel.formats.XmlFixture.applyEdit;
+import static keel.formats.XmlFixture.exportText;
+import static keel.formats.XmlFixture.findNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import keel.core.EmptyNodeStore;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value stays under its column in every table model. */
+class TableModelTest {
+  @TempDir Path directory;
+
+  @Test
+  void propertyCellsStandInTheColumnsOfTheirNames() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic(
+                "a",
+                "<properties><property><proptype>V1</proptype><propdesc>9</propdesc></property><property><propdesc>15</propdesc></property></properties>"));
+    assertThat(findCellIndex(exportText(document, ExportFormat.HTML), "15")).isEqualTo(1);
+  }
+
+  @Test
+  void reusedRowsKeepTheirSpans() throws IOException {
+    String table = "<table><tgroup cols='2'>%s</tgroup></table>";
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic(
+                "a", table.formatted("<tbody conref='b.dita#b/rows'><row><entry/></row></tbody>")),
+            "b.dita",
+            formatTopic(
+                "b",
+                table.formatted(
+                    "<tbody id='rows'><row><entry morerows='1'>M8</entry><entry>20</entry></row><row><entry>16</entry></row></tbody>")));
+    assertThat(exportText(document, ExportFormat.HTML)).contains("rowspan=\"2\"");
+  }
+
+  @Test
+  void cellsNamedColArePrinted() throws IOException {
+    assertThat(
+            printText(
+                importSources(
+                    directory,
+                    "a.xml",
+                    "<manual><table><row><col>M8</col><col>25 Nm</col></row></table></manual>")))
+        .endsWith("M8 25 Nm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<table><tgroup cols='3'><tbody><row><entry>M8</entry><entry>70</entry><entry/></row></tbody></tgroup></table>",
+        "<simpletable><strow><stentry>M8</stentry><stentry>70</stentry><stentry/></strow></simpletable>"
+      })
+  void valueInARetainedRowKeepsItsColumn(String table) throws IOException {
+    Document document = createRetainedRow(table);
+    assertThat(findCellIndex(exportText(document, ExportFormat.HTML), "85 Nm")).isEqualTo(2);
+  }
+
+  private Document createRetainedRow(String table) throws IOException {
+    Document first = Document.open(EmptyNodeStore.INSTANCE, 1, new SplittableRandom(1));
+    Document second = Document.open(EmptyNodeStore.INSTANCE, 2, new SplittableRandom(2));
+    NodeContent root =
+        Formats.importFile(
+                writeSources(directory, "a.dita", formatTopic("a", "<p>85 Nm</p>" + table)))
+            .root();
+    second.integrate(List.of(applyEdit(first, new Operation.Insert(null, Position.LAST, root))));
+    NodeView cell = XmlFixture.listNodes(first).getLast();
+    applyEdit(first, new Operation.Delete(cell.parent()));
+    first.integrate(
+        List.of(
+            applyEdit(
+                second,
+                new Operation.Move(findNode(second, "85 Nm").id(), cell.id(), Position.LAST))));
+    return first;
+  }
+
+  private static int findCellIndex(String markup, String value) {
+    String row =
+        markup
+            .substring(0, markup.indexOf(">" + value + "<"))
+            .replaceFirst("(?s).*<(tr|row|strow)[ >]", "");
+    return (int) Pattern.compile("<(td|entry|stentry)[ />]").matcher(row).results().count() - 1;
+  }
+}
