@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import keel.peer.Endpoint;
+import keel.peer.access.StoredAccess;
 import keel.peer.link.Invitation;
 import keel.storage.Manifest;
 import keel.storage.directory.DataDirectory;
@@ -101,9 +102,8 @@ final class LocalCluster implements AutoCloseable {
       collectReadyPeers(startingMembers);
     }
 
-    Manifest manifest =
-        Objects.requireNonNull(
-            new DataDirectory(layout.getDataDirectory(firstIndex)).readManifest());
+    DataDirectory firstDirectory = new DataDirectory(layout.getDataDirectory(firstIndex));
+    Manifest manifest = Objects.requireNonNull(firstDirectory.readManifest());
     Deque<Integer> pendingIndexes = new ArrayDeque<>();
     for (int index = 0; index < layout.peerCount(); index++) {
       if (index != firstIndex) {
@@ -114,9 +114,14 @@ final class LocalCluster implements AutoCloseable {
     while (readyEndpoints.size() < layout.peerCount()) {
       int startLimit = Math.min(maxStartCount, MAX_STARTS_PER_READY_PEER * readyEndpoints.size());
       while (!pendingIndexes.isEmpty() && startingMembers.size() < startLimit) {
-        Invitation localInvitation =
-            new Invitation(manifest.manualId(), manifest.secret(), chooseContacts());
-        startingMembers.add(startPeer(pendingIndexes.remove(), localInvitation));
+        int index = pendingIndexes.remove();
+        // A member needs only the addresses, and must start even while no secret is current.
+        byte[] secret =
+            InitCommand.holdsManual(layout.getDataDirectory(index))
+                ? manifest.secret()
+                : StoredAccess.readCurrentSecret(firstDirectory, manifest);
+        startingMembers.add(
+            startPeer(index, new Invitation(manifest.manualId(), secret, chooseContacts())));
       }
       collectReadyPeers(startingMembers);
     }

@@ -47,11 +47,6 @@ public final class Manuals {
   private static final int MAX_OWN_ADDRESS_COUNT = 12;
 
   private static final int MAX_OTHER_ADDRESS_COUNT = 5;
-  private static final List<String> COPIED_SIDE_FILES =
-      List.of(
-          Synchronizer.ADDRESS_FILE_NAME,
-          StoredAccess.STATE_FILE_NAME,
-          StoredAccess.ROSTER_FILE_NAME);
 
   private Manuals() {}
 
@@ -133,11 +128,13 @@ public final class Manuals {
    * the private key, the HTTP token and the ports are not copied.
    */
   public static VerificationReport copyManual(Path source, Path target) {
-    return new DataDirectory(source)
-        .copyTo(
-            new DataDirectory(target),
-            COPIED_SIDE_FILES,
-            () -> new BlobStore(source).copyTo(new BlobStore(target)));
+    DataDirectory directory = new DataDirectory(source);
+    List<String> sideFileNames = new ArrayList<>(StoredAccess.listFileNames(directory));
+    sideFileNames.add(Synchronizer.ADDRESS_FILE_NAME);
+    return directory.copyTo(
+        new DataDirectory(target),
+        sideFileNames,
+        () -> new BlobStore(source).copyTo(new BlobStore(target)));
   }
 
   /** Returns the devices that the peer knew when it stopped. */

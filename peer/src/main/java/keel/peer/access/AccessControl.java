@@ -79,7 +79,12 @@ public final class AccessControl {
     AccessGossip started = new AccessGossip(this, roster, links, listener, scheduler);
     gossip = started;
     links.getOwnDevice().thenAccept(id -> enrollSelf(id, Roster.sanitizeName(deviceName)));
-    links.start(started);
+    links.start(started, started::exchangeRevocations);
+    if (state.hasRevocations()) {
+      // Restores a copy that is missing, older or damaged.
+      files.setPendingState(state);
+      worker.execute(this::writeFiles);
+    }
     started.schedulePeriodicExchange();
   }
 
@@ -114,14 +119,15 @@ public final class AccessControl {
     return CompletableFuture.runAsync(files::writePending, worker).thenApply(_ -> outcome);
   }
 
-  /** Stores the roster on the calling thread. Call it before the transport closes. */
+  /** Stores the files on the calling thread. Call it before the transport closes. */
   public void close() {
     if (gossip != null) {
       gossip.stop();
     }
     if (ownEnrollment != null) {
       recordLinkedDevices();
-      files.setPending(AccessFiles.ROSTER_FILE_NAME, roster.encode());
+      files.setPendingState(state);
+      files.setPendingRoster(roster);
       writeFiles();
     }
   }
@@ -155,7 +161,7 @@ public final class AccessControl {
   }
 
   void saveRoster() {
-    files.setPending(AccessFiles.ROSTER_FILE_NAME, roster.encode());
+    files.setPendingRoster(roster);
     worker.execute(this::writeFiles);
   }
 
@@ -170,7 +176,7 @@ public final class AccessControl {
     Objects.requireNonNull(transport).setAccessPolicy(policy);
     roster.applyPolicy(policy);
     enrollSelf(getOwnEnrollment().id(), getOwnEnrollment().name());
-    files.setPending(AccessFiles.STATE_FILE_NAME, newState.encode());
+    files.setPendingState(newState);
     saveRoster();
     Objects.requireNonNull(gossip).broadcastState();
   }

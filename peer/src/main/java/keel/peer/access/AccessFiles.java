@@ -1,16 +1,23 @@
 package keel.peer.access;
 
+import java.util.zip.CRC32C;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.Map;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
+import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -19,24 +26,34 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each file is two equal halves, so that it survives damage to one. A half is: magic (8 bytes),
  * version (1 byte), manual id, content, checksum.
+ *
+ * <p>The revocations are stored again as {@code access.ID} for the id of each. An older copy of the
+ * directory cannot overwrite that name, and the name still identifies the revocation if the content
+ * is damaged.
  */
 final class AccessFiles {
   static final String STATE_FILE_NAME = "access";
   static final String ROSTER_FILE_NAME = "devices";
   static final String DAMAGE_MESSAGE =
-      "the file \"access\" is damaged, so this peer cannot tell which devices are revoked and"
-          + " admits none; restart it with --join and a current invitation";
+      "the file \"access\" and its copies are damaged, so this peer admits no device until a member"
+          + " has sent it the revocations again; if it stays unlinked, restart it with --join and a"
+          + " current invitation";
 
   /** "KEELACCS" in little-endian byte order. */
   private static final long MAGIC = 0x534343414c45454bL;
 
   private static final int FORMAT_VERSION = 1;
-  private static final Pattern STATE_FILE_PATTERN =
-      Pattern.compile(STATE_FILE_NAME + "(\\.\\p{XDigit}{8})?");
+  private static final Pattern COPY_NAME_PATTERN =
+      Pattern.compile(STATE_FILE_NAME + "\\.(\\p{XDigit}{16})");
+
+  /** The suffix of a format-2 copy has 8 digits, and is no id. */
+  static final Pattern STATE_FILE_PATTERN =
+      Pattern.compile(STATE_FILE_NAME + "(\\.(\\p{XDigit}{8}){1,2})?");
 
   private final DataDirectory directory;
   private final UUID manualId;
-  private final Map<String, byte[]> pendingContents = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable AccessState> pendingState = new AtomicReference<>();
+  private final AtomicReference<byte @Nullable []> pendingRoster = new AtomicReference<>();
 
   AccessFiles(DataDirectory directory, UUID manualId) {
     this.directory = directory;
@@ -44,24 +61,37 @@ final class AccessFiles {
   }
 
   /**
-   * If the file is damaged, only {@code invitationSecret} admits: the manifest's may be retired.
+   * Merges the intact copies. If they lack a revocation that was stored, the result admits nobody:
+   * both {@code manifestSecret} and {@code invitationSecret} may be retired.
    */
   AccessState readState(byte[] manifestSecret, byte @Nullable [] invitationSecret)
       throws AccessException {
-    AccessState initial = new AccessState(manualId, manifestSecret);
-    try {
-      AccessState state = initial;
-      for (String name : directory.listSideFiles(STATE_FILE_PATTERN)) {
+    AccessState state = new AccessState(manualId, manifestSecret);
+    Set<Long> storedIds = new HashSet<>();
+    boolean hasDamagedFile = false;
+    for (String name : directory.listSideFiles(STATE_FILE_PATTERN)) {
+      try {
         ByteReader reader = openFile(name);
         state = reader == null ? state : state.mergeEncoded(reader, true);
+      } catch (MalformedDataException | StorageException e) {
+        hasDamagedFile = true;
+        Matcher copyName = COPY_NAME_PATTERN.matcher(name);
+        if (copyName.matches()) {
+          storedIds.add(HexFormat.fromHexDigitsToLong(copyName.group(1)));
+        }
       }
-      return state;
-    } catch (MalformedDataException e) {
-      if (invitationSecret == null) {
-        logWarning(DAMAGE_MESSAGE);
-      }
-      return new AccessState(manualId, invitationSecret);
     }
+    storedIds.addAll(state.listRevocationIds());
+    if (hasDamagedFile && storedIds.isEmpty()) {
+      // Only the invitation can name the latest revocation. Without one, no state covers the id 0.
+      storedIds.add(
+          invitationSecret == null ? 0 : Revocation.getId(Encodings.computeHash(invitationSecret)));
+    }
+    if (storedIds.stream().allMatch(state::coversRevocation)) {
+      return state;
+    }
+    logWarning(DAMAGE_MESSAGE);
+    return new AccessState(manualId, manifestSecret, storedIds);
   }
 
   Roster readRoster() throws AccessException {
@@ -74,38 +104,49 @@ final class AccessFiles {
     }
   }
 
-  /** Replaces the content that the next {@link #writePending} stores under {@code name}. */
-  void setPending(String name, byte[] content) {
-    pendingContents.put(name, content);
+  /** Makes the next {@link #writePending} store {@code state}, unless it has no revocation. */
+  void setPendingState(AccessState state) {
+    if (state.hasRevocations()) {
+      pendingState.set(state);
+    }
+  }
+
+  void setPendingRoster(Roster roster) {
+    pendingRoster.set(roster.encode());
   }
 
   boolean hasPending() {
-    return !pendingContents.isEmpty();
+    return pendingState.get() != null || pendingRoster.get() != null;
   }
 
   /** Blocks until the pending contents are durable. After a failure they remain pending. */
   synchronized void writePending() {
-    new HashMap<>(pendingContents)
-        .forEach(
-            (name, content) -> {
-              directory.writeSideFile(name, encodeFile(content));
-              if (name.equals(STATE_FILE_NAME)) {
-                replaceStateCopy(content);
-              }
-              pendingContents.remove(name, content);
-            });
+    AccessState state = pendingState.get();
+    if (state != null) {
+      writeState(state);
+      pendingState.compareAndSet(state, null);
+    }
+    byte[] roster = pendingRoster.get();
+    if (roster != null) {
+      directory.writeSideFile(ROSTER_FILE_NAME, encodeFile(roster));
+      pendingRoster.compareAndSet(roster, null);
+    }
   }
 
   static void logWarning(String message) {
     System.getLogger("keel.peer").log(Level.WARNING, message);
   }
 
-  /** An older copy of the directory cannot overwrite this name, and so readmit a revoked device. */
-  private void replaceStateCopy(byte[] content) {
-    String copyName = STATE_FILE_NAME + '.' + HexFormat.of().toHexDigits(Arrays.hashCode(content));
-    directory.writeSideFile(copyName, encodeFile(content));
+  private void writeState(AccessState state) {
+    List<String> names = new ArrayList<>();
+    for (long id : state.listRevocationIds()) {
+      names.add(STATE_FILE_NAME + '.' + HexFormat.of().toHexDigits(id));
+    }
+    names.add(STATE_FILE_NAME);
+    byte[] file = encodeFile(state.encode());
+    names.forEach(name -> directory.writeSideFile(name, file));
     for (String name : directory.listSideFiles(STATE_FILE_PATTERN)) {
-      if (!name.equals(STATE_FILE_NAME) && !name.equals(copyName)) {
+      if (!names.contains(name)) {
         directory.deleteSideFile(name);
       }
     }
@@ -131,9 +172,7 @@ final class AccessFiles {
       return null;
     }
     ByteReader reader = new ByteReader(selectIntactHalf(file));
-    if (reader.readLong() != MAGIC) {
-      throw new MalformedDataException("wrong magic number");
-    }
+    reader.advance(Long.BYTES);
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
       throw new AccessException(
@@ -143,11 +182,21 @@ final class AccessFiles {
     return Encodings.readUuid(reader).equals(manualId) ? reader : null;
   }
 
+  /** Searches by magic number and checksum, because damage may have changed the file's length. */
   private static byte[] selectIntactHalf(byte[] file) {
-    try {
-      return Encodings.removeChecksum(Arrays.copyOf(file, file.length / 2));
-    } catch (MalformedDataException e) {
-      return Encodings.removeChecksum(Arrays.copyOfRange(file, file.length / 2, file.length));
+    ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+    int maxOffset = file.length - Long.BYTES;
+    for (int start = 0; start <= maxOffset; start++) {
+      if (buffer.getLong(start) == MAGIC) {
+        CRC32C checksum = new CRC32C();
+        for (int end = start + 1; end <= maxOffset; end++) {
+          checksum.update(file[end - 1]);
+          if (buffer.getLong(end) == checksum.getValue()) {
+            return Arrays.copyOfRange(file, start, end);
+          }
+        }
+      }
     }
+    throw new MalformedDataException("both halves are damaged");
   }
 }

@@ -14,6 +14,7 @@ import keel.peer.link.NettyTransport;
 import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges revocations and the roster on every link, and passes all else to the replicator. Owned
@@ -28,7 +29,9 @@ import keel.replication.Scheduler;
  * </pre>
  *
  * <p>A new link costs one HELLO each way, which shares a packet with the replicator's first frame.
- * The roster is sent only if the digests still differ after the flood of new devices has passed.
+ * STATE precedes it once there is a revocation, because the receiver may need that to admit the
+ * sender. The roster is sent only if the digests still differ after the flood of new devices has
+ * passed.
  */
 final class AccessGossip implements LinkListener {
   private static final int FRAME_PREFIX = 0xFF;
@@ -75,6 +78,9 @@ final class AccessGossip implements LinkListener {
 
   @Override
   public void onLinkOpened(Link link) {
+    if (control.getState().hasRevocations()) {
+      link.send(encodeStateFrame(control.getState().encode()));
+    }
     ByteWriter writer = beginFrame(HELLO);
     writer.writeLong(control.getState().computeDigest());
     writer.writeLong(roster.getDigest());
@@ -117,6 +123,24 @@ final class AccessGossip implements LinkListener {
     delegate.onLinkClosed(link);
   }
 
+  /**
+   * Implements {@link NettyTransport.RevocationExchange}. Only signed revocations have an effect.
+   */
+  byte @Nullable [] exchangeRevocations(byte[] frame) {
+    try {
+      ByteReader reader = new ByteReader(frame);
+      if (reader.readByte() != FRAME_PREFIX || reader.readByte() != STATE) {
+        return null;
+      }
+      control.mergeState(reader);
+      byte[] concurrent =
+          control.getState().encodeConcurrentRevocations(new ByteReader(frame, 2, frame.length));
+      return concurrent == null ? null : encodeStateFrame(concurrent);
+    } catch (MalformedDataException e) {
+      return null; // The sender is refused, and must not be able to fill the log.
+    }
+  }
+
   void stop() {
     isStopped = true;
   }
@@ -141,7 +165,7 @@ final class AccessGossip implements LinkListener {
   }
 
   void broadcastState() {
-    byte[] frame = encodeState();
+    byte[] frame = encodeStateFrame(control.getState().encode());
     transport.listOpenLinks().keySet().forEach(link -> sendFrame(link, frame));
   }
 
@@ -189,8 +213,7 @@ final class AccessGossip implements LinkListener {
     long rosterDigest = reader.readLong();
     addDevice(Enrollment.read(reader), scheduler.getWallClockMillis());
     if (stateDigest != control.getState().computeDigest() && control.getState().hasRevocations()) {
-      sendFrame(link, encodeState());
-      // Without that state, the receiver has rejected each enrollment under the new secret.
+      // Without this state, the receiver has rejected each enrollment under the new secret.
       sendRoster(link);
     }
     if (rosterDigest != roster.getDigest()) {
@@ -259,9 +282,9 @@ final class AccessGossip implements LinkListener {
     return frames;
   }
 
-  private byte[] encodeState() {
+  private static byte[] encodeStateFrame(byte[] encodedState) {
     ByteWriter writer = beginFrame(STATE);
-    writer.writeBytes(control.getState().encode());
+    writer.writeBytes(encodedState);
     return writer.toByteArray();
   }
 

@@ -2,6 +2,7 @@ package keel.peer.access;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,25 +27,46 @@ import org.jspecify.annotations.Nullable;
 final class AccessState {
   private final UUID manualId;
 
-  /** The current secret until the first revocation; null if that cannot be trusted. */
-  private final byte @Nullable [] initialSecret;
+  /** The current secret until the first revocation. */
+  private final byte[] initialSecret;
 
   private final List<Revocation> revocations;
   private final Map<UUID, byte[]> secretsByHash;
 
-  AccessState(UUID manualId, byte @Nullable [] initialSecret) {
-    this(manualId, initialSecret, List.of(), Map.of());
+  /** The ids of the revocations whose stored copies are all damaged. */
+  private final Set<Long> missingIds;
+
+  AccessState(UUID manualId, byte[] initialSecret) {
+    this(manualId, initialSecret, Set.of());
+  }
+
+  /** Creates a state that admits nobody until it receives one that covers {@code missingIds}. */
+  AccessState(UUID manualId, byte[] initialSecret, Set<Long> missingIds) {
+    this(manualId, initialSecret, List.of(), Map.of(), missingIds);
   }
 
   private AccessState(
       UUID manualId,
-      byte @Nullable [] initialSecret,
+      byte[] initialSecret,
       List<Revocation> revocations,
-      Map<UUID, byte[]> secretsByHash) {
+      Map<UUID, byte[]> secretsByHash,
+      Set<Long> missingIds) {
     this.manualId = manualId;
     this.initialSecret = initialSecret;
     this.revocations = revocations;
     this.secretsByHash = secretsByHash;
+    this.missingIds = missingIds;
+  }
+
+  List<Long> listRevocationIds() {
+    return revocations.stream()
+        .map(revocation -> Revocation.getId(revocation.secretHash()))
+        .toList();
+  }
+
+  /** Returns whether this state holds or supersedes the revocation {@code id}. */
+  boolean coversRevocation(long id) {
+    return revocations.stream().anyMatch(revocation -> revocation.coversRevocation(id));
   }
 
   boolean hasRevocations() {
@@ -54,7 +76,7 @@ final class AccessState {
   /** Returns the secret that admits new devices, or null if none does. */
   byte @Nullable [] findCurrentSecret() {
     return switch (revocations.size()) {
-      case 0 -> initialSecret;
+      case 0 -> missingIds.isEmpty() ? initialSecret : null;
       case 1 -> secretsByHash.get(revocations.getFirst().secretHash());
       default -> null;
     };
@@ -74,16 +96,15 @@ final class AccessState {
 
   /** Returns a value that is equal on two peers that hold the same revocations. */
   long computeDigest() {
-    long digest = 0;
-    for (Revocation revocation : revocations) {
-      digest ^= revocation.secretHash().getMostSignificantBits();
-    }
-    return digest;
+    return listRevocationIds().stream().reduce(0L, (digest, id) -> digest ^ id);
   }
 
   /** {@code invitationSecret} is proved to other peers, but admits nobody by itself. */
   AccessPolicy createPolicy(byte @Nullable [] invitationSecret) {
     List<byte[]> otherSecrets = new ArrayList<>(secretsByHash.values());
+    if (!missingIds.isEmpty()) {
+      otherSecrets.add(initialSecret);
+    }
     if (invitationSecret != null) {
       otherSecrets.add(invitationSecret);
     }
@@ -105,7 +126,10 @@ final class AccessState {
       secrets.put(Encodings.computeHash(secret), secret);
     }
     Set<UUID> retiredHashes = new HashSet<>(secrets.keySet());
-    revocations.forEach(revocation -> retiredHashes.addAll(revocation.retiredSecretHashes()));
+    for (Revocation known : revocations) {
+      retiredHashes.add(known.secretHash()); // A concurrent one may have come without its secret.
+      retiredHashes.addAll(known.retiredSecretHashes());
+    }
     Set<DeviceId> allRevoked = listRevokedDevices();
     allRevoked.addAll(revoked);
     byte[] newSecret = new byte[Manifest.SECRET_BYTES];
@@ -117,23 +141,43 @@ final class AccessState {
       throw new AccessException(
           "the key is not the administrator key of the manual " + manualId + "; nothing changed");
     }
-    return new AccessState(manualId, initialSecret, List.of(revocation), secrets);
+    return new AccessState(manualId, initialSecret, List.of(revocation), secrets, Set.of());
   }
 
   /** Layout: set of field(signed revocation), set of field(secret). */
   byte[] encode() {
+    return encodeWithSecrets(secretsByHash.values());
+  }
+
+  /**
+   * Returns the revocations without any secret, if they are concurrent and the {@link #encode} in
+   * {@code reader} has one of them; else null. This much may be sent to a device that is not
+   * admitted.
+   */
+  byte @Nullable [] encodeConcurrentRevocations(ByteReader reader) {
+    boolean isConcurrent =
+        revocations.size() > 1
+            && Encodings.readSet(reader, Encodings::readField).stream()
+                .map(message -> Revocation.getId(Revocation.decode(message).secretHash()))
+                .anyMatch(listRevocationIds()::contains);
+    return isConcurrent ? encodeWithSecrets(List.of()) : null;
+  }
+
+  private byte[] encodeWithSecrets(Collection<byte[]> secrets) {
     ByteWriter writer = new ByteWriter(256);
     Encodings.writeSet(
         writer, revocations, (output, next) -> Encodings.writeField(output, next.signedMessage()));
-    Encodings.writeSet(writer, secretsByHash.values(), Encodings::writeField);
+    Encodings.writeSet(writer, secrets, Encodings::writeField);
     return writer.toByteArray();
   }
 
   /**
-   * Merges another state's {@link #encode}. Returns this object if that adds no revocation.
+   * Merges another state's {@link #encode}. Returns this object if that adds no revocation, or
+   * leaves one missing.
    *
    * @param isTrusted skips the signatures, which are slow to verify in a cold JVM
-   * @throws MalformedDataException if a new revocation is forged or lacks one of its secrets
+   * @throws MalformedDataException if a new revocation is forged, a secret belongs to none, or the
+   *     current secret is absent
    */
   AccessState mergeEncoded(ByteReader reader, boolean isTrusted) {
     List<Revocation> merged = new ArrayList<>(revocations);
@@ -155,17 +199,17 @@ final class AccessState {
     Map<UUID, byte[]> secrets = new HashMap<>(secretsByHash);
     for (byte[] secret : Encodings.readSet(reader, Encodings::readField)) {
       UUID hash = Encodings.computeHash(secret);
-      if (merged.stream().anyMatch(revocation -> revocation.coversSecret(hash))) {
-        secrets.put(hash, secret);
+      if (merged.stream().noneMatch(revocation -> revocation.coversSecret(hash))) {
+        throw new MalformedDataException("a secret belongs to no revocation");
       }
+      secrets.put(hash, secret);
     }
-    for (Revocation revocation : merged) {
-      if (!secrets.containsKey(revocation.secretHash())
-          || !secrets.keySet().containsAll(revocation.retiredSecretHashes())) {
-        throw new MalformedDataException("a revocation lacks one of its secrets");
-      }
+    if (merged.size() == 1 && !secrets.containsKey(merged.getFirst().secretHash())) {
+      throw new MalformedDataException("a revocation lacks its new secret");
     }
-    return new AccessState(manualId, initialSecret, List.copyOf(merged), secrets);
+    AccessState result =
+        new AccessState(manualId, initialSecret, List.copyOf(merged), secrets, Set.of());
+    return missingIds.stream().allMatch(result::coversRevocation) ? result : this;
   }
 
   private Set<DeviceId> listRevokedDevices() {

@@ -65,6 +65,17 @@ record Revocation(
         signedMessage);
   }
 
+  /** Returns the id of the revocation that introduced the secret with {@code secretHash}. */
+  static long getId(UUID secretHash) {
+    return secretHash.getMostSignificantBits();
+  }
+
+  /** Returns whether {@code id} is that of this revocation or of one that it supersedes. */
+  boolean coversRevocation(long id) {
+    return getId(secretHash) == id
+        || retiredSecretHashes.stream().anyMatch(hash -> getId(hash) == id);
+  }
+
   /** Returns whether {@code hash} is that of the new secret or of a retired one. */
   boolean coversSecret(UUID hash) {
     return secretHash.equals(hash) || retiredSecretHashes.contains(hash);

@@ -48,6 +48,18 @@ public record RevocationRequest(
         (isRetained ? outcome.retained : outcome.excluded).add(device);
       }
     }
+    if (!outcome.excluded.isEmpty()
+        && outcome.retained.stream()
+            .allMatch(
+                device ->
+                    device.status() == Device.Status.SELF
+                        && !device.firstSeen().isBefore(lostSince))) {
+      throw new AccessException(
+          "nothing was revoked: this peer first saw all devices, itself included, after the loss, so"
+              + " it would exclude every other device and none would receive the revocation. Revoke on a"
+              + " peer that is older than the loss, or name each device below with --keep or as a lost device."
+              + formatDevices(outcome.excluded));
+    }
     if (!outcome.excluded.isEmpty() && !excludesRecent) {
       throw new AccessException(
           "nothing was revoked: this peer first saw the devices below after the loss, so the lost"

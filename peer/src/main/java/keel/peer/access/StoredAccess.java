@@ -1,5 +1,6 @@
 package keel.peer.access;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import keel.peer.link.AccessPolicy;
@@ -10,10 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the access files of a peer that is not running. */
 public final class StoredAccess {
-  public static final String STATE_FILE_NAME = AccessFiles.STATE_FILE_NAME;
-  public static final String ROSTER_FILE_NAME = AccessFiles.ROSTER_FILE_NAME;
-
   private StoredAccess() {}
+
+  /** Returns the side files that a backup needs: the roster and each copy of the revocations. */
+  public static List<String> listFileNames(DataDirectory directory) {
+    List<String> names = new ArrayList<>(directory.listSideFiles(AccessFiles.STATE_FILE_PATTERN));
+    // A revocation during the backup deletes the listed copies, but writes STATE_FILE_NAME first.
+    names.addAll(List.of(AccessFiles.STATE_FILE_NAME, AccessFiles.ROSTER_FILE_NAME));
+    return names;
+  }
 
   public static byte[] readCurrentSecret(DataDirectory directory, Manifest manifest)
       throws AccessException {

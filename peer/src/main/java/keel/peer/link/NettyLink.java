@@ -32,6 +32,8 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   private enum State {
     CONNECTING,
     HANDSHAKING,
+    /** The other side has proved a retired secret; its first frame may hold a newer revocation. */
+    AWAITING_REVOCATIONS,
     OPEN,
     REFUSING,
     CLOSED
@@ -99,7 +101,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && state == State.HANDSHAKING) {
       if (handshake.isSuccess()) {
-        openLink();
+        completeHandshake();
       } else if (handshake.cause() instanceof NotSslRecordException) {
         failAuthentication(Refusal.NOT_A_PEER);
       } else {
@@ -112,9 +114,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     try {
-      while (state == State.OPEN) {
+      while (state == State.OPEN || state == State.AWAITING_REVOCATIONS) {
         byte[] frame = decoder.readFrame(input);
-        if (frame == null) {
+        if (frame == null || (state != State.OPEN && !openAfterRevocations(frame))) {
           break;
         }
         if (!hasReceivedFrame) {
@@ -193,8 +195,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
 
   /** Closes an open link whose device the transport's current policy no longer admits. */
   void reauthenticate() {
-    if (state == State.OPEN) {
-      authenticate();
+    Refusal refusal = state == State.OPEN ? authenticate() : null;
+    if (refusal != null) {
+      sendRefusal(refusal);
     }
   }
 
@@ -207,34 +210,69 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     }
   }
 
-  private void openLink() {
-    if (authenticate()) {
-      state = State.OPEN;
-      transport.completeHandshake(this);
-      listener.onLinkOpened(this);
+  private void completeHandshake() {
+    Refusal refusal = authenticate();
+    if (refusal == null) {
+      openLink();
+    } else if (refusal == Refusal.RETIRED_SECRET) {
+      state = State.AWAITING_REVOCATIONS;
+      transport.scheduleRefusalTimeout(
+          () -> {
+            if (state == State.AWAITING_REVOCATIONS) {
+              sendRefusal(refusal);
+            }
+          });
+    } else {
+      sendRefusal(refusal);
     }
   }
 
-  private boolean authenticate() {
+  /** Returns whether the revocations in {@code frame} have opened the link; if not, refuses it. */
+  private boolean openAfterRevocations(byte[] frame) {
+    byte[] reply = transport.getRevocationExchange().exchangeRevocations(frame);
+    if (state == State.CLOSED) {
+      return false; // The listener has reacted to other links that the new policy closed.
+    }
+    Refusal refusal = authenticate();
+    if (refusal == null) {
+      openLink();
+    } else {
+      if (reply != null) {
+        FrameEncoder replyEncoder = new FrameEncoder();
+        replyEncoder.addFrame(reply);
+        getChannel().write(replyEncoder.drainFrames(getChannel().alloc()));
+      }
+      sendRefusal(refusal);
+    }
+    return state == State.OPEN;
+  }
+
+  private void openLink() {
+    state = State.OPEN;
+    transport.completeHandshake(this);
+    listener.onLinkOpened(this);
+  }
+
+  /** Returns why the current policy refuses the other side, or null if it admits it. */
+  private @Nullable Refusal authenticate() {
     SslHandler sslHandler = getChannel().pipeline().get(SslHandler.class);
     try {
       device =
           TlsContext.authenticatePeer(
               sslHandler.engine().getSession(), transport.getAccessPolicy());
-      return true;
+      return null;
     } catch (RefusedException e) {
-      sendRefusal(e.getRefusal());
-      return false;
+      return e.getRefusal();
     }
   }
 
   private void sendRefusal(Refusal refusal) {
     getChannel().writeAndFlush(FrameEncoder.encodeRefusal(getChannel().alloc(), refusal));
-    if (dialedAddress == null && state == State.HANDSHAKING) {
+    if (dialedAddress == null && state != State.OPEN) {
       // The other side may have sent frames already. A close with those unread would reset the
       // connection and could discard the refusal, so input is dropped until that side closes.
       state = State.REFUSING;
-      transport.scheduleAbort(this);
+      transport.scheduleRefusalTimeout(this::abort);
     } else {
       failAuthentication(refusal);
     }

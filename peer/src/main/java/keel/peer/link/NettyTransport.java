@@ -61,6 +61,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final long REFUSAL_TIMEOUT_MILLIS = 2_000;
   private static final long KEY_RETRY_MILLIS = 2_000;
 
+  /**
+   * Lets two peers with different revocations merge them although only one admits the other.
+   * Otherwise the revocation that would admit a device could never arrive from that device.
+   */
+  public interface RevocationExchange {
+    /**
+     * Takes the first frame of a device that has proved only a retired secret, and may set a policy
+     * that admits it. Returns a frame to send before the refusal, or null.
+     */
+    byte @Nullable [] exchangeRevocations(byte[] frame);
+  }
+
   private final EventLoop eventLoop;
   private final Path deviceKeyFile;
   private final Supplier<SslProvider> providerSupplier;
@@ -73,6 +85,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final CompletableFuture<DeviceId> ownDevice = new CompletableFuture<>();
   private AccessPolicy accessPolicy;
   private @Nullable LinkListener listener;
+  private RevocationExchange revocationExchange = _ -> null;
   private @Nullable TlsContext tlsContext;
   private @Nullable ServerSocketChannel serverSocket;
   private @Nullable Channel serverChannel;
@@ -141,7 +154,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   /** Starts to initialize TLS and then to accept links. Call it once, before {@link #connect}. */
-  public void start(LinkListener linkListener) {
+  public void start(LinkListener linkListener, RevocationExchange exchange) {
+    revocationExchange = exchange;
     listener = linkListener;
     loadTlsContext(accessPolicy, true);
   }
@@ -168,6 +182,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return link;
     }
     links.add(link);
+    refusalMonitor.recordAttempt(address);
     resolver
         .resolveHost(address.host())
         .thenCombine(tlsReadiness, (host, _) -> new InetSocketAddress(host, address.port()))
@@ -257,8 +272,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     handshakeLimiter.removeLink(link);
   }
 
-  void scheduleAbort(NettyLink link) {
-    eventLoop.schedule(link::abort, REFUSAL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  RevocationExchange getRevocationExchange() {
+    return revocationExchange;
+  }
+
+  void scheduleRefusalTimeout(Runnable action) {
+    eventLoop.schedule(action, REFUSAL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   void removeLink(NettyLink link) {

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * that nobody admits. Owned by the event loop.
  *
  * <p>One refusal is no proof of a wrong invitation: one of its addresses may by now belong to a
- * peer of another manual. So the other addresses get a grace period.
+ * peer of another manual. So the other addresses get a grace period. A member that lacks the latest
+ * revocation takes a current secret for a wrong one, so that refusal is final only once every
+ * address has refused.
  */
 final class RefusalMonitor {
   private static final long GRACE_PERIOD_MILLIS = 2_000;
@@ -25,6 +27,7 @@ final class RefusalMonitor {
 
   private final ScheduledExecutorService eventLoop;
   private final Predicate<Set<PeerAddress>> hasConnectionOutside;
+  private final Set<PeerAddress> attemptedAddresses = new HashSet<>();
   private final Set<PeerAddress> refusedAddresses = new HashSet<>();
   private final Set<PeerAddress> backoffAddresses = new HashSet<>();
   private final CompletableFuture<Void> firstAdmission = new CompletableFuture<>();
@@ -39,6 +42,12 @@ final class RefusalMonitor {
 
   CompletableFuture<Void> getFirstAdmission() {
     return firstAdmission;
+  }
+
+  void recordAttempt(PeerAddress address) {
+    if (!firstAdmission.isDone() && attemptedAddresses.size() < MAX_REMEMBERED_ADDRESSES) {
+      attemptedAddresses.add(address);
+    }
   }
 
   void recordAdmission() {
@@ -74,17 +83,19 @@ final class RefusalMonitor {
     if (refusedAddresses.size() < MAX_REMEMBERED_ADDRESSES && refusedAddresses.add(address)) {
       String message = "cannot link to " + address + ": " + refusal.getDescription();
       NettyTransport.getLogger().log(Level.WARNING, message);
-      scheduleFailure(message);
+      scheduleFailure(refusal, message);
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The outcome is in firstAdmission.
-  private void scheduleFailure(String message) {
+  private void scheduleFailure(Refusal refusal, String message) {
     if (!firstAdmission.isDone()) {
       eventLoop.schedule(
           () -> {
-            if (hasConnectionOutside.test(refusedAddresses)) {
-              scheduleFailure(message);
+            if (hasConnectionOutside.test(refusedAddresses)
+                || (refusal == Refusal.WRONG_SECRET
+                    && !refusedAddresses.containsAll(attemptedAddresses))) {
+              scheduleFailure(refusal, message);
             } else {
               firstAdmission.completeExceptionally(new IOException(message));
             }

@@ -33,7 +33,7 @@ final class TestPeer implements LinkListener, AutoCloseable {
     transport = new NettyTransport(group.next(), keyFile, policy, () -> provider);
     address =
         Addresses.toPeerAddress(transport.bind(InetSocketAddress.createUnresolved(listenHost, 0)));
-    run(() -> transport.start(this));
+    run(() -> transport.start(this, _ -> null));
   }
 
   static <T> T takeNext(BlockingQueue<T> queue) throws InterruptedException {

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -49,6 +50,38 @@ class ClusterCommandTest {
     try (ClusterProcess cluster = ClusterProcess.start(directory, command)) {
       assertThat(cluster.output()).contains("is not imported");
       assertConvergence(createClients(data, 3), 4 + 3 + 3);
+    }
+  }
+
+  @Test
+  void peerJoinsAfterARevocation() throws Exception {
+    try (ClusterProcess cluster =
+        ClusterProcess.start(directory, "cluster", "--peers", 2, "--data", data)) {
+      Path first = data.resolve("peer-0");
+      Polling.waitUntil("peer-1 is listed", () -> queryPeer("devices", first).contains("linked"));
+      String lostId =
+          queryPeer("devices", first)
+              .lines()
+              .filter(row -> row.contains("linked"))
+              .findFirst()
+              .orElseThrow()
+              .substring(0, 8);
+      Object[] command = {
+        "revoke",
+        "--data",
+        first,
+        "--admin-key",
+        data.resolve("admin.key"),
+        "--lost-since",
+        Instant.now(),
+        lostId
+      };
+      KEEL.runCommand(command).requireSuccess();
+      cluster.stop();
+    }
+
+    try (var _ = ClusterProcess.start(directory, "cluster", "--peers", 3, "--data", data)) {
+      assertThat(queryPeer("status", data.resolve("peer-2"))).containsPattern("State +running");
     }
   }
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,141 @@ class RevocationTest {
   }
 
   @Test
+  void anyIntactCopyKeepsTheRevocationInBackupsAndRestoresTheOthers() throws Exception {
+    PeerProcess office = startPeer("office");
+    String oldInvitation = createInvitation(office);
+    PeerProcess lost = startPeer("lost", "--join", oldInvitation);
+    awaitDeviceCount(office, 2);
+    lost.stop();
+    revoke(office, Instant.now(), "lost").requireSuccess();
+    office.kill();
+
+    for (Path file : listAccessFiles(officeData)) {
+      byte[] content = Files.readAllBytes(file);
+      Files.write(file, new byte[content.length]);
+      Path backup = directory.resolve("backup-" + file.getFileName());
+      KEEL.runCommand("backup", "--data", officeData, "--to", backup).requireSuccess();
+      assertThat(queryPeer("devices", backup)).containsPattern("revoked .* lost");
+
+      office = startPeer("office", "--join", oldInvitation);
+      assertThat(getStatuses(office)).containsEntry("lost", "revoked");
+      waitUntil("the copy is restored", () -> Arrays.equals(Files.readAllBytes(file), content));
+      office.kill();
+    }
+  }
+
+  @Test
+  void peerWithoutAnIntactCopyAcceptsOnlyTheRevocationThatItLost() throws Exception {
+    PeerProcess office = startPeer("office");
+    String firstInvitation = createInvitation(office);
+    PeerProcess dock = startPeer("dock", "--join", firstInvitation);
+    PeerProcess first = startPeer("first", "--join", firstInvitation);
+    PeerProcess second = startPeer("second", "--join", firstInvitation);
+    awaitDeviceCount(office, 4);
+    first.stop();
+    revoke(office, Instant.now(), "first").requireSuccess();
+    awaitStatus(second, "first", "revoked");
+    String secondInvitation = createInvitation(office);
+    second.stop();
+    revoke(office, Instant.now(), "second").requireSuccess();
+    awaitStatus(dock, "second", "revoked");
+    dock.stop();
+    office.stop();
+    for (Path file : listAccessFiles(officeData)) {
+      Files.write(file, new byte[512]);
+    }
+
+    office = startPeer("office", "--join", secondInvitation);
+    insertText(office, "confidential edit");
+
+    String address = office.awaitEndpoint().listen();
+    assertRefused(second, "cannot link", "--peer", address);
+    awaitText(startPeer("dock", "--peer", address), "confidential edit");
+    awaitStatus(office, "second", "revoked");
+  }
+
+  @Test
+  void memberWithConcurrentRevocationsLinksToALaterDevice() throws Exception {
+    PeerProcess office = startPeer("office");
+    String invitation = createInvitation(office);
+    PeerProcess dock = startPeer("dock", "--join", invitation);
+    PeerProcess first = startPeer("first", "--join", invitation);
+    PeerProcess second = startPeer("second", "--join", invitation);
+    awaitDeviceCount(office, 4);
+    awaitDeviceCount(dock, 4);
+    first.stop();
+    second.stop();
+    dock.createClient().setOnline(false);
+    revoke(office, Instant.now(), "first").requireSuccess();
+    revoke(dock, Instant.now(), "second").requireSuccess();
+    dock.createClient().setOnline(true);
+    awaitStatus(office, "second", "revoked");
+    awaitStatus(dock, "first", "revoked");
+    dock.stop();
+    revoke(office, Instant.now(), "first").requireSuccess();
+    PeerProcess newcomer = startPeer("newcomer", "--join", createInvitation(office));
+    awaitStatus(newcomer, "second", "revoked");
+    office.stop();
+
+    insertText(startPeer("dock", "--peer", newcomer.awaitEndpoint().listen()), "dock edit");
+
+    awaitText(newcomer, "dock edit");
+  }
+
+  @Test
+  void revocationsMergeAlthoughOneExcludesTheOtherIssuer() throws Exception {
+    PeerProcess office = startPeer("office");
+    String invitation = createInvitation(office);
+    PeerProcess lost = startPeer("lost", "--join", invitation);
+    awaitDeviceCount(office, 2);
+    lost.stop();
+    Instant lossTime = Instant.now();
+    PeerProcess dock = startPeer("dock", "--join", invitation);
+    awaitDeviceCount(office, 3);
+    awaitDeviceCount(dock, 3);
+    assertFailure(revoke(dock, lossTime, "lost", "--exclude-recent"), 1, "every other device");
+    PeerClient dockClient = dock.createClient();
+    dockClient.setOnline(false);
+    revoke(office, lossTime, "lost", "--exclude-recent").requireSuccess();
+    revoke(dock, Instant.now(), "lost").requireSuccess();
+    insertText(office, "office edit");
+
+    dockClient.setOnline(true);
+    waitUntil(
+        "the excluded peer has both revocations",
+        () ->
+            dockClient.sendRequest("GET", "/invitation", null).body().contains("separated peers"));
+    assertThat(dockClient.getExport("all")).doesNotContain("office edit");
+    office.stop();
+    revoke(dock, Instant.now(), "lost").requireSuccess();
+    startPeer("office", "--peer", dock.awaitEndpoint().listen());
+
+    awaitText(dock, "office edit");
+  }
+
+  @Test
+  void joinWaitsWhileOnlyAMemberWithoutTheRevocationAnswers() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess dock = startPeer("dock", "--join", createInvitation(office));
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 3);
+    lost.stop();
+    office.createClient().setOnline(false);
+    revoke(office, Instant.now(), "lost").requireSuccess();
+    String[] options = {
+      "--join", createInvitation(office), "--peer", dock.awaitEndpoint().listen()
+    };
+
+    try (PeerProcess joiner = PeerProcess.launch(KEEL, directory.resolve("joiner"), options)) {
+      waitUntil("the joiner is refused", () -> joiner.readLog().contains("different secrets"));
+      Thread.sleep(3_000); // Longer than the grace period after a refusal.
+      office.createClient().setOnline(true);
+
+      awaitStatus(joiner, "lost", "revoked");
+    }
+  }
+
+  @Test
   void invalidRequestsChangeNothing() throws Exception {
     Path otherData = directory.resolve("other");
     Path otherKey = directory.resolve("other.key");
@@ -239,6 +375,15 @@ class RevocationTest {
     command.addAll(List.of("--admin-key", keyFile, "--lost-since", lossTime));
     Stream.of(arguments).forEach(command::add);
     return KEEL.runCommand(command.toArray());
+  }
+
+  private static List<Path> listAccessFiles(Path data) throws IOException {
+    try (Stream<Path> files = Files.list(data)) {
+      List<Path> copies =
+          files.filter(file -> file.getFileName().toString().startsWith("access")).toList();
+      assertThat(copies).hasSize(2);
+      return copies;
+    }
   }
 
   private static String createInvitation(PeerProcess peer) throws Exception {
