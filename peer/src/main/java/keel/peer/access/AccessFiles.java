@@ -1,9 +1,8 @@
 package keel.peer.access;
 
-import java.util.zip.CRC32C;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;

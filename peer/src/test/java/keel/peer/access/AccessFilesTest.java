@@ -16,7 +16,8 @@ class AccessFilesTest {
   void oneIntactHalfSufficesAtAnyFileLength(@TempDir Path path) throws Exception {
     AdminKey key = AdminKey.generate();
     byte[] secret = new byte[32];
-    AccessState state = new AccessState(key.getManualId(), secret).revokeDevices(key, Set.of(), Set.of());
+    AccessState state =
+        new AccessState(key.getManualId(), secret).revokeDevices(key, Set.of(), Set.of());
     DataDirectory directory = new DataDirectory(path);
     AccessFiles files = new AccessFiles(directory, key.getManualId());
     files.setPendingState(state);
@@ -32,7 +33,8 @@ class AccessFilesTest {
               Arrays.copyOf(content, content.length + count),
               Arrays.copyOfRange(content, count, content.length))) {
         Files.write(file, damaged);
-        assertThat(files.readState(secret, null).findCurrentSecret()).isEqualTo(state.findCurrentSecret());
+        assertThat(files.readState(secret, null).findCurrentSecret())
+            .isEqualTo(state.findCurrentSecret());
       }
     }
   }
