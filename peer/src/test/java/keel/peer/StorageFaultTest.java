@@ -21,7 +21,10 @@ import keel.storage.CheckpointSource;
 import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
+import keel.storage.checkpoint.Checkpoint;
 import keel.storage.directory.DataDirectory;
+import keel.storage.disk.Disk;
+import keel.storage.table.TableStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +85,8 @@ class StorageFaultTest {
       export = source.getExport("manual");
       assertThat(export).contains("retained");
     }
-    copyLivePart(new DataDirectory(sourceDirectory), new DataDirectory(joinerDirectory));
+    copyCheckpoint(new DataDirectory(sourceDirectory), new DataDirectory(joinerDirectory));
+    removeMemoryArea(joinerDirectory);
 
     try (PeerFixture joiner = PeerFixture.startPeer(joinerDirectory, null)) {
       assertThat(joiner.getExport("manual")).isEqualTo(export);
@@ -117,8 +121,16 @@ class StorageFaultTest {
     return new PeerFixture(Peer.start(PeerFixture.createOptions(directory, null), files));
   }
 
-  /** Leaves {@code target} as a join does whose source dies after the live part. */
-  private static void copyLivePart(DataDirectory source, DataDirectory target) throws Exception {
+  /** Leaves {@code path} as format 2 did after a join whose source died after the live part. */
+  private static void removeMemoryArea(Path path) throws Exception {
+    Disk disk = Disk.forDirectory(path);
+    Checkpoint whole = Checkpoint.read(disk);
+    TableStore live =
+        new TableStore(whole.store().header(), whole.store().liveTables(), List.of(), false);
+    new Checkpoint(live, List.of(), whole.firstLog(), whole.gaps()).commit(disk);
+  }
+
+  private static void copyCheckpoint(DataDirectory source, DataDirectory target) throws Exception {
     try (ExecutorService owner = Executors.newSingleThreadExecutor()) {
       StorageEnvironment environment =
           new StorageEnvironment(
@@ -128,7 +140,7 @@ class StorageFaultTest {
       CheckpointReceiver receiver =
           target.join(manifest.manualId(), manifest.secret(), environment);
       CheckpointSource chunks = awaitOn(owner, () -> replica.openCheckpointSource(0));
-      for (int index = 0; index < chunks.getLiveChunkCount(); index++) {
+      for (int index = 0; index < chunks.getChunkCount(); index++) {
         int chunkIndex = index;
         byte[] bytes = awaitOn(owner, () -> chunks.readChunk(chunkIndex));
         awaitOn(owner, () -> receiver.acceptChunk(bytes));

@@ -3,7 +3,6 @@ package keel.replication;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import keel.core.Completeness;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
@@ -51,12 +50,13 @@ public interface Replica {
     void close();
   }
 
-  /** Returns false until a join has installed the live part of a checkpoint. */
+  /** Returns false until a join has installed a checkpoint. */
   boolean hasManual();
 
-  Completeness getCompleteness();
+  /** Returns false for a state of an earlier release that lacks effects of its edits. */
+  boolean isComplete();
 
-  /** Returns the edits that a checkpoint must hold to raise {@link #getCompleteness}. */
+  /** Returns the edits that a checkpoint must hold to replace an incomplete state. */
   Version getRequiredVersion();
 
   int getDeviceId();

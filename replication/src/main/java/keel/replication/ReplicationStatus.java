@@ -29,7 +29,7 @@ public record ReplicationStatus(
    * The progress of a checkpoint download.
    *
    * @param isMemoryArea false for the live part, true for the memory area that follows it
-   * @param totalByteCount the size of the live part; 0 for the memory area, whose size is unknown
+   * @param totalByteCount the estimated size of that part
    */
   public record Transfer(
       PeerAddress source, boolean isMemoryArea, long receivedByteCount, long totalByteCount) {}

@@ -15,21 +15,13 @@ public interface CheckpointReceiver extends AutoCloseable {
    */
   CompletableFuture<Boolean> acceptChunk(byte[] chunk);
 
-  /** Makes a join commit once, after the last chunk. Call it before the last live chunk. */
-  void deferCommit();
-
-  /**
-   * Returns a future of the replica, which completes when the checkpoint can be edited: after the
-   * live part in a join, and after the last chunk otherwise.
-   */
+  /** Returns a future of the replica, which completes after the last chunk. */
   CompletableFuture<Replica> getReplica();
-
-  /** Returns the fraction of the live part that is processed, from 0 to 1. */
-  double getProgress();
 
   /**
    * Abandons an unfinished transfer. A replica that {@link #getReplica} has returned stays open. If
-   * a part is being committed, the commit goes on and {@link #getReplica} tells its outcome.
+   * the checkpoint is being committed, the commit goes on and {@link #getReplica} tells its
+   * outcome.
    */
   @Override
   void close();

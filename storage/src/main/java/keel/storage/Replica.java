@@ -72,7 +72,8 @@ public interface Replica {
    * range is copied now.
    *
    * @param maySendState what to do if some of them came with a join and have no history yet:
-   *     whether to start with the composition of the whole state, or to return null
+   *     whether to start with the composition of the whole state, or to return null. An incomplete
+   *     state is never sent.
    * @param mayCompose if false, only received compositions are sent, unchanged
    */
   @Nullable DifferenceCursor readDifference(
@@ -81,7 +82,7 @@ public interface Replica {
   /** Returns the edits that the document reflects but the edit archive lacks, oldest first. */
   List<EditRange> listHistoryGaps();
 
-  /** Returns the edits that a checkpoint must hold to raise {@link Document#getCompleteness}. */
+  /** Returns the edits that a checkpoint must hold to replace an incomplete document. */
   Version getRequiredVersion();
 
   /** Returns a live view of the document's version without the local edits that await fsync. */
@@ -115,14 +116,14 @@ public interface Replica {
   CompletableFuture<Void> appendHistory(List<Edit> edits);
 
   /**
-   * Returns false from a join until the last chunk. If that transfer is lost, {@link
-   * #receiveCheckpoint} from any peer completes the replica.
+   * Returns false for a join that format 1 or 2 left unfinished, until {@link #receiveCheckpoint}
+   * or the whole history completes it.
    */
   boolean hasMemoryArea();
 
   /**
-   * Opens a checkpoint with every edit so far for another peer; needs {@link #hasMemoryArea}.
-   * During a long merge of tables it opens the previous checkpoint instead of waiting.
+   * Opens a checkpoint with every edit so far for another peer; needs a complete document. During a
+   * long merge of tables it opens the previous checkpoint instead of waiting.
    *
    * @param resumedId 0, or the id of an earlier source, which is returned instead if it is still
    *     held

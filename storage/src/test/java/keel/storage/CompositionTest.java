@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import keel.core.Completeness;
 import keel.core.Difference;
 import keel.core.EditRange;
 import keel.core.EmptyNodeStore;
@@ -327,19 +326,18 @@ class CompositionTest {
     catchUp(laptop, joiner);
 
     assertSameState(laptop, joiner);
-    assertThat(laptop.getDocument().getCompleteness()).isEqualTo(Completeness.COMPLETE);
+    assertThat(laptop.getDocument().isComplete()).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void stepsOnUnfetchedNodesStayPendingAndBlockNothing(boolean restarts) {
+  void stepsOnUnfetchedNodesStayPendingAndBlockNothing(boolean restarts) throws IOException {
     Replica typist = joinWithHistory(origin, new MemoryDisk());
     Id chapter = getChapter(origin, 3);
     Id paragraph = origin.getDocument().getChildren(chapter).getFirst();
     save(runtime, origin, new Operation.Delete(chapter));
+    Replica joiner = Fixtures.joinWithoutMemoryArea(runtime, origin, laptopDisk);
     List<byte[]> chunks = readChunks(runtime, origin);
-    CheckpointReceiver receiver = joinLivePart(chunks, laptopDisk);
-    Replica joiner = runtime.await(receiver.getReplica());
     save(runtime, typist, new Operation.Splice(paragraph, 0, 0, "Late: ", null));
     save(
         runtime,
@@ -355,88 +353,51 @@ class CompositionTest {
     if (restarts) {
       runtime.await(joiner.close());
       joiner = Fixtures.open(runtime, laptopDisk);
-      sendChunks(runtime, readChunks(runtime, origin), joiner.receiveCheckpoint());
-    } else {
-      sendChunks(runtime, chunks, receiver);
+      chunks = readChunks(runtime, origin);
     }
+    sendChunks(runtime, chunks, joiner.receiveCheckpoint());
     assertThat(joiner.getDocument().getNode(paragraph).text()).startsWith("Late: ");
     assertSameState(joiner, origin);
     assertVerifies(laptopDisk);
   }
 
   @Test
-  void editOfAJoinerWhoseSourceIsLostReachesASurvivor() {
-    MemoryDisk survivorDisk = new MemoryDisk();
-    Replica survivor = joinWithHistory(origin, survivorDisk);
-    saveInserts(runtime, survivor, 2);
-    Id unsent = runtime.await(Fixtures.submitInsert(origin, "valve", null)).created().getFirst();
-    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
-    Replica joiner =
-        runtime.await(joinLivePart(readChunks(runtime, origin), laptopDisk).getReplica());
-    save(runtime, joiner, new Operation.Splice(unsent, 0, 0, "Close ", null));
-
-    catchUp(joiner, survivor);
-    sendChunks(runtime, readChunks(runtime, survivor), joiner.receiveCheckpoint());
-
-    assertThat(survivor.getDocument().getNode(unsent).text()).isEqualTo("Close valve");
-    assertSameState(joiner, survivor);
-    assertThat(joiner.getDocument().getCompleteness().isProvisional()).isTrue();
-
-    // The source returns with the deletion that neither has seen.
-    catchUp(survivor, origin);
-    for (Replica replica : List.of(survivor, joiner)) {
-      sendChunks(runtime, readChunks(runtime, origin), replica.receiveCheckpoint());
-      assertThat(replica.getDocument().getCompleteness()).isEqualTo(Completeness.COMPLETE);
-      assertSameState(replica, origin);
-    }
-    assertThat(origin.getDocument().listMemoryRoots()).hasSize(1);
-    assertVerifies(survivorDisk);
-    assertVerifies(laptopDisk);
-  }
-
-  @Test
-  void joinerSendsTheNodesThatItHasDeletedAndArchivedItself() {
+  void incompleteStateIsNeverSentAndItsEditsFollowTheSource() throws IOException {
     Replica survivor = joinWithHistory(origin, new MemoryDisk());
-    saveInserts(runtime, origin, 1);
-    Replica joiner =
-        runtime.await(joinLivePart(readChunks(runtime, origin), laptopDisk).getReplica());
-    Id chapter = getChapter(joiner, 3);
-    save(runtime, joiner, new Operation.Relabel(chapter, "Obsolete"));
-    save(runtime, joiner, new Operation.Delete(chapter));
-    for (int round = 0;
-        laptopDisk.listFiles().stream().noneMatch(name -> name.endsWith(".memory"));
-        round++) {
-      assertThat(round).isLessThan(100);
-      saveInserts(runtime, joiner, 20);
-      runtime.await(joiner.writeCheckpoint());
-    }
-
-    catchUp(joiner, survivor);
-
-    assertThat(survivor.getDocument().getNode(chapter).label()).isEqualTo("Obsolete");
-  }
-
-  @Test
-  void provisionalStateRemovesNoStepOfTheReturningSource() {
-    Replica survivor = joinWithHistory(origin, new MemoryDisk());
-    saveInserts(runtime, survivor, 2);
     Id chapter = getChapter(origin, 3);
     save(runtime, origin, new Operation.Relabel(chapter, "Obsolete"));
     save(runtime, origin, new Operation.Delete(chapter));
-    Replica joiner =
-        runtime.await(joinLivePart(readChunks(runtime, origin), laptopDisk).getReplica());
+    Replica joiner = Fixtures.joinWithoutMemoryArea(runtime, origin, laptopDisk);
+    saveInserts(runtime, joiner, 2);
+    EditRange lacking = new EditRange(survivor.getSendableVersion(), joiner.getSendableVersion());
+
+    assertThat(joiner.readDifference(lacking, true, true)).isNull();
+    assertThat(joiner.openCheckpointSource(0)).isCompletedExceptionally();
+    assertThat(joiner.getRepairStatus().notes()).singleElement().asString().contains("interrupted");
+
+    catchUp(origin, survivor);
     catchUp(joiner, survivor);
     sendChunks(runtime, readChunks(runtime, survivor), joiner.receiveCheckpoint());
-    saveInserts(runtime, joiner, 1);
+    assertSameState(joiner, survivor);
+    assertThat(joiner.getDocument().getNode(chapter).label()).isEqualTo("Obsolete");
+    assertThat(joiner.getRepairStatus().notes()).isEmpty();
+  }
 
-    // The joiner has the survivor's edits only in its state, which lacks the new label.
+  @Test
+  void incompleteStateIsRebuiltFromItsHistory() throws IOException {
+    save(runtime, origin, new Operation.Delete(getChapter(origin, 3)));
+    Replica joiner = Fixtures.joinWithoutMemoryArea(runtime, origin, laptopDisk);
+    saveInserts(runtime, joiner, 2);
+    fetchHistory(origin, joiner);
+
+    joiner.runMaintenance();
+    saveInserts(runtime, joiner, 5);
+    runtime.runAllTasks();
+
     catchUp(joiner, origin);
-
-    assertThat(origin.getDocument().listMemoryRoots()).hasSize(1);
-    assertThat(origin.getDocument().getNode(chapter).label()).isEqualTo("Obsolete");
-    sendChunks(runtime, readChunks(runtime, origin), joiner.receiveCheckpoint());
     assertSameState(joiner, origin);
-    assertThat(joiner.getDocument().listMemoryRoots()).hasSize(1);
+    assertSameState(Fixtures.open(runtime, laptopDisk.copyAfterKill()), origin);
+    assertVerifies(laptopDisk);
   }
 
   @Test
@@ -556,16 +517,6 @@ class CompositionTest {
     Replica joined = Fixtures.join(runtime, source, disk);
     fetchHistory(source, joined);
     return joined;
-  }
-
-  /** Sends the live part of {@code chunks}, and removes it from them. */
-  private CheckpointReceiver joinLivePart(List<byte[]> chunks, MemoryDisk disk) {
-    List<byte[]> live =
-        chunks.subList(0, runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount());
-    CheckpointReceiver receiver = Fixtures.beginJoin(runtime, origin.getManifest(), disk);
-    sendChunks(runtime, live, receiver);
-    live.clear();
-    return receiver;
   }
 
   private List<Difference> readDifference(Replica source, Version held) {

@@ -94,10 +94,9 @@ class CrashTest {
         new MemoryDisk(),
         (runtime, disk) -> {
           CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), disk);
-          sendChunks(runtime, chunks.subList(0, chunks.size() - 1), receiver);
+          sendChunks(runtime, chunks, receiver);
           Replica replica = runtime.await(receiver.getReplica());
-          editUntilDone(runtime, replica, receiver.acceptChunk(chunks.getLast()));
-          runtime.await(replica.appendHistory(history.subList(0, 1)));
+          editUntilDone(runtime, replica, replica.appendHistory(history.subList(0, 1)));
           runtime.await(replica.appendHistory(history));
         },
         (runtime, disk) -> {
@@ -107,19 +106,18 @@ class CrashTest {
             CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), disk);
             sendChunks(runtime, chunks, receiver);
             runtime.await(runtime.await(receiver.getReplica()).close());
+          } else {
+            outcomes.add("whole");
           }
           Replica replica = open(runtime, disk);
-          if (!replica.hasMemoryArea()) {
-            outcomes.add("live part");
-            sendChunks(runtime, chunks, replica.receiveCheckpoint());
-          }
+          assertThat(replica.getDocument().isComplete()).isTrue();
           runtime.await(replica.appendHistory(history));
           assertThat(replica.listHistoryGaps()).isEmpty();
           assertThat(replica.getDocument().getChildren(deleted)).hasSize(5);
           runtime.await(replica.close());
           checkAcknowledged(runtime, disk);
         });
-    assertThat(outcomes).containsExactlyInAnyOrder("none", "live part");
+    assertThat(outcomes).containsExactlyInAnyOrder("none", "whole");
   }
 
   @Test

@@ -3,6 +3,7 @@ package keel.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,10 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
+import keel.storage.checkpoint.Checkpoint;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
+import keel.storage.table.TableStore;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Manuals, edits and transfers that the storage tests share. */
@@ -118,6 +121,18 @@ public final class Fixtures {
       sendChunks(runtime, readChunks(runtime, source), receiver);
       return runtime.await(receiver.getReplica());
     }
+  }
+
+  /** Opens what format 2 left of a join whose source was lost before the memory area. */
+  public static Replica joinWithoutMemoryArea(TestRuntime runtime, Replica source, MemoryDisk disk)
+      throws IOException {
+    runtime.await(join(runtime, source, disk).close());
+    runtime.runAllTasks();
+    Checkpoint whole = Checkpoint.read(disk);
+    TableStore live =
+        new TableStore(whole.store().header(), whole.store().liveTables(), List.of(), false);
+    new Checkpoint(live, List.of(), whole.firstLog(), whole.gaps()).commit(disk);
+    return open(runtime, disk);
   }
 
   /** Lists the visible nodes, then the memory area. */

@@ -3,7 +3,6 @@ package keel.core.codec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import keel.core.Edit;
-import keel.core.FixedVersion;
 import keel.core.MalformedDataException;
 import keel.core.composition.CounterRange;
 import keel.core.composition.StepComposer;
@@ -78,7 +77,7 @@ public final class Composer {
   public EncodedComposition encode(int blockSize) {
     CompositionEncoder encoder = new CompositionEncoder(sites, ranges.values());
     encoder.addBlocks(steps.listNetSteps(), blockSize);
-    return encoder.finish(editCount, clock, FixedVersion.EMPTY, false);
+    return encoder.finish(editCount, clock);
   }
 
   private int addSite(EncodedComposition.Site site) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import keel.core.ByteWriter;
-import keel.core.Version;
 import keel.core.codec.CompositionModel.Field;
 import keel.core.composition.CharacterRange;
 import keel.core.composition.CounterRange;
@@ -79,16 +78,15 @@ public final class CompositionEncoder extends EntryEncoder {
     openBlockSize += 1 + delta.countSteps();
   }
 
-  /** Returns the composition; see {@link EncodedComposition.Site} for {@code omitted}. */
-  public EncodedComposition finish(
-      int editCount, long clock, Version omitted, boolean isProvisional) {
+  /** Returns the composition; {@code editCount} is 0 for a whole state. */
+  public EncodedComposition finish(int editCount, long clock) {
     if (openBlockSize > 0) {
       finishBlock();
     }
     ByteWriter header = new ByteWriter(64);
     header.writeVarint(editCount);
     if (editCount == 0) {
-      header.writeVarint(isProvisional ? 1 : 0);
+      header.writeVarint(0); // Not provisional.
     }
     header.writeVarint(clock);
     header.writeVarint(ranges.size());
@@ -101,7 +99,7 @@ public final class CompositionEncoder extends EntryEncoder {
               site,
               range.from(),
               range.to(),
-              Math.min(range.to(), omitted.getCounter(site)),
+              /* omittedCounter= */ 0,
               sites.getDeviceId(index),
               sites.getStartTimestamp(index)));
     }

@@ -27,7 +27,8 @@ public final class EncodedComposition {
   /**
    * A site that the steps name, with the range of its composed edits, which may be empty.
    *
-   * @param omittedCounter the steps of the edits up to this counter on deleted nodes may be missing
+   * @param omittedCounter 0 except in a state that format 2 has stored, where the steps of the
+   *     edits up to this counter on deleted nodes may be missing
    */
   public record Site(
       long id, int from, int to, int omittedCounter, int deviceId, long startTimestamp) {
@@ -92,6 +93,11 @@ public final class EncodedComposition {
   /** Returns whether it is a state in which a listed node may lack steps of omitted edits. */
   public boolean isProvisional() {
     return isProvisional;
+  }
+
+  /** Returns whether it is a state of format 2 that lacks steps of edits in its range. */
+  public boolean omitsSteps() {
+    return isProvisional || sites.stream().anyMatch(site -> site.omittedCounter() > 0);
   }
 
   /** Returns the highest timestamp of a composed edit. */

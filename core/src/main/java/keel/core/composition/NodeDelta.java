@@ -129,24 +129,6 @@ public final class NodeDelta {
     removedText.addAll(CharacterSets.subtract(present, insertedText));
   }
 
-  /** Returns whether it removes an entry or a character that one of {@code edits} inserted. */
-  public boolean removesInsertionOf(Int2ObjectMap<CounterRange> edits) {
-    return removedText.stream().anyMatch(range -> overlapsEdits(range, edits))
-        || removedEntries.longStream().anyMatch(id -> isHeld(id, edits));
-  }
-
-  /** Drops the removals that {@link #removesInsertionOf} finds. */
-  public void keepInsertionsOf(Int2ObjectMap<CounterRange> edits) {
-    removedText = new ArrayList<>(removedText);
-    removedText.removeIf(range -> overlapsEdits(range, edits));
-    removedEntries.removeIf(id -> isHeld(id, edits));
-  }
-
-  private boolean overlapsEdits(CharacterRange range, Int2ObjectMap<CounterRange> edits) {
-    CounterRange counters = edits.get(range.getAuthorIndex(node));
-    return counters != null && range.selectCounters(node, counters.from(), counters.to()) != null;
-  }
-
   /** Drops what the {@code held} edits insert. */
   public void dropHeldInsertions(Int2ObjectMap<CounterRange> held) {
     if (isHeld(node, held)) {

@@ -37,7 +37,6 @@ public final class CompositionMerge {
   /** By site index, the composed edits that the state held before. */
   private final Int2ObjectMap<CounterRange> held = new Int2ObjectOpenHashMap<>();
 
-  private final ProvisionalMerge provisional;
   private final LongOpenHashSet namedNodes = new LongOpenHashSet();
   private final CompositionDecoder decoder;
 
@@ -52,7 +51,6 @@ public final class CompositionMerge {
     this.composition = composition;
     header = fork.header;
     checkPredecessors();
-    provisional = new ProvisionalMerge(header, composition);
     for (EncodedComposition.Site site : composition.getSites()) {
       int index = header.sites.findIndex(site.id());
       int counter = header.version.getCounterAt(index);
@@ -98,39 +96,31 @@ public final class CompositionMerge {
    * Transforms and applies all results of {@link #decodeBlock}, which {@code blocks} has in order.
    */
   public void applyBlocks(Supplier<@Nullable Block> blocks) {
-    // A state between two blocks may need a node that an incomplete document lacks.
-    boolean isComplete =
-        header.hasMemoryArea && !header.isProvisional() && !composition.isProvisional();
-
     List<NodeDelta> deltas = new ArrayList<>();
 
     for (Block block = blocks.get(); block != null; block = blocks.get()) {
-      block.deltas.forEach(this::transformDelta);
+      block.deltas.forEach(delta -> fork.compositions.transform(delta, held));
       deltas.addAll(block.deltas);
-      if (isComplete) {
+      // A state between two blocks may need a node that an incomplete document lacks.
+      if (header.isComplete()) {
         applySteps(deltas);
       }
-    }
-    if (provisional.needsRepair()) {
-      provisional.applySteps(fork, deltas, namedNodes);
-      deltas.clear();
     }
     applySteps(deltas);
   }
 
   private void checkPredecessors() {
+    if (composition.isProvisional()) {
+      throw new MalformedDataException("composition is a provisional state of format 2");
+    }
     for (EncodedComposition.Site site : composition.getSites()) {
       int counter = header.version.getCounter(site.id());
-      if (!site.isDeclared() && counter < Math.max(1, site.from())) {
+      if (counter < site.omittedCounter()
+          || (!site.isDeclared() && counter < Math.max(1, site.from()))) {
         throw new MalformedDataException(
             "composition depends on " + new Id(site.id(), counter + 1) + ", which this peer lacks");
       }
     }
-  }
-
-  private void transformDelta(NodeDelta delta) {
-    fork.compositions.transform(delta, held);
-    provisional.correctRemovals(fork.nodes, delta);
   }
 
   private void applySteps(List<NodeDelta> deltas) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import keel.core.Completeness;
 import keel.core.Edit;
 import keel.core.EmptyNodeStore;
 import keel.core.Id;
@@ -231,17 +230,15 @@ public final class Document extends StateView {
 
   /** As {@link #merge}, with the composition of all edits of {@code other}. */
   public void mergeState(DocumentSnapshot other) {
-    merge(other.composeState(other.getVersion()));
+    merge(other.composeState());
   }
 
-  /** Returns how much of the state at its version this document holds. */
-  public Completeness getCompleteness() {
-    return header.hasMemoryArea ? header.partialEdits.completeness() : Completeness.LIVE_PART;
-  }
-
-  /** Returns the edits that make this document {@linkplain Completeness provisional}. */
-  public Version getPartialEdits() {
-    return header.partialEdits.toVersion(header.sites);
+  /**
+   * Returns whether the document holds every effect of its edits. Only a directory of format 1 or 2
+   * may not: after an interrupted join it lacks the memory area, or holds a provisional one.
+   */
+  public boolean isComplete() {
+    return header.isComplete();
   }
 
   /**

@@ -19,7 +19,6 @@ import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.Position;
-import keel.core.Version;
 import keel.core.codec.EncodedComposition;
 import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeFinder;
@@ -161,11 +160,11 @@ public final class DocumentSnapshot extends StateView {
    * Returns the composition of all edits of this state, for a receiver that cannot get them in
    * another form. It reads every node.
    *
-   * @param unstoredEdits the edits that came with a join; without the memory area, the result omits
-   *     their steps on deleted nodes
+   * @throws keel.core.ArchiveUnavailableException unless the state is {@linkplain
+   *     Document#isComplete complete}
    */
-  public EncodedComposition composeState(Version unstoredEdits) {
-    return StateComposer.compose(header, records, unstoredEdits);
+  public EncodedComposition composeState() {
+    return StateComposer.compose(header, records);
   }
 
   /**

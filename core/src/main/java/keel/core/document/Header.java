@@ -3,7 +3,6 @@ package keel.core.document;
 import java.util.Arrays;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
-import keel.core.Completeness;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.state.SiteTable;
@@ -15,8 +14,8 @@ import keel.core.tree.TreeSummary;
  * The part of a document's state that belongs to no node.
  *
  * <p>Layout: the format version; for each site its id, device id, start timestamp and counter; the
- * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes; and, if
- * there are any, the {@link #partialEdits}.
+ * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes; and
+ * further bytes only if it {@link #isProvisional}.
  */
 final class Header {
 
@@ -34,7 +33,8 @@ final class Header {
   /** Whether steps on nodes that are not fetched were skipped. Such a state is never stored. */
   boolean hasPendingSteps;
 
-  PartialEdits partialEdits = PartialEdits.NONE;
+  /** Whether format 2 has guessed what some edits did to deleted nodes. No merge sets it. */
+  boolean isProvisional;
 
   /** Shared by a document and its snapshots; not stored. */
   ConflictCache conflicts = new ConflictCache();
@@ -69,11 +69,11 @@ final class Header {
     clock = source.clock;
     hasMemoryArea = source.hasMemoryArea;
     hasPendingSteps = source.hasPendingSteps;
-    partialEdits = source.partialEdits;
+    isProvisional = source.isProvisional;
   }
 
-  boolean isProvisional() {
-    return partialEdits.completeness().isProvisional();
+  boolean isComplete() {
+    return hasMemoryArea && !isProvisional;
   }
 
   byte[] encode() {
@@ -95,9 +95,8 @@ final class Header {
     output.writeVarint(summary.visibleNodeCount);
     output.writeLong(summary.treeHash);
     writeIds(output, summary.rejectingNodes);
-    if (isProvisional()) {
-      writeIds(output, partialEdits.ids());
-      partialEdits.completeness().writeTo(output);
+    if (isProvisional) {
+      output.writeByte(1);
     }
     return output.toByteArray();
   }
@@ -134,9 +133,7 @@ final class Header {
     header.summary.visibleNodeCount = input.readInt(Integer.MAX_VALUE);
     header.summary.treeHash = input.readLong();
     header.summary.rejectingNodes = readIds(input);
-    if (input.hasRemaining()) {
-      header.partialEdits = new PartialEdits(readIds(input), Completeness.readFrom(input));
-    }
+    header.isProvisional = input.hasRemaining();
     return header;
   }
 

@@ -84,7 +84,7 @@ final class NodeRecords implements NodeBacking {
   @Override
   public @Nullable Node loadNode(long id) {
     byte[] record = findRecord(id);
-    if (record == null && header.isProvisional()) {
+    if (record == null && header.isProvisional) {
       throw new ArchiveUnavailableException(
           "node " + header.sites.unpack(id) + " is on no peer that this one has met");
     }

@@ -4,9 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import keel.core.FixedVersion;
+import keel.core.ArchiveUnavailableException;
 import keel.core.NodeStore;
-import keel.core.Version;
 import keel.core.codec.CompositionEncoder;
 import keel.core.codec.EncodedComposition;
 import keel.core.composition.CounterRange;
@@ -19,16 +18,14 @@ final class StateComposer implements NodeStore.RecordVisitor {
   private StateComposer() {}
 
   /** Implements {@link DocumentSnapshot#composeState}. */
-  static EncodedComposition compose(Header header, NodeRecords records, Version unstoredEdits) {
+  static EncodedComposition compose(Header header, NodeRecords records) {
+    if (!header.isComplete()) {
+      throw new ArchiveUnavailableException(
+          "this state lacks the effects of some of its edits, so it cannot stand for them");
+    }
     List<CounterRange> ranges = new ArrayList<>();
-    FixedVersion.Builder omitted = new FixedVersion.Builder();
-    Version partialEdits = header.partialEdits.toVersion(header.sites);
     header.version.forEachSite(
-        (site, counter) -> {
-          ranges.add(new CounterRange(header.sites.findIndex(site), 0, counter));
-          int unfetched = header.hasMemoryArea ? 0 : unstoredEdits.getCounter(site);
-          omitted.accept(site, Math.max(unfetched, partialEdits.getCounter(site)));
-        });
+        (site, counter) -> ranges.add(new CounterRange(header.sites.findIndex(site), 0, counter)));
     StateComposer visitor = new StateComposer();
     records.forEachLiveRecord(visitor);
     records.forEachArchivedRecord(visitor);
@@ -41,7 +38,7 @@ final class StateComposer implements NodeStore.RecordVisitor {
         .forEach(
             id ->
                 encoder.addNode(NodeDelta.fromState(Objects.requireNonNull(records.loadNode(id)))));
-    return encoder.finish(0, header.clock, omitted.build(), header.isProvisional());
+    return encoder.finish(0, header.clock);
   }
 
   @Override

@@ -30,13 +30,9 @@ final class Transaction {
   final CompositionIntegrator compositions;
   final @Nullable Consumer<Step> observer;
 
-  /**
-   * What a rollback restores: the summary, the partial edits, and each advanced counter as a packed
-   * id.
-   */
+  /** What a rollback restores: the summary, and each advanced counter as a packed id. */
   private final TreeSummary committedSummary = new TreeSummary();
 
-  private PartialEdits committedPartialEdits = PartialEdits.NONE;
   private final LongArrayList previousCounters = new LongArrayList();
 
   Transaction(Header header, NodeRecords records, @Nullable Consumer<Step> observer) {
@@ -62,11 +58,7 @@ final class Transaction {
 
   /** Applies transformed steps, and resolves the tree once for all of them. */
   void applySteps(List<NodeDelta> deltas) {
-    boolean isComplete =
-        compositions.apply(
-            header.hasMemoryArea && header.isProvisional()
-                ? new LostNodes(nodes, header).addDeletedSubstitutes(deltas)
-                : deltas);
+    boolean isComplete = compositions.apply(deltas);
     tree.resolve();
     header.hasPendingSteps |= !isComplete;
   }
@@ -106,7 +98,6 @@ final class Transaction {
     tree.discardPending();
     nodes.rollBack();
     header.summary.assignFrom(committedSummary);
-    header.partialEdits = committedPartialEdits;
     while (!previousCounters.isEmpty()) {
       long id = previousCounters.popLong();
       header.version.setCounterAt(PackedIds.getSiteIndex(id), PackedIds.getCounter(id));
@@ -135,6 +126,5 @@ final class Transaction {
 
   private void rememberCommittedState() {
     committedSummary.assignFrom(header.summary);
-    committedPartialEdits = header.partialEdits;
   }
 }

@@ -202,86 +202,15 @@ class CompositionPropertiesTest {
   }
 
   @Test
-  void survivorTakesTheLiveStateOfAJoinerWhoseSourceIsLost() {
+  void stateWithoutTheMemoryAreaIsNotComposed() {
+    RandomHistory history = new RandomHistory(0, false);
+    Document joiner =
+        Document.open(
+            new LiveTierStore(history.replicas.getFirst().finishCheckpoints()), 0, history.random);
 
-    RandomHistory.forEachSeed(
-        300,
-        history -> {
-          history.runSteps(60);
-          Document joiner = joinAfterUnsentEdits(history);
-          Document survivor = history.replicas.get(1).document;
-
-          survivor.mergeState(joiner.createSnapshot());
-
-          Document restarted =
-              Document.open(history.replicas.get(1).finishCheckpoints(), 0, history.random);
-          assertThat(restarted.getCompleteness().isProvisional()).isTrue();
-          assertThat(Dumps.describeDocument(restarted)).isEqualTo(Dumps.describeDocument(survivor));
-          assertThat(Dumps.listAllNodes(survivor))
-              .extracting(NodeView::id)
-              .containsAll(
-                  Dumps.exportSubtree(joiner, joiner.getRootId()).stream()
-                      .map(NodeView::id)
-                      .toList());
-        });
-  }
-
-  /** No moves are concurrent here, since the resolution of a cycle can depend on lost steps. */
-  @Test
-  void survivorWithoutOwnEditsShowsExactlyTheManualOfTheJoiner() {
-    RandomHistory.forEachSeed(
-        150,
-        history -> {
-          for (int count = 0; count < 20; count++) {
-            history.editRandomly(history.operations.pickElement(history.replicas));
-            history.synchronizeAll();
-          }
-          Document joiner = joinAfterUnsentEdits(history);
-          Document survivor = history.replicas.get(1).document;
-
-          survivor.mergeState(joiner.createSnapshot());
-
-          assertThat(Dumps.exportSubtree(survivor, joiner.getRootId()))
-              .isEqualTo(Dumps.exportSubtree(joiner, joiner.getRootId()));
-        });
-  }
-
-  @Test
-  void survivorsThatDifferHaveDifferentCompleteness() {
-    int[] counts = {0, 0};
-    RandomHistory.forEachSeed(
-        150,
-        history -> {
-          history.runSteps(20);
-          history.synchronizeAll();
-          Document joiner = joinAfterUnsentEdits(history);
-          Replica first = history.replicas.get(1);
-          Replica second = history.replicas.get(2);
-          int receivedCount = history.random.nextInt(2) * history.random.nextInt(20);
-          second.receiveMessages(
-              second.listMissing(history.replicas.get(0)).subList(0, receivedCount));
-
-          first.document.mergeState(joiner.createSnapshot());
-          second.document.mergeState(joiner.createSnapshot());
-
-          int order = second.document.getCompleteness().compareTo(first.document.getCompleteness());
-          assertThat(Integer.signum(order)).isEqualTo(Integer.signum(receivedCount));
-          boolean isEqual =
-              Dumps.describeDocument(first.document)
-                  .equals(Dumps.describeDocument(second.document));
-          assertThat(isEqual || order != 0).isTrue();
-          counts[isEqual ? 0 : 1]++;
-        });
-    assertThat(Math.min(counts[0], counts[1])).isGreaterThan(30);
-  }
-
-  /** Returns the live part of the first replica, after edits that no other one has. */
-  private static Document joinAfterUnsentEdits(RandomHistory history) {
-    Replica source = history.replicas.get(0);
-    for (int count = 0; count < 20; count++) {
-      history.editRandomly(source);
-    }
-    return Document.open(new LiveTierStore(source.finishCheckpoints()), 0, history.random);
+    assertThat(joiner.isComplete()).isFalse();
+    assertThatThrownBy(joiner.createSnapshot()::composeState)
+        .isInstanceOf(ArchiveUnavailableException.class);
   }
 
   @Test

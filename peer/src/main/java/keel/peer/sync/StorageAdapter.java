@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import keel.core.Completeness;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
@@ -57,8 +56,8 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public Completeness getCompleteness() {
-    return getReplica().getDocument().getCompleteness();
+  public boolean isComplete() {
+    return getReplica().getDocument().isComplete();
   }
 
   @Override

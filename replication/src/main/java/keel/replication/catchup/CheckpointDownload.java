@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import keel.core.Completeness;
 import keel.replication.Replica;
 import keel.replication.ReplicationStatus;
 import keel.replication.catchup.CheckpointReader.Chunk;
@@ -22,9 +21,9 @@ import keel.replication.wire.Context;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Downloads a checkpoint while a neighbour's state is more complete than this peer's: to join, or
- * to complete an interrupted join. It resumes within a chunk if the same source returns, and
- * otherwise starts again, since two peers' checkpoints differ.
+ * Downloads a checkpoint from a neighbour whose state is complete: to join, or to replace an
+ * incomplete state. It resumes within a chunk if the same source returns, and otherwise starts
+ * again, since two peers' checkpoints differ.
  */
 public final class CheckpointDownload implements Download.Handler {
   /** A busy source is asked again after this time for each of its links, which bounds its load. */
@@ -124,10 +123,9 @@ public final class CheckpointDownload implements Download.Handler {
   }
 
   private boolean isSource(Connection connection) {
-    Completeness own =
-        context.replica.hasManual() ? context.replica.getCompleteness() : Completeness.LIVE_PART;
-    Completeness other = connection.remote.completeness();
-    return other != null && other.compareTo(own) > 0 && !connection.isSuspect();
+    return !(context.replica.hasManual() && context.replica.isComplete())
+        && connection.remote.isComplete()
+        && !connection.isSuspect();
   }
 
   /** Abandons the download, if any, and the chunks that it has received. */

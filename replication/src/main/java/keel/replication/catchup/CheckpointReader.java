@@ -14,10 +14,7 @@ import keel.replication.version.Counters;
 import keel.replication.wire.Context;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the live part or the memory area of a checkpoint for a {@link CheckpointDownload}. They are
- * separate transfers, so that the memory area never delays a joiner's first edit.
- */
+/** Reads the chunks of a checkpoint for a {@link CheckpointDownload}. */
 final class CheckpointReader implements PartReader {
   /** The chunks that workers compress at once. */
   private static final int READ_AHEAD_COUNT = 4;
@@ -46,7 +43,6 @@ final class CheckpointReader implements PartReader {
   private final ArrayDeque<CompletableFuture<Optional<Part>>> reads = new ArrayDeque<>();
   private Replica.@Nullable CheckpointSource source;
   private int nextIndex;
-  private int endIndex;
 
   private CheckpointReader(
       Context context,
@@ -79,7 +75,7 @@ final class CheckpointReader implements PartReader {
     long resumedId = parameters.readVarint();
     int resumedIndex = parameters.readInt(Integer.MAX_VALUE);
     boolean acceptsRecent = parameters.readInt(1) == 1 || isConcurrentJoin;
-    return context.replica.getCompleteness().hasMemoryArea()
+    return context.replica.isComplete()
             && Counters.readFrom(parameters).isCoveredBy(context.version)
         ? new CheckpointReader(
             context, cache.openSource(resumedId, acceptsRecent), resumedId, resumedIndex)
@@ -91,7 +87,7 @@ final class CheckpointReader implements PartReader {
     if (source == null) {
       return opening.thenComposeAsync(this::readFirstPart, context.scheduler);
     }
-    for (; nextIndex < endIndex && reads.size() < READ_AHEAD_COUNT; nextIndex++) {
+    for (; nextIndex < source.getChunkCount() && reads.size() < READ_AHEAD_COUNT; nextIndex++) {
       Chunk chunk =
           new Chunk(source.getId(), nextIndex, source.getLiveChunkCount(), source.getChunkCount());
       reads.add(
@@ -105,10 +101,6 @@ final class CheckpointReader implements PartReader {
   private CompletableFuture<Optional<Part>> readFirstPart(Replica.CheckpointSource opened) {
     source = opened;
     nextIndex = opened.getId() == resumedId ? nextIndex : 0;
-    endIndex =
-        nextIndex < opened.getLiveChunkCount()
-            ? opened.getLiveChunkCount()
-            : opened.getChunkCount();
     return readPart();
   }
 }

@@ -1,9 +1,7 @@
 package keel.replication.catchup;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import keel.core.ByteReader;
 import keel.replication.transfer.PartReader;
 import keel.replication.transfer.TransferKind;
@@ -32,7 +30,6 @@ final class TransferServer implements Transfers.Server {
   private final Context context;
   private final CheckpointCache cache;
   private final List<Connection> checkpointReceivers = new ArrayList<>();
-  private final Set<Connection> admittedJoiners = new HashSet<>();
   private final UpwardUpload state;
   private final UpwardUpload history;
 
@@ -67,10 +64,8 @@ final class TransferServer implements Transfers.Server {
     if (kind != TransferKind.CHECKPOINT) {
       return getUpward(kind).excludes(receiver);
     }
-    // A joiner becomes a source only with its memory area, so that second transfer never waits.
-    return !admittedJoiners.contains(receiver)
-        && checkpointReceivers.stream().filter(other -> !other.isSuspect()).count()
-            >= MAX_CHECKPOINT_UPLOAD_COUNT;
+    return checkpointReceivers.stream().filter(other -> !other.isSuspect()).count()
+        >= MAX_CHECKPOINT_UPLOAD_COUNT;
   }
 
   @Override
@@ -94,8 +89,6 @@ final class TransferServer implements Transfers.Server {
   public void onUploadStarted(Connection receiver, TransferKind kind) {
     if (kind == TransferKind.CHECKPOINT) {
       checkpointReceivers.add(receiver);
-      admittedJoiners.removeIf(Connection::isClosed);
-      admittedJoiners.add(receiver);
     } else if (receiver.isParent || getUpward(kind).reservation.isHeldBy(receiver)) {
       getUpward(kind).receiver = receiver;
       getUpward(kind).relayedMillis = Long.MAX_VALUE;

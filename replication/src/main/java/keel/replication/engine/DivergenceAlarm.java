@@ -26,7 +26,7 @@ final class DivergenceAlarm {
     return message;
   }
 
-  /** Writes the version digest and the tree hash; zeros without the memory area. */
+  /** Writes the version digest and the tree hash; zeros for an incomplete state. */
   void writeHashes(ByteWriter writer) {
     boolean isComplete = recordHashes();
     writer.writeLong(isComplete ? digests[latestIndex] : 0);
@@ -52,11 +52,10 @@ final class DivergenceAlarm {
 
   private boolean recordHashes() {
     Replica replica = context.replica;
-    if (!replica.hasManual() || !replica.getCompleteness().hasMemoryArea()) {
+    if (!replica.hasManual() || !replica.isComplete()) {
       return false;
     }
-    // Provisional states of different variants may differ until one has replaced the other.
-    long digest = replica.getVersionDigest() + replica.getCompleteness().variant();
+    long digest = replica.getVersionDigest();
     if (digest != digests[latestIndex]) {
       latestIndex = (latestIndex + 1) % HISTORY_LENGTH;
       digests[latestIndex] = digest;

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
-import keel.core.Completeness;
 import keel.replication.Replica;
 import keel.replication.catchup.HistoryDownload;
 import keel.replication.member.Member;
@@ -36,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class Heartbeats {
   /** The part of a heartbeat that does not wait for the next periodic one. */
   private record Urgent(
-      @Nullable Completeness completeness,
+      boolean hasManual,
+      boolean isComplete,
       boolean isParent,
       boolean acceptsEdits,
       long historyPartCount,
@@ -90,7 +90,8 @@ final class Heartbeats {
   private Urgent getUrgent(Connection connection) {
     Replica replica = context.replica;
     return new Urgent(
-        replica.hasManual() ? replica.getCompleteness() : null,
+        replica.hasManual(),
+        replica.hasManual() && replica.isComplete(),
         connection.isParent,
         streams.acceptsEdits(connection),
         connection.isInTree() ? history.getStoredPartCount() : 0,
@@ -104,7 +105,8 @@ final class Heartbeats {
     connection.roundTrip.writeTimestamps(writer, context.getMillis());
     int neighborCount = overlay.countResponsiveNeighbors();
     new NeighborState(
-            urgent.completeness,
+            urgent.hasManual,
+            urgent.isComplete,
             neighborCount,
             urgent.isParent,
             urgent.acceptsEdits,

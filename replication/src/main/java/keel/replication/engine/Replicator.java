@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import keel.core.ByteReader;
-import keel.core.Completeness;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.replication.AddressStore;
@@ -399,8 +398,7 @@ public final class Replicator implements LinkListener {
   private void onHeartbeat(Connection connection, ByteReader message) {
     NeighborState previous = connection.remote;
     heartbeats.readHeartbeat(connection, message);
-    if (Completeness.COMPLETE.equals(connection.remote.completeness())
-        && !Completeness.COMPLETE.equals(previous.completeness())) {
+    if (connection.remote.isComplete() && !previous.isComplete()) {
       directory.announceSource(connection);
     }
     if (!connection.remote.equals(previous)) {

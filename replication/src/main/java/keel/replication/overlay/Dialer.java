@@ -185,7 +185,12 @@ public final class Dialer {
   private boolean probeMember(Transport transport, boolean includesUntried) {
     List<Member> candidates =
         listCandidates(
-            member -> includesUntried || member.isUnreachable || isFormerNeighbor(member), false);
+            member ->
+                includesUntried
+                    || member.isUnreachable
+                    || isUnmetGiven(member)
+                    || isFormerNeighbor(member),
+            false);
     Group turn = TURNS.get(Math.floorMod(probeCount++, TURNS.size()));
     candidates.stream()
         .min(
@@ -194,6 +199,11 @@ public final class Dialer {
                 .thenComparingLong(member -> -member.lastSeenMillis))
         .ifPresent(member -> dial(transport, member));
     return !candidates.isEmpty();
+  }
+
+  /** The peer at a given address may have lost its disk, and then knows no address of this one. */
+  private static boolean isUnmetGiven(Member member) {
+    return member.isGiven && member.instanceId == 0;
   }
 
   private Group getGroup(Member member) {

@@ -75,7 +75,7 @@ public final class KeptComposition {
     return isLost || (summary == null && read(disk) == null) ? null : summary;
   }
 
-  /** Returns null if the file is deleted or damaged. It is only a copy, so it needs no repair. */
+  /** Returns null if the file is deleted or damaged, or holds an incomplete state of format 2. */
   public Difference.@Nullable Composition read(Disk disk) throws IOException {
     byte[] content = unwritten;
     try {
@@ -86,9 +86,13 @@ public final class KeptComposition {
       byte[] ranges = Encodings.readField(reader);
       SiteRanges composed = SiteRanges.decode(Encodings.readField(reader));
       int editCount = reader.readInt(Integer.MAX_VALUE);
+      byte[] bytes = Encodings.readField(reader);
+      if (editCount == 0 && CompositionCodec.decompress(bytes).omitsSteps()) {
+        isLost = true;
+        return null;
+      }
       summary = new Summary(ranges, composed.countCounters(), editCount);
-      return new Difference.Composition(
-          composed.toEditRange(), editCount, Encodings.readField(reader));
+      return new Difference.Composition(composed.toEditRange(), editCount, bytes);
     } catch (NoSuchFileException | StorageException | MalformedDataException e) {
       isLost = true;
       return null;

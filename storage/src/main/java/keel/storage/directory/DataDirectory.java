@@ -48,7 +48,6 @@ import keel.storage.recovery.LogTail;
 import keel.storage.recovery.Recovery;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.Repair;
-import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
 import keel.storage.replica.DurableReplica;
 import keel.storage.replica.JoinTarget;
@@ -282,11 +281,9 @@ public final class DataDirectory {
             previous == null ? random.nextInt(Integer.MAX_VALUE) : previous.deviceId());
     Failures.run(disk::createDirectory);
     Closeable lock = acquireLock(false);
-    boolean hasSalvagedEdits;
     try {
       ManifestFile.begin(disk, manifest);
       Migration.migrateFiles(disk);
-      hasSalvagedEdits = !SalvageFile.listNames(disk).isEmpty();
     } catch (IOException | RuntimeException e) {
       DiskFiles.closeQuietly(lock);
       throw Failures.translate(e);
@@ -295,12 +292,7 @@ public final class DataDirectory {
     AtomicLong fileNumbers = new AtomicLong(random.nextLong(1L << 32));
     MonitoredDisk monitored = new MonitoredDisk(disk);
     JoinTarget target = new JoinTarget(monitored, lock, environment, manifest, fileNumbers);
-    CheckpointReceiver receiver =
-        new CheckpointDownload(monitored, environment, manualId, fileNumbers, target);
-    if (hasSalvagedEdits) {
-      receiver.deferCommit(); // They may need the memory area.
-    }
-    return receiver;
+    return new CheckpointDownload(monitored, environment, manualId, fileNumbers, target);
   }
 
   /** Reads the manual of a stopped peer; fails with {@code LOCKED} if the peer is running. */

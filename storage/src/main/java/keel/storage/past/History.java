@@ -1,7 +1,6 @@
 package keel.storage.past;
 
 import java.util.List;
-import keel.core.Completeness;
 import keel.core.Edit;
 import keel.core.Release;
 import keel.core.Version;
@@ -16,13 +15,12 @@ import org.jspecify.annotations.Nullable;
  * What a peer holds at one moment, from which earlier states are rebuilt. Used by one thread at a
  * time.
  *
- * @param isComplete whether {@code present} is {@link Completeness#COMPLETE}
+ * @param isComplete whether {@code present} is {@linkplain Document#isComplete complete}
  */
 public record History(DocumentSnapshot present, boolean isComplete, StoredEdits edits) {
   /** Call it on the thread of {@code document}. */
   public History(Document document, StoredEdits edits) {
-    this(
-        document.createSnapshot(), document.getCompleteness().equals(Completeness.COMPLETE), edits);
+    this(document.createSnapshot(), document.isComplete(), edits);
   }
 
   /** Returns the version that {@code release} names, or null if its edit is not stored. */

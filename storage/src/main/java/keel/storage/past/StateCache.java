@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import keel.core.Completeness;
 import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.core.document.Document;
@@ -228,7 +227,7 @@ public final class StateCache {
     }
     TableStore checkpoint = (TableStore) history.present().getStore();
     Document document = StateFiles.openDocument(checkpoint);
-    if (document.getCompleteness().equals(Completeness.COMPLETE)) {
+    if (document.isComplete()) {
       bases.add(new Base(document.getVersion(), () -> checkpoint));
     }
     bases.removeIf(

@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import keel.core.Edit;
 import keel.core.Version;
 import keel.core.document.Document;
-import keel.core.document.DocumentSnapshot;
 import keel.storage.Manifest;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
@@ -153,18 +152,19 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
   /** The edits in a gap of the other copy's history exist only in that copy's tables. */
   private void salvageState(Checkpoint other, Version version) throws IOException {
     if (other.store().liveTables().isEmpty()
-        || !other.store().hasMemoryArea()
         || other.gaps().stream()
             .allMatch(gap -> SiteRanges.decode(gap.ranges()).isCoveredBy(version))) {
       return;
     }
-    DocumentSnapshot state =
-        Document.open(other.store(), 0, new SplittableRandom(0)).createSnapshot();
+    Document state = Document.open(other.store(), 0, new SplittableRandom(0));
+    if (!state.isComplete()) {
+      return;
+    }
     String problem =
         Failures.findDamage(
             () -> {
               byte[] composition =
-                  CompositionCodec.compress(state.composeState(state.getVersion())).bytes();
+                  CompositionCodec.compress(state.createSnapshot().composeState()).bytes();
               Step step =
                   new SalvageFile.Barrier(
                       SiteRanges.subtract(state.getVersion(), version), composition);

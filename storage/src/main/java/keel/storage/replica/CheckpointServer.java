@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import keel.core.codec.TokenDictionary;
 import keel.storage.CheckpointSource;
 import keel.storage.Manifest;
 import keel.storage.StorageEnvironment;
-import keel.storage.StorageException;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
@@ -58,7 +56,7 @@ final class CheckpointServer {
       TableStore store = getStore(); // The merge may end before the sampling does.
       return getDictionary().thenApply(dictionary -> createImage(store, dictionary));
     }
-    return enqueueImageJob(
+    return checkpointer.enqueueJob(
         () -> {
           var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
           return writeCheckpoint()
@@ -68,7 +66,7 @@ final class CheckpointServer {
   }
 
   private boolean canOmitLog() {
-    return getStore().hasMemoryArea() && checkpointer.getLogBytes() <= MAX_OMITTED_BYTES;
+    return checkpointer.getLogBytes() <= MAX_OMITTED_BYTES;
   }
 
   private CompletableFuture<Void> writeCheckpoint() {
@@ -85,19 +83,6 @@ final class CheckpointServer {
         .filter(image -> image.getId() == id)
         .findFirst()
         .map(image -> CompletableFuture.completedFuture(keepImage(image)));
-  }
-
-  private CompletableFuture<CheckpointSource> enqueueImageJob(
-      Supplier<CompletableFuture<CheckpointSource>> job) {
-    return checkpointer.enqueueJob(
-        () -> {
-          if (!getStore().hasMemoryArea()) {
-            throw new StorageException(
-                StorageException.Code.HISTORY_UNAVAILABLE,
-                "this peer is still fetching the memory area");
-          }
-          return job.get();
-        });
   }
 
   void expireImages() {

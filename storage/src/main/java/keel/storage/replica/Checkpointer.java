@@ -222,22 +222,6 @@ final class Checkpointer {
                     cut, base, next, () -> document.installCheckpoint(snapshot, next.store())));
   }
 
-  /** Adds the memory area of the checkpoint that this replica joined with. */
-  CompletableFuture<Void> attachMemoryArea(List<RecordTable> segments) {
-    return enqueueJob(
-        () -> {
-          if (checkpoint.store().hasMemoryArea()) {
-            throw new StorageException(Code.CLOSED, "another checkpoint was installed");
-          }
-          TableStore whole = checkpoint.store().withFetchedMemoryArea(segments);
-          if (replica.getDocument().hasPendingSteps()) {
-            return installCheckpoint(whole);
-          }
-          replica.beginInstall();
-          return checkpoint(whole, Long.MAX_VALUE).whenComplete((_, _) -> replica.endInstall());
-        });
-  }
-
   CheckpointDownload createDownload() {
     return new CheckpointDownload(
         disk,
@@ -251,7 +235,7 @@ final class Checkpointer {
    * Replaces the state by {@code received} plus the edits that it lacks. Remote edits are refused
    * meanwhile, so that none is both in the log and in the gap that the checkpoint leaves.
    */
-  private CompletableFuture<Void> installCheckpoint(TableStore received) {
+  CompletableFuture<Void> installCheckpoint(TableStore received) {
     return replica.getForks().startBetweenForks(() -> startInstallation(received));
   }
 
@@ -299,15 +283,11 @@ final class Checkpointer {
   /** Returns a reader of {@code requested} whose last resort is the state of the checkpoint. */
   DifferenceReader openDifference(SiteRanges requested) {
     TableStore store = checkpoint.store();
-    Version unstored = replica.getRequiredVersion();
     return history.openDifference(
         requested,
         log.getIndex(),
         environment.compositionPolicy(),
-        () ->
-            Document.open(store, 0, new SplittableRandom(0))
-                .createSnapshot()
-                .composeState(unstored));
+        () -> Document.open(store, 0, new SplittableRandom(0)).createSnapshot().composeState());
   }
 
   /** Runs on a worker. */
@@ -389,7 +369,7 @@ final class Checkpointer {
         () -> CheckpointWriter.deleteObsoleteTables(disk, previous, next.listTables()));
   }
 
-  private Void reportFailure(Throwable thrown) {
+  Void reportFailure(Throwable thrown) {
     StorageException cause = Failures.translate(thrown);
     schedule.recordFailure();
     if (cause.getCode() != Code.CLOSED) {

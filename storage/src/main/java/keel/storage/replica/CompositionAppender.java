@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import keel.core.Completeness;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.codec.Composer;
@@ -47,7 +46,7 @@ final class CompositionAppender {
       this.composition = composition;
     }
 
-    /** A whole state may make the document provisional, and is merged alone. */
+    /** A whole state is merged alone. */
     boolean canShareFork() {
       return composition.state() == Future.State.SUCCESS && composition.join().getEditCount() > 0;
     }
@@ -152,8 +151,7 @@ final class CompositionAppender {
       batch.add(request);
     }
     // Only the commit of an incomplete document can be refused.
-    boolean isComplete = replica.getDocument().getCompleteness().equals(Completeness.COMPLETE);
-    return batch.isEmpty() || !isComplete ? List.of(first) : batch;
+    return batch.isEmpty() || !replica.getDocument().isComplete() ? List.of(first) : batch;
   }
 
   private CompletableFuture<Void> mergeBatch(List<Request> batch) {

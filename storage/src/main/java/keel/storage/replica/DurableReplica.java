@@ -76,6 +76,7 @@ public final class DurableReplica implements Replica {
   private final List<Long> replayedLocalSites;
   private final RepetitionMarks marks = new RepetitionMarks(this);
   private final ReturnedEdits returnedEdits;
+  private final StateRebuilder rebuilder;
 
   /** The first scrub is early, because a laptop may never run for a whole interval. */
   private int secondsUntilScrub = SCRUB_INTERVAL_SECONDS / 12;
@@ -121,6 +122,7 @@ public final class DurableReplica implements Replica {
         new Checkpointer(
             this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
     server = new CheckpointServer(environment, manifest, checkpointer);
+    rebuilder = new StateRebuilder(this, disk, environment, fileNumbers);
     appender = new EditAppender(this, environment, log, replies, commits, checkpointer);
     compositions = new CompositionAppender(this, environment, log, history, appender);
     document.getUndoHistory().setStore(appender::findInverses);
@@ -216,7 +218,8 @@ public final class DurableReplica implements Replica {
   public @Nullable DifferenceCursor readDifference(
       EditRange range, boolean maySendState, boolean mayCompose) {
     SiteRanges requested = selectSendable(range.from(), range.to());
-    if (!maySendState && EditHistory.overlapsGap(requested, history.listUncomposedGaps())) {
+    if (!(maySendState && document.isComplete())
+        && EditHistory.overlapsGap(requested, history.listUncomposedGaps())) {
       return null;
     }
     DifferenceReader reader = checkpointer.openDifference(requested);
@@ -238,8 +241,7 @@ public final class DurableReplica implements Replica {
   @Override
   public Version getRequiredVersion() {
     FixedVersion.Builder required = new FixedVersion.Builder();
-    document.getPartialEdits().forEachSite(required);
-    if (!hasMemoryArea()) {
+    if (!document.isComplete()) {
       for (Checkpoint.Gap gap : history.listUncomposedGaps()) {
         SiteRanges.decode(gap.ranges()).toEditRange().to().forEachSite(required);
       }
@@ -287,7 +289,7 @@ public final class DurableReplica implements Replica {
     return ranges;
   }
 
-  private HistoryReader createReader(SiteRanges requested) {
+  HistoryReader createReader(SiteRanges requested) {
     List<EditSegment> segments = history.listSegments();
     segments.add(log.getIndex().createSegment());
     return new HistoryReader(disk, segments, requested);
@@ -313,18 +315,16 @@ public final class DurableReplica implements Replica {
 
   @Override
   public CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId) {
-    return server.openJoinSource(resumedId);
+    return document.isComplete()
+        ? server.openJoinSource(resumedId)
+        : CompletableFuture.failedFuture(
+            new StorageException(
+                Code.HISTORY_UNAVAILABLE, "this peer's memory area is incomplete"));
   }
 
   @Override
   public CheckpointReceiver receiveCheckpoint() {
     CheckpointDownload next = checkpointer.createDownload();
-    setDownload(next);
-    return next;
-  }
-
-  /** Makes {@code next} the only open download, which closes with this replica. */
-  void setDownload(CheckpointDownload next) {
     if (download != null) {
       download.close();
     }
@@ -332,6 +332,7 @@ public final class DurableReplica implements Replica {
     if (closed != null) {
       next.close();
     }
+    return next;
   }
 
   CompletableFuture<Void> mergeSalvagedComposition(byte[] bytes) {
@@ -377,6 +378,7 @@ public final class DurableReplica implements Replica {
       var _ = marks.saveMarks();
       log.runMaintenance();
       server.expireImages();
+      rebuilder.rebuildIfDue();
       checkpointer.startCheckpointIfDue();
     }
   }
@@ -433,7 +435,7 @@ public final class DurableReplica implements Replica {
 
   @Override
   public RepairStatus getRepairStatus() {
-    return salvage.getStatus();
+    return rebuilder.addNote(salvage.getStatus());
   }
 
   @Override

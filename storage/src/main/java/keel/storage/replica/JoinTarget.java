@@ -24,7 +24,6 @@ import keel.storage.segment.SiteRanges;
 import keel.storage.table.TableStore;
 import keel.storage.task.Tasks;
 import keel.storage.transfer.CheckpointDownload;
-import org.jspecify.annotations.Nullable;
 
 /** Turns a download into the first checkpoint of a locked, empty directory. Owner thread. */
 public final class JoinTarget implements CheckpointDownload.Target {
@@ -36,8 +35,7 @@ public final class JoinTarget implements CheckpointDownload.Target {
   private final StorageEnvironment environment;
   private final Manifest manifest;
   private final AtomicLong fileNumbers;
-  private @Nullable DurableReplica replica;
-  private boolean isReleased;
+  private boolean ownsLock = true;
 
   public JoinTarget(
       MonitoredDisk disk,
@@ -58,42 +56,24 @@ public final class JoinTarget implements CheckpointDownload.Target {
   }
 
   @Override
-  public CompletableFuture<Replica> commitLivePart(TableStore store, CheckpointDownload download) {
-    return commitFirstCheckpoint(store)
-        .thenApply(
-            created -> {
-              created.setDownload(download);
-              return created;
-            });
-  }
-
-  @Override
   public CompletableFuture<Replica> commitCheckpoint(TableStore store) {
-    DurableReplica joined = replica;
-    if (joined == null) {
-      return commitFirstCheckpoint(store).thenApply(created -> created);
-    }
-    return joined.getCheckpointer().attachMemoryArea(store.memorySegments()).thenApply(_ -> joined);
-  }
-
-  @Override
-  public void releaseResources() {
-    if (replica == null && !isReleased) {
-      isReleased = true;
-      DiskFiles.closeQuietly(lock);
-    }
-  }
-
-  private CompletableFuture<DurableReplica> commitFirstCheckpoint(TableStore store) {
     RandomGenerator random = new SplittableRandom(environment.random().nextLong());
     return Tasks.callOnWorker(environment, () -> createReplica(store, random))
         .thenApply(
             created -> {
-              replica = created;
+              ownsLock = false;
               // After a repair, the first reader must see this directory's saved edits.
               created.applySalvagedEdits();
               return created;
             });
+  }
+
+  @Override
+  public void releaseResources() {
+    if (ownsLock) {
+      ownsLock = false;
+      DiskFiles.closeQuietly(lock);
+    }
   }
 
   private DurableReplica createReplica(TableStore store, RandomGenerator random)

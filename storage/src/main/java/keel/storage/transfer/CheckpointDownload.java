@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a few chunks at once on workers, feeds them in order to a {@link ChunkDecoder}, and hands
- * the finished parts to a target. Tables that the target has not committed are deleted at the end.
- * Used on the owner thread.
+ * the finished checkpoint to a target. Tables that the target has not committed are deleted at the
+ * end. Used on the owner thread.
  */
 public final class CheckpointDownload implements CheckpointReceiver {
   /** Commits received tables. After a failure other than {@code FAILED}, none is referenced. */
@@ -32,12 +32,6 @@ public final class CheckpointDownload implements CheckpointReceiver {
     /** Returns the bytes of live records that are written between two fsyncs. */
     default int getLiveSyncIntervalBytes() {
       return BlockFileWriter.SYNC_INTERVAL_BYTES;
-    }
-
-    /** Returns the replica if the live part alone makes one, else null. */
-    default @Nullable CompletableFuture<Replica> commitLivePart(
-        TableStore store, CheckpointDownload download) {
-      return null;
     }
 
     CompletableFuture<Replica> commitCheckpoint(TableStore store);
@@ -65,8 +59,6 @@ public final class CheckpointDownload implements CheckpointReceiver {
   private @Nullable StorageException failure;
   private @Nullable CompletableFuture<Void> drained;
   private boolean isCommitting;
-  private boolean isCommitDeferred;
-  private double progress;
 
   public CheckpointDownload(
       Disk disk,
@@ -108,7 +100,7 @@ public final class CheckpointDownload implements CheckpointReceiver {
           return decoded
               .thenCompose(
                   chunk -> Tasks.callOnWorker(environment, () -> decoder.storeChunk(chunk)))
-              .thenCompose(this::commitPart)
+              .thenCompose(this::commitIfLast)
               .whenComplete(
                   (_, cause) -> {
                     if (cause != null && failure == null) {
@@ -119,22 +111,15 @@ public final class CheckpointDownload implements CheckpointReceiver {
         });
   }
 
-  private CompletableFuture<Boolean> commitPart(ChunkDecoder.Result result) {
+  private CompletableFuture<Boolean> commitIfLast(boolean isLast) {
     checkUsable();
-    progress = decoder.getProgress();
-    if (result == ChunkDecoder.Result.NOTHING
-        || (result == ChunkDecoder.Result.LIVE_PART && isCommitDeferred)) {
+    if (!isLast) {
       return CompletableFuture.completedFuture(false);
     }
     TableStore store = decoder.getStore();
-    boolean isLast = result == ChunkDecoder.Result.CHECKPOINT;
-    CompletableFuture<Replica> commit =
-        isLast ? target.commitCheckpoint(store) : target.commitLivePart(store, this);
-    if (commit == null) {
-      return CompletableFuture.completedFuture(false);
-    }
     isCommitting = true;
-    return commit
+    return target
+        .commitCheckpoint(store)
         .whenComplete(
             (committed, cause) -> {
               isCommitting = false;
@@ -145,22 +130,12 @@ public final class CheckpointDownload implements CheckpointReceiver {
                 replica.complete(committed);
               }
             })
-        .thenApply(_ -> isLast);
-  }
-
-  @Override
-  public void deferCommit() {
-    isCommitDeferred = true;
+        .thenApply(_ -> true);
   }
 
   @Override
   public CompletableFuture<Replica> getReplica() {
     return replica;
-  }
-
-  @Override
-  public double getProgress() {
-    return progress;
   }
 
   @Override

@@ -21,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the chunks of a {@link TransferImage} and writes them as tables. One worker at a time. */
 final class ChunkDecoder implements AutoCloseable {
-  /** What a chunk completed. */
-  enum Result {
-    NOTHING,
-    LIVE_PART,
-    CHECKPOINT
-  }
 
   private final Disk disk;
   private final UUID manualId;
@@ -57,12 +51,8 @@ final class ChunkDecoder implements AutoCloseable {
     return new TableStore(header, List.copyOf(liveTables), List.copyOf(memorySegments), isComplete);
   }
 
-  double getProgress() {
-    return Math.min(1, nextIndex / (double) liveChunkCount);
-  }
-
-  /** Stores the chunk that follows those stored so far. */
-  Result storeChunk(TransferChunk chunk) throws IOException {
+  /** Stores the chunk that follows those stored so far, and returns whether it was the last. */
+  boolean storeChunk(TransferChunk chunk) throws IOException {
     return Failures.decode(TransferChunk.formatName(nextIndex), () -> storeContent(chunk));
   }
 
@@ -75,7 +65,7 @@ final class ChunkDecoder implements AutoCloseable {
     }
   }
 
-  private Result storeContent(TransferChunk chunk) throws IOException {
+  private boolean storeContent(TransferChunk chunk) throws IOException {
     Kind kind = chunk.kind();
     if (!isExpected(kind)) {
       throw new MalformedDataException("unexpected index=" + chunk.index() + ", kind=" + kind);
@@ -97,14 +87,12 @@ final class ChunkDecoder implements AutoCloseable {
     }
     if (nextIndex == liveChunkCount) {
       liveTables.addAll(liveWriter.finish());
-      return Result.LIVE_PART;
     }
     if (nextIndex == chunkCount) {
       memorySegments.addAll(0, deletedWriter.finish());
       isComplete = true;
-      return Result.CHECKPOINT;
     }
-    return Result.NOTHING;
+    return isComplete;
   }
 
   private boolean isExpected(Kind kind) {

@@ -19,6 +19,7 @@ import static keel.storage.Fixtures.sendEdits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ArchiveUnavailableException;
@@ -51,7 +52,7 @@ class TransferTest {
   }
 
   @Test
-  void editsBeforeMemoryAreaArrivesAndRestoresAfter() {
+  void joinCountsOnlyOnceTheMemoryAreaIsDurable() {
     Id chapter = getChapter(origin, 3);
     Id paragraph = origin.getDocument().getChildren(chapter).get(700);
     save(runtime, origin, new Operation.Delete(chapter));
@@ -61,16 +62,13 @@ class TransferTest {
 
     MemoryDisk joinedDisk = new MemoryDisk();
     CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
-    sendChunks(runtime, chunks.subList(0, liveChunkCount), receiver);
+    for (byte[] chunk : chunks) {
+      runtime.runAllTasks();
+      assertThat(receiver.getReplica()).isNotDone();
+      assertThat(new DataDirectory(joinedDisk).readManifest()).isNull();
+      runtime.await(receiver.acceptChunk(chunk));
+    }
     Replica joined = runtime.await(receiver.getReplica());
-    assertThat(receiver.getProgress()).isEqualTo(1);
-    saveInserts(runtime, joined, 2);
-    runtime.await(joined.writeCheckpoint());
-    assertThat(joined.hasMemoryArea()).isFalse();
-    assertThatThrownBy(() -> joined.getDocument().getNode(paragraph))
-        .isInstanceOf(ArchiveUnavailableException.class);
-
-    sendChunks(runtime, chunks.subList(liveChunkCount, chunks.size()), receiver);
     receiver.close();
     save(runtime, joined, new Operation.Restore(chapter));
     assertThat(joined.getDocument().getNode(paragraph).state()).isEqualTo(NodeState.LIVE);
@@ -180,14 +178,11 @@ class TransferTest {
   }
 
   @Test
-  void refusesOlderCheckpointWithoutMemoryArea() {
+  void refusesOlderCheckpointWithoutMemoryArea() throws IOException {
     List<byte[]> oldChunks = readChunks(runtime, origin);
     saveInserts(runtime, origin, 1);
-    int liveChunkCount = runtime.await(origin.openCheckpointSource(0)).getLiveChunkCount();
     MemoryDisk joinedDisk = new MemoryDisk();
-    CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), joinedDisk);
-    sendChunks(runtime, readChunks(runtime, origin).subList(0, liveChunkCount), receiver);
-    Replica joined = runtime.await(receiver.getReplica());
+    Replica joined = Fixtures.joinWithoutMemoryArea(runtime, origin, joinedDisk);
     assertFails(
         Code.HISTORY_UNAVAILABLE,
         "lacks",

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -60,8 +59,7 @@ final class Clients {
           Operation operation =
               random.nextInt(150) == 0
                   ? generator.createLargeInsert(tree)
-                  : generator.createOperation(
-                      document, tree, listUndoableEdits(peer, document, tree));
+                  : generator.createOperation(document, tree, listUndoableEdits(peer, document));
           submitFirst(peer, operation);
           if (operation instanceof Operation.Move move && random.nextBoolean()) {
             opposeMove(move);
@@ -69,11 +67,11 @@ final class Clients {
         });
   }
 
-  /** An edit of an earlier process needs its stored reply, and may need the memory area. */
-  private static List<Id> listUndoableEdits(SimulatedPeer peer, Document document, TreeView tree) {
+  /** An edit of an earlier process needs its stored reply. */
+  private static List<Id> listUndoableEdits(SimulatedPeer peer, Document document) {
     DiskRecord disk = peer.machine.diskRecord;
     List<Id> edits = new ArrayList<>(peer.ownEdits);
-    if (!disk.hasDamagedReplies && tree.hasMemoryArea()) {
+    if (!disk.hasDamagedReplies) {
       disk.acknowledgedEdits.stream().filter(document.getVersion()::contains).forEach(edits::add);
     }
     return edits;
@@ -93,8 +91,7 @@ final class Clients {
               TreeView tree = peer.observation.tree();
               // A read that meets damage must not come between an edit and its record.
               if (peer.machine.diskRecord.flippedBitCount == 0
-                  || peer.callUnlessDamaged(() -> TreeView.read(document, tree.hasMemoryArea()))
-                      != null) {
+                  || peer.callUnlessDamaged(() -> TreeView.read(document)) != null) {
                 peer.callUnlessDamaged(
                     () -> {
                       action.run(peer, document, tree);
@@ -180,7 +177,7 @@ final class Clients {
             (receipt, refusal) -> {
               if (refusal == null) {
                 acceptReceipt(request, receipt);
-              } else if (!isRefusalAllowed(peer, request, isRetry, before.tree(), refusal)) {
+              } else if (!isRefusalAllowed(peer, request, isRetry, refusal)) {
                 simulation.reportViolation(
                     "P5", request.operation + " was refused: " + refusal, refusal);
               }
@@ -190,8 +187,7 @@ final class Clients {
   private void recordEdit(
       SimulatedPeer peer, Request request, Edit edit, SafetyChecker.Observation before) {
     Replica replica = Objects.requireNonNull(peer.replica);
-    TreeView after =
-        peer.callUnlessDamaged(() -> TreeView.read(replica.getDocument(), replica.hasMemoryArea()));
+    TreeView after = peer.callUnlessDamaged(() -> TreeView.read(replica.getDocument()));
     if (after == null) {
       // The edit is logged, but its effect is unknown, so it may have removed any node.
       Set<Id> nodes = before.tree().nodesById().keySet();
@@ -223,9 +219,6 @@ final class Clients {
                   : Branch.UNDO_AFTER_RESTART);
       case Operation.Dismiss _ -> simulation.countBranch(Branch.CONFLICT_DISMISSED);
       default -> {}
-    }
-    if (!after.hasMemoryArea()) {
-      simulation.countBranch(Branch.EDIT_WITHOUT_MEMORY_AREA);
     }
     addRecord(peer, request, edit, before, created, moved, removed);
     peer.acceptTree(after);
@@ -275,12 +268,10 @@ final class Clients {
   }
 
   private boolean isRefusalAllowed(
-      SimulatedPeer peer, Request request, boolean isRetry, TreeView tree, Throwable refusal) {
+      SimulatedPeer peer, Request request, boolean isRetry, Throwable refusal) {
     return switch (refusal) {
       // The state may have changed since the operation was drawn.
       case InvalidOperationException _ -> isRetry && request.receipt == null;
-      case ArchiveUnavailableException _ ->
-          !tree.hasMemoryArea() && isRetry && request.receipt == null;
       case StorageException failure -> {
         if (failure.getCode() == StorageException.Code.DISK_FULL) {
           simulation.countBranch(Branch.EDIT_REFUSED_ON_FULL_DISK);

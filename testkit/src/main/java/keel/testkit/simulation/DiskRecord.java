@@ -17,7 +17,7 @@ final class DiskRecord {
   /** Its edits that were not yet promised when it was copied; the copy may spread them. */
   final BitSet copiedEarly = new BitSet();
 
-  /** The edits that it has shown together with the memory area. */
+  /** The edits that it has shown. */
   final BitSet shownCompletely = new BitSet();
 
   /** The edits that it made and acknowledged, which its later processes can undo. */
@@ -40,7 +40,7 @@ final class DiskRecord {
   /** Whether a flipped bit may have destroyed stored replies. */
   boolean hasDamagedReplies;
 
-  /** Whether a process has held the manual and its memory area in this directory. */
+  /** Whether a process has held the manual in this directory. */
   boolean isComplete;
 
   /** Whether an old copy has been copied over this directory. */

@@ -73,19 +73,16 @@ record FinalChecker(Simulation simulation) {
     for (EditRecord record : simulation.ledger.listRecords(getShownEdits())) {
       reference.integrate(List.of(record.edit()));
     }
-    TreeView expectedTree = TreeView.read(reference, true);
+    TreeView expectedTree = TreeView.read(reference);
     List<Conflict> expectedConflicts = reference.listConflicts();
     expectedConflicts.forEach(this::countConflict);
     for (Machine machine : simulation.machines) {
       simulation.activeMachine = machine;
       Document document = getDocument(machine);
-      if (!TreeView.read(document, true).isEquivalent(expectedTree)
+      if (!TreeView.read(document).isEquivalent(expectedTree)
           || !document.listConflicts().equals(expectedConflicts)
           || !document.listMemoryRoots().equals(reference.listMemoryRoots())) {
-        if (!document.getCompleteness().isProvisional()) {
-          throw new Violation("P2", machine + " differs from a replay of its edits");
-        }
-        checkProvisionalState(machine, document);
+        throw new Violation("P2", machine + " differs from a replay of its edits");
       }
     }
   }
@@ -111,34 +108,6 @@ record FinalChecker(Simulation simulation) {
     }
   }
 
-  /**
-   * A provisional state may differ from the replay only if faults have destroyed the disk of a
-   * partial edit. The peers must still show the same manual.
-   */
-  private void checkProvisionalState(Machine machine, Document document) {
-    simulation.countBranch(Branch.STATE_STAYED_PROVISIONAL);
-
-    for (Machine other : simulation.machines) {
-
-      Document otherDocument = getDocument(other);
-      if (!TreeView.read(document, true).isEquivalent(TreeView.read(otherDocument, true))
-          || !document.listConflicts().equals(otherDocument.listConflicts())) {
-        throw new Violation("P2", machine + " and " + other + " show different manuals");
-      }
-    }
-    BitSet partialEdits = simulation.ledger.selectEdits(document.getPartialEdits());
-    if (simulation.ledger.listRecords(partialEdits).stream()
-        .noneMatch(record -> isDestroyed(record.disk()))) {
-      throw new Violation("P2", machine + " stays provisional, although no author's disk is lost");
-    }
-  }
-
-  /** Returns whether a directory is damaged or gone. */
-  private boolean isDestroyed(DiskRecord disk) {
-    return disk.flippedBitCount > 0
-        || simulation.machines.stream().noneMatch(machine -> machine.diskRecord.equals(disk));
-  }
-
   private static Document getDocument(Machine machine) {
     return Objects.requireNonNull(Objects.requireNonNull(machine.peer).replica).getDocument();
   }
@@ -151,17 +120,8 @@ record FinalChecker(Simulation simulation) {
   private @Nullable Violation findObstacle() {
     for (Machine machine : simulation.machines) {
       SimulatedPeer peer = machine.peer;
-      if (peer == null
-          || peer.isClosing()
-          || peer.hasMetDamage()
-          || peer.observation == null
-          || !peer.observation.tree().hasMemoryArea()) {
+      if (peer == null || peer.isClosing() || peer.hasMetDamage() || peer.observation == null) {
         return new Violation("P2", machine + " does not show the whole manual");
-      }
-      if (!getDocument(machine)
-          .getCompleteness()
-          .equals(getDocument(simulation.machines.getFirst()).getCompleteness())) {
-        return new Violation("P2", machine + " and the first peer differ in completeness");
       }
       if (!peer.observation.edits().equals(getShownEdits())) {
         return new Violation(

@@ -3,7 +3,6 @@ package keel.testkit.simulation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,9 +15,6 @@ import keel.core.Version;
 final class Ledger {
   /** For each split-off node, the first node of its lineage. */
   private final Map<Id, Id> lineages = new HashMap<>();
-
-  /** The edits that each disk first showed without the memory area. */
-  final Map<DiskRecord, BitSet> joinedEdits = new LinkedHashMap<>();
 
   private final List<EditRecord> records = new ArrayList<>();
   private final Map<Id, EditRecord> recordsById = new HashMap<>();

@@ -38,7 +38,7 @@ public record OperationGenerator(RandomGenerator random) {
 
   /** Returns an operation that is valid on {@code document}, and undoes no edit. */
   public Operation createOperation(Document document) {
-    return createOperation(document, TreeView.read(document, true), List.of());
+    return createOperation(document, TreeView.read(document), List.of());
   }
 
   Operation createOperation(Document document, TreeView tree, List<Id> ownEdits) {
@@ -48,7 +48,7 @@ public record OperationGenerator(RandomGenerator random) {
         Operation operation =
             random.nextInt(5) < 3
                 ? createTreeOperation(document, tree, node)
-                : createContentOperation(document, tree, node, ownEdits);
+                : createContentOperation(document, node, ownEdits);
         if (operation != null) {
           return operation;
         }
@@ -122,7 +122,7 @@ public record OperationGenerator(RandomGenerator random) {
   }
 
   private @Nullable Operation createContentOperation(
-      Document document, TreeView tree, NodeView node, List<Id> ownEdits) {
+      Document document, NodeView node, List<Id> ownEdits) {
     Id id = node.id();
     int from = random.nextInt(node.text().length() + 1);
     int to = from + random.nextInt(Math.min(4, node.text().length() - from + 1));
@@ -132,7 +132,7 @@ public record OperationGenerator(RandomGenerator random) {
       case 2 -> from == to ? null : new Operation.AddMark(id, createMark(from, to), null);
       case 3 -> from == to ? null : new Operation.RemoveMark(id, from, to, "bold", null);
       case 4, 5 -> {
-        List<Conflict> conflicts = tree.hasMemoryArea() ? document.getConflicts(id) : List.of();
+        List<Conflict> conflicts = document.getConflicts(id);
         yield conflicts.isEmpty() ? null : new Operation.Dismiss(pickElement(conflicts).id());
       }
       case 6, 7 -> ownEdits.isEmpty() ? null : new Operation.Undo(pickElement(ownEdits));

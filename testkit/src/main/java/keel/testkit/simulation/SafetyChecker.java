@@ -42,57 +42,24 @@ final class SafetyChecker {
         record.disk().addPromise(record);
       }
     }
-    if (!tree.hasMemoryArea()) {
-      ledger.joinedEdits.putIfAbsent(disk, edits);
+    if (!document.isComplete()) {
+      throw new Violation("P2", "a state lacks effects of its edits " + edits);
     }
     Observation observation = new Observation(edits, tree, document.getTreeHash());
-    if (document.getPartialEdits().getDigest() != 0) {
-      checkProvisionalTree(tree, edits, ledger.selectEdits(document.getPartialEdits()));
-      return observation;
-    }
-    Observation first = firstObservations.get(edits);
-    // The hash covers the memory area, where steps may be pending.
-    boolean hasEqualHash =
-        first == null
-            || (document.hasPendingSteps() && !tree.hasMemoryArea())
-            || first.treeHash == observation.treeHash;
-    if (first != null && (!hasEqualHash || !first.tree.isEquivalent(tree))) {
-      throw new Violation("P2", "two peers show different trees for the edits " + edits);
-    }
-    if (first != null && first.tree.hasMemoryArea() == tree.hasMemoryArea()) {
+    Observation first = firstObservations.putIfAbsent(edits, observation);
+    if (first != null) {
+      if (first.treeHash != observation.treeHash || !first.tree.isEquivalent(tree)) {
+        throw new Violation("P2", "two peers show different trees for the edits " + edits);
+      }
       return first;
-    }
-    if (tree.hasMemoryArea()) {
-      firstObservations.put(edits, observation);
     }
     checkTree(tree, ledger.listRecords(edits));
     return observation;
   }
 
-  /**
-   * Only the nodes of {@code partialEdits} may be missing. P6 holds for the moves that the lost
-   * source had not seen.
-   */
-  private void checkProvisionalTree(TreeView tree, BitSet edits, BitSet partialEdits) {
-    for (EditRecord record : ledger.listRecords(Ledger.subtract(edits, partialEdits))) {
-      checkCreatedNodes(tree, record);
-    }
-    BitSet unseenEdits = Ledger.subtract(edits, partialEdits);
-    ledger.joinedEdits.values().stream()
-        .filter(partialEdits::intersects)
-        .forEach(unseenEdits::andNot);
-    for (EditRecord record : ledger.listRecords(unseenEdits)) {
-      for (Id node : record.moved()) {
-        if (tree.hasMemoryArea() && !tree.isVisible(node)) {
-          checkRemoval(node, record, ledger.listRecords(edits));
-        }
-      }
-    }
-  }
-
   private static void checkCreatedNodes(TreeView tree, EditRecord record) {
     for (Id node : record.created()) {
-      if (tree.hasMemoryArea() && !tree.nodesById().containsKey(node)) {
+      if (!tree.nodesById().containsKey(node)) {
         throw new Violation("P4", "node " + node + " of edit " + record.index() + " is lost");
       }
     }
@@ -102,7 +69,7 @@ final class SafetyChecker {
     for (EditRecord record : records) {
       checkCreatedNodes(tree, record);
       for (Id node : record.moved()) {
-        if (tree.hasMemoryArea() && !tree.isVisible(node)) {
+        if (!tree.isVisible(node)) {
           checkRemoval(node, record, records);
         }
       }

@@ -188,11 +188,9 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       return;
     }
     Document document = replica.getDocument();
-    boolean hasMemoryArea = replica.hasMemoryArea();
     if (observation == null
         || document.getVersion().getDigest() != checkedDigest
-        || document.getTreeHash() != observation.treeHash()
-        || hasMemoryArea != observation.tree().hasMemoryArea()) {
+        || document.getTreeHash() != observation.treeHash()) {
       var _ = callUnlessDamaged(this::observeDocument);
     }
   }
@@ -200,7 +198,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   private TreeView observeDocument() {
     Replica current = Objects.requireNonNull(replica);
     Document document = current.getDocument();
-    TreeView tree = TreeView.read(document, current.hasMemoryArea());
+    TreeView tree = TreeView.read(document);
     acceptTree(document, tree);
     return tree;
   }
@@ -234,12 +232,11 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     observation = simulation.checker.checkState(document, tree, shownEdits, machine.diskRecord);
     shownEdits = observation.edits();
     checkedDigest = document.getVersion().getDigest();
-    if (tree.hasMemoryArea()) {
-      machine.diskRecord.isComplete = true;
-      machine.diskRecord.shownCompletely.or(shownEdits);
-    }
+
+    machine.diskRecord.isComplete = true;
+    machine.diskRecord.shownCompletely.or(shownEdits);
     if (simulation.isTracing()) {
-      simulation.trace(machine, "shows " + shownEdits + ", " + document.getCompleteness());
+      simulation.trace(machine, "shows " + shownEdits);
     }
   }
 
@@ -455,9 +452,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     if (machine.disk.listFiles().stream().anyMatch(SalvageFile::isSalvageName)
         && opened.getDocument().getChangedNodeCount() > 0) {
       simulation.countBranch(Branch.EDIT_SALVAGED);
-    }
-    if (!opened.hasMemoryArea()) {
-      simulation.countBranch(Branch.RESTART_WITHOUT_MEMORY_AREA);
     }
   }
 }

@@ -242,7 +242,7 @@ public final class Simulation {
             .readBatch(1)
             .join()
             .getFirst();
-    List<NodeView> nodes = TreeView.read(replica.getDocument(), true).nodes();
+    List<NodeView> nodes = TreeView.read(replica.getDocument()).nodes();
     replica.close().join();
     EditRecord record =
         new EditRecord(
@@ -254,7 +254,7 @@ public final class Simulation {
             nodes.stream().map(NodeView::id).toList(),
             List.of(),
             Set.of(),
-            new TreeView(List.of(), Map.of(), true),
+            new TreeView(List.of(), Map.of()),
             null);
     ledger.addRecord(record);
     founder.diskRecord.addPromise(record);

@@ -1,10 +1,12 @@
 package keel.testkit.simulation;
 
 import java.util.random.RandomGenerator;
+import keel.storage.Replica;
 
 /**
  * Isolates a machine with its inviter, so that they make edits which nobody else has. The machine
- * then joins again, and {@code stopSource} runs as soon as it holds only the live part.
+ * then joins again, and {@code stopSource} runs as soon as it has stored the live part, or else as
+ * soon as the join counts.
  */
 record SourceLoss(
     Simulation simulation, Machine joiner, Runnable emptyJoinerDisk, Runnable stopSource) {
@@ -18,18 +20,27 @@ record SourceLoss(
         1 + random.nextInt(simulation.settings.durationMillis() / 2),
         () -> {
           emptyJoinerDisk.run();
-          awaitLivePart();
+          awaitProgress(random.nextBoolean());
         });
   }
 
-  private void awaitLivePart() {
+  private void awaitProgress(boolean needsWholeCheckpoint) {
     SimulatedPeer peer = joiner.peer;
-    if (peer == null || peer.replica == null) {
-      simulation.scheduleWhileFaulty(1, this::awaitLivePart);
-    } else if (!peer.replica.hasMemoryArea()) {
+    Replica replica = peer == null ? null : peer.replica;
+    if (replica == null && (needsWholeCheckpoint || !hasLivePart())) {
+      simulation.scheduleWhileFaulty(1, () -> awaitProgress(needsWholeCheckpoint));
+    } else if (replica == null || !replica.hasHistory()) {
+      simulation.countBranch(
+          replica == null
+              ? Branch.SOURCE_LOST_BEFORE_MEMORY_AREA
+              : Branch.SOURCE_LOST_BEFORE_HISTORY);
       stopSource.run();
       joiner.crashAndRestart(false); // Drops the chunks that are in flight.
       joiner.setSide(0);
     }
+  }
+
+  private boolean hasLivePart() {
+    return joiner.disk.listFiles().stream().anyMatch(name -> name.endsWith(".live"));
   }
 }

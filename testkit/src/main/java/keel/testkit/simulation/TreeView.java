@@ -15,12 +15,11 @@ import org.jspecify.annotations.Nullable;
  * A valid tree, as a client read it node by node.
  *
  * @param nodes in document order
- * @param hasMemoryArea whether the deleted nodes are included
  */
-record TreeView(List<NodeView> nodes, Map<Id, NodeView> nodesById, boolean hasMemoryArea) {
+record TreeView(List<NodeView> nodes, Map<Id, NodeView> nodesById) {
   /** Reads the tree, and checks that it is one (P4). */
-  static TreeView read(DocumentView document, boolean hasMemoryArea) {
-    TreeView view = new TreeView(new ArrayList<>(), new HashMap<>(), hasMemoryArea);
+  static TreeView read(DocumentView document) {
+    TreeView view = new TreeView(new ArrayList<>(), new HashMap<>());
     ArrayDeque<NodeView> stack = new ArrayDeque<>();
     stack.push(document.getNode(document.getRootId()));
     int visibleCount = 0;
@@ -31,8 +30,7 @@ record TreeView(List<NodeView> nodes, Map<Id, NodeView> nodesById, boolean hasMe
         throw new Violation("P4", "node " + node.id() + " is reachable twice");
       }
       visibleCount += node.state().isVisible() ? 1 : 0;
-      List<Id> children =
-          hasMemoryArea ? document.getAllChildren(node.id()) : document.getChildren(node.id());
+      List<Id> children = document.getAllChildren(node.id());
       boolean hasVisibleChild = false;
       for (Id id : children.reversed()) {
         NodeView child = document.getNode(id);
@@ -83,8 +81,6 @@ record TreeView(List<NodeView> nodes, Map<Id, NodeView> nodesById, boolean hasMe
   }
 
   boolean isEquivalent(TreeView other) {
-    return hasMemoryArea == other.hasMemoryArea
-        ? nodes.equals(other.nodes)
-        : listVisibleNodes().equals(other.listVisibleNodes());
+    return nodes.equals(other.nodes);
   }
 }

@@ -174,7 +174,7 @@ class ScenarioTest extends ProcessFixture {
   }
 
   @Test
-  void joinerCutOffBeforeItsMemoryAreaEditsEveryVisibleNode() throws Exception {
+  void joinerCutOffAsSoonAsItAnswersHasTheMemoryAreaAndEdits() throws Exception {
     importLargeMemoryArea();
     PeerAddresses addresses =
         new PeerAddresses(ThreadLocalRandom.current().nextInt(10_000, 30_000));
@@ -182,12 +182,11 @@ class ScenarioTest extends ProcessFixture {
     try (ProxyNetwork network = new ProxyNetwork(addresses, 3, Duration.ZERO, 2)) {
       PeerClient source = workspace.startPeer(data, listProxyOptions(addresses, 0)).createClient();
       PeerClient colleague = joinPeer("colleague", listProxyOptions(addresses, 1)).createClient();
-      awaitMemoryArea(colleague);
       PeerProcess joiner = joinPeer("joiner", listProxyOptions(addresses, 2));
       network.applyPartition(Partition.separateGroup(3, 1));
       joiner.restart();
       PeerClient client = joiner.createClient();
-      assertThat(client.getStatus().get("hasMemoryArea").asBoolean()).isFalse();
+      assertThat(client.getStatus().get("hasMemoryArea").asBoolean()).isTrue();
 
       JsonNode chapters = client.getNode("root").get("children");
       String pumps = chapters.get(0).asText();
@@ -202,8 +201,6 @@ class ScenarioTest extends ProcessFixture {
       createdIds.add(split.get("created").get(0).asText());
       assertThat(client.getExport("manual")).contains("Do Tighten");
       network.healPartition();
-
-      awaitMemoryArea(client);
       assertConverged(List.of(source, colleague, client));
     }
   }
@@ -217,7 +214,6 @@ class ScenarioTest extends ProcessFixture {
       PeerProcess source = workspace.startPeer(data, listProxyOptions(addresses, 0));
       PeerClient author = source.createClient();
       PeerClient survivor = joinPeer("survivor", listProxyOptions(addresses, 1)).createClient();
-      awaitMemoryArea(survivor);
       String pumps = author.getNode("root").get("children").get(0).asText();
       survivor.setOnline(false);
       String valves = survivor.getNode("root").get("children").get(1).asText();
@@ -230,7 +226,7 @@ class ScenarioTest extends ProcessFixture {
 
       PeerClient joiner = joinPeer("joiner", listProxyOptions(addresses, 2)).createClient();
       source.kill();
-      assertThat(joiner.getStatus().get("hasMemoryArea").asBoolean()).isFalse();
+      assertThat(joiner.getStatus().get("hasMemoryArea").asBoolean()).isTrue();
       assertThat(joiner.getNode(pumps).get("state").asText()).isEqualTo("retained");
       for (String path :
           List.of(
@@ -246,18 +242,12 @@ class ScenarioTest extends ProcessFixture {
 
       survivor.setOnline(true);
       PeerClient.awaitSameVersion(List.of(joiner, survivor));
-      awaitMemoryArea(joiner);
-      assertThat(survivor.getExport("manual"))
+      assertThat(survivor.getExport("all"))
           .contains("Only in the checkpoint", "From the joiner")
-          .isEqualTo(joiner.getExport("manual"));
+          .isEqualTo(joiner.getExport("all"));
       Polling.waitUntil(
           "the edit is confirmed", () -> joiner.getStatus().get("unsentEditCount").asInt() == 0);
     }
-  }
-
-  private static void awaitMemoryArea(PeerClient client) throws Exception {
-    Polling.waitUntil(
-        "the memory area has arrived", () -> client.getStatus().get("hasMemoryArea").asBoolean());
   }
 
   @Test

@@ -147,7 +147,7 @@ class DeliveryTest {
     SimulatedCluster cluster = new SimulatedCluster(1, 1);
     SimulatedPeer founder = cluster.peers.getFirst();
     SimulatedPeer author = cluster.joinPeer(founder);
-    cluster.network.runUntil(() -> author.replica.hasMemoryArea, 500);
+    cluster.network.runUntil(() -> author.replica.hasManual, 500);
     founder.side = 1;
     author.makeEdits(5, 30);
     cluster.joinPeer(author);

@@ -18,7 +18,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import keel.core.ByteWriter;
-import keel.core.Completeness;
 import keel.core.Difference;
 import keel.core.Difference.Composition;
 import keel.core.Edit;
@@ -51,7 +50,6 @@ final class FakeReplica implements Replica {
   final Counters version = new Counters();
   SimulatedPeer peer;
   boolean hasManual;
-  boolean hasMemoryArea;
   boolean isDiskFull;
   boolean servesInvalidCompositions;
   boolean isHistoryWritable = true;
@@ -137,8 +135,8 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public Completeness getCompleteness() {
-    return hasMemoryArea ? Completeness.COMPLETE : Completeness.LIVE_PART;
+  public boolean isComplete() {
+    return true;
   }
 
   @Override
@@ -436,15 +434,13 @@ final class FakeReplica implements Replica {
   @Override
   public CheckpointSink openCheckpointSink() {
     List<Edit> received = new ArrayList<>();
-    boolean isJoin = !hasManual;
     return new CheckpointSink() {
       @Override
       public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
         storedChunkCount++;
-        hasMemoryArea |= chunk[0] == 2;
         if (chunk[0] == 0) {
           received.addAll(new EditCodec().decodeEdits(Arrays.copyOfRange(chunk, 1, chunk.length)));
-        } else if (isJoin ? !hasManual : chunk[0] == 2) {
+        } else if (chunk[0] == 2) {
           hasManual = true;
           installedCheckpointCount++;
           gainEdits(received, null);

@@ -23,11 +23,11 @@ class JoinTest {
           return transfer != null && transfer.isMemoryArea() == isMemoryArea;
         },
         1000);
-    assertThat(joiner.replica.hasManual).isEqualTo(isMemoryArea);
+    assertThat(joiner.replica.hasManual).isFalse();
     var source = joiner.replicator.getStatus().transfer().source();
     cluster.killPeer((SimulatedPeer) cluster.network.findProcess(source));
     cluster.runLoad(2000, 10);
-    cluster.network.runUntil(() -> joiner.replica.hasMemoryArea, 5000);
+    cluster.network.runUntil(() -> joiner.replica.hasManual, 5000);
     cluster.awaitConvergence();
     assertThat(cluster.listWarnings()).isEmpty();
   }
@@ -105,7 +105,7 @@ class JoinTest {
     assertThat(joiner.replica.storedChunkCount).isLessThan(chunkCount - 10);
 
     cluster.restartPeer(founder, false);
-    cluster.network.runUntil(() -> joiner.replica.hasMemoryArea, 10_000);
+    cluster.network.runUntil(() -> joiner.replica.hasManual, 10_000);
 
     assertThat(joiner.replica.storedChunkCount).isEqualTo(chunkCount);
     cluster.awaitConvergence();
@@ -121,7 +121,7 @@ class JoinTest {
       cluster.joinPeer(founder);
     }
     cluster.network.runUntil(
-        () -> cluster.peers.stream().allMatch(peer -> peer.replica.hasMemoryArea), 10_000);
+        () -> cluster.peers.stream().allMatch(peer -> peer.replica.hasManual), 10_000);
 
     assertThat(cluster.countJoinsFrom(founder)).isBetween(1L, 19L);
     assertThat(cluster.peers.stream().mapToInt(peer -> peer.replica.encodedChunkCount).sum())
@@ -160,5 +160,18 @@ class JoinTest {
     cluster.network.runUntil(() -> laptop.replica.listHistoryGaps().isEmpty(), 10_000);
     assertThat(laptop.replica.installedCheckpointCount).isEqualTo(1);
     assertThat(cluster.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void peerWithEnoughLinksStillDialsAGivenAddressThatItHasNotMet() {
+    SimulatedCluster cluster = new SimulatedCluster(7, 6);
+    SimulatedPeer lost = cluster.joinPeer(cluster.peers.getFirst());
+    cluster.killPeer(lost);
+    SimulatedPeer joiner = cluster.joinPeer(lost);
+
+    cluster.peers.get(1).replicator.addAddress(joiner.address);
+    cluster.network.runFor(3000);
+
+    assertThat(joiner.replica.hasManual).isTrue();
   }
 }

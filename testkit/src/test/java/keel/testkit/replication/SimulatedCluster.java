@@ -19,12 +19,12 @@ final class SimulatedCluster {
     network = new SimulatedNetwork(seed);
     SimulatedPeer founder = addPeer();
     founder.replica.hasManual = true;
-    founder.replica.hasMemoryArea = true;
+
     founder.makeEdit(100);
     for (int index = 1; index < peerCount; index++) {
       joinPeer(founder);
     }
-    network.runUntil(() -> peers.stream().allMatch(peer -> peer.replica.hasMemoryArea), 60_000);
+    network.runUntil(() -> peers.stream().allMatch(peer -> peer.replica.hasManual), 60_000);
     network.runFor(20_000);
   }
 

@@ -65,7 +65,7 @@ class EditFuzzTest {
         target.setChangeListener((_, _) -> {});
         try {
           target.integrate(List.of(Edit.parse(bytes)));
-          assertThat(TreeView.read(target, true).nodes()).isNotEmpty();
+          assertThat(TreeView.read(target).nodes()).isNotEmpty();
         } catch (MalformedDataException e) {
           assertThat(target.getVersion().getDigest()).isZero();
         }
@@ -76,7 +76,6 @@ class EditFuzzTest {
   private static void assertSameState(Document actual, Document expected) {
     assertThat(actual.getVersion().getDigest()).isEqualTo(expected.getVersion().getDigest());
     assertThat(actual.getTreeHash()).isEqualTo(expected.getTreeHash());
-    assertThat(TreeView.read(actual, true).nodes())
-        .isEqualTo(TreeView.read(expected, true).nodes());
+    assertThat(TreeView.read(actual).nodes()).isEqualTo(TreeView.read(expected).nodes());
   }
 }

@@ -17,8 +17,7 @@ class SimulationTest {
           Branch.ARCHIVE_FILES_MERGED,
           Branch.HISTORY_OF_REPETITION_LOST,
           Branch.ONLY_COPY_OVERWRITTEN,
-          Branch.SALVAGED_EDIT_WAITED,
-          Branch.STATE_STAYED_PROVISIONAL);
+          Branch.SALVAGED_EDIT_WAITED);
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRareBranches() throws InterruptedException {
