@@ -13,3 +13,6 @@ and is cleared whenever another member returns. Only the extra link of every min
 **Test.** `JoinTest.peerWithEnoughLinksStillDialsAGivenAddressThatItHasNotMet`.
 
 **Cost.** A given address that never answers takes a share of the one probe a second.
+
+The changed schedule made `OverlayTest.healIsNoticedBehindAForwarderThatAcceptsConnections` miss its 200 ms. A probe that found every member
+still awaited waited a whole further interval; it now waits at most a quarter.

@@ -18,6 +18,8 @@ import keel.core.tree.TreeSummary;
  * further bytes only if it {@link #isProvisional}.
  */
 final class Header {
+  /** Later versions only add to the encodings of this one. */
+  private static final int MIN_FORMAT_VERSION = 2;
 
   final SiteTable sites;
   final SymbolTable symbols;
@@ -108,7 +110,7 @@ final class Header {
     }
     ByteReader input = new ByteReader(bytes);
     long formatVersion = input.readVarint();
-    if (formatVersion != Edit.FORMAT_VERSION) {
+    if (formatVersion < MIN_FORMAT_VERSION || formatVersion > Edit.FORMAT_VERSION) {
       throw new MalformedDataException(
           "the checkpoint's records have format version "
               + formatVersion

@@ -144,9 +144,14 @@ public final class Dialer {
       probedMillis = now;
       // The first attempts get their time before the sweep includes untried addresses.
       if (!probeMember(transport, isSearching && now - changeMillis > PROMPT_MILLIS)) {
-        return intervalMillis == MAX_PROBE_MILLIS
-            ? computeDueMillis()
-            : now + Math.max(intervalMillis, Tuning.POLL_MILLIS);
+        if (intervalMillis == MAX_PROBE_MILLIS) {
+          return computeDueMillis();
+        }
+        if (unanswered.isEmpty()) {
+          return now + Math.max(intervalMillis, Tuning.POLL_MILLIS);
+        }
+        // An unanswered member is a candidate again as soon as its handshake is no longer awaited.
+        probedMillis -= intervalMillis * 3 / 4;
       }
       // Heartbeats are aligned, and probes that were too would leave gaps.
       probedMillis -= context.random.nextLong(intervalMillis / 4);

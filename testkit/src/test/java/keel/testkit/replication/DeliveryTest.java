@@ -364,7 +364,7 @@ class DeliveryTest {
     SimulatedLink link = new SimulatedLink(peer);
     link.createRemoteEnd(peer);
     byte[] hello = Arrays.copyOf("\0KEELLINK".getBytes(US_ASCII), 10);
-    hello[9] = 3;
+    hello[9] = 4;
     peer.replicator.onLinkOpened(link);
     peer.replicator.onFrameReceived(link, hello);
     assertThat(link.isClosed()).isTrue();
