@@ -974,6 +974,24 @@ components:
       properties:
         author: { type: string }
         operations: { type: array, items: { $ref: "#/components/schemas/Operation" } }
+        base:
+          description: The state that the author saw. The edit is merged with later ones as a concurrent edit is.
+          type: object
+          properties:
+            version:
+              description: >-
+                For inserts, moves and deletes. The `baseVersion` of a reply that has all nodes which they name, and
+                after a comma each, the ids of the client's own later edits.
+              type: string
+            texts:
+              description: Texts that the client showed, by a name that operations use as their `revision`.
+              type: object
+              additionalProperties:
+                type: object
+                required: [text, runs]
+                properties:
+                  text: { type: string }
+                  runs: { type: array, items: { $ref: "#/components/schemas/Run" } }
     Receipt:
       type: object
       required: [edit, created]
@@ -1332,11 +1350,15 @@ components:
         node: { type: [string, "null"] }
         matchCase: { type: boolean, default: true }
         wholeWord: { type: boolean, default: false }
+        matchDigest:
+          description: That of a preview. If the occurrences have changed since, the reply is 409 `stale_preview`.
+          type: [string, "null"]
     ReplacementPreview:
       type: object
       required: [matchCount, nodeCount, changes]
       properties:
         matchCount: { type: integer }
+        matchDigest: { type: string }
         nodeCount: { type: integer }
         changes: { type: array, items: { $ref: "#/components/schemas/NamedChange" } }
         isIndexing: { type: boolean }
@@ -1418,6 +1440,7 @@ components:
       properties:
         nodeCount: { type: integer }
         wordCount: { type: integer }
+        baseVersion: { type: string }
     SubtreeConflicts:
       type: object
       required: [items, manualConflictCount]
@@ -1482,6 +1505,7 @@ components:
         section: { type: string }
         ancestors: { type: array, items: { $ref: "#/components/schemas/NodeExcerpt" } }
         nodes: { type: array, items: { $ref: "#/components/schemas/PageNode" } }
+        baseVersion: { type: string }
         editStart: { $ref: "#/components/schemas/EditStart" }
         presentations: { type: array, items: { $ref: "#/components/schemas/Presentation" } }
         isIndexing: { type: boolean }
@@ -1678,6 +1702,8 @@ components:
         number: { type: string }
         state: { $ref: "#/components/schemas/NodeState" }
         isSection: { type: boolean }
+        label: { type: string, description: "The stored label, if it differs from the title" }
+        hasGeneratedWords: { type: boolean, description: "The title has words, such as a keyed name, within its label" }
         labelNode: { type: string }
         hasConflict: { type: boolean }
     Location:

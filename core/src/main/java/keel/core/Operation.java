@@ -1,6 +1,7 @@
 package keel.core;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Operation {
   /** Inserts a subtree. {@code parent} is null only for the root of an empty document. */
   record Insert(@Nullable Id parent, Position position, NodeContent content) implements Operation {}
+
+  /**
+   * Names the state that the author of the edit saw, and changes nothing. It is the last operation.
+   *
+   * @param version for each site, the latest id that the inserts, moves and deletes have seen; null
+   *     for the current version
+   * @param texts revisions that the client describes, by the names that the operations use
+   */
+  record Base(@Nullable List<Id> version, Map<String, SeenText> texts) implements Operation {}
 
   /** Moves a subtree to the memory area. */
   record Delete(Id node) implements Operation {}

@@ -1,6 +1,8 @@
 package keel.core.document;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import keel.core.Id;
 import keel.core.state.Node;
@@ -8,6 +10,7 @@ import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.tree.DeleteContext;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
@@ -51,6 +54,14 @@ public final class TextComposition {
       }
     }
     return runs;
+  }
+
+  /** Returns the sites that have written the characters and entries of the nodes {@code ids}. */
+  public List<Long> listSites(Collection<Id> ids) {
+    return Arrays.stream(
+            DeleteContext.listLatestIds(nodes, ids.stream().map(view::lookUp).toList()))
+        .mapToObj(id -> sites.unpack(id).site())
+        .toList();
   }
 
   /** Returns the nodes whose text {@code id} shows after its own. */

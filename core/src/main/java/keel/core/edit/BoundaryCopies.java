@@ -22,8 +22,18 @@ import org.jspecify.annotations.Nullable;
 record BoundaryCopies(EditContext edit) {
   /** Returns where the children and the text of {@code node} end now. */
   Extent getExtent(Node node) {
-    Entry.Boundary childEnd = findEnd(node, EntryKind.CHILD_BOUNDARY);
-    Entry.Boundary textEnd = findEnd(node, EntryKind.TEXT_BOUNDARY);
+    return createExtent(
+        findEnd(node, EntryKind.CHILD_BOUNDARY), findEnd(node, EntryKind.TEXT_BOUNDARY));
+  }
+
+  /** As {@link #getExtent}, with the parts whose splits the author has not seen. */
+  Extent getSeenExtent(Node node) {
+    return createExtent(
+        findSeenEnd(node, EntryKind.CHILD_BOUNDARY), findSeenEnd(node, EntryKind.TEXT_BOUNDARY));
+  }
+
+  private static Extent createExtent(
+      Entry.@Nullable Boundary childEnd, Entry.@Nullable Boundary textEnd) {
     return new Extent(
         childEnd == null ? null : childEnd.key(), textEnd == null ? null : textEnd.key());
   }
@@ -47,7 +57,7 @@ record BoundaryCopies(EditContext edit) {
   }
 
   void copyEnd(Node node, EntryKind kind, long owner) {
-    insertCopy(node.getFamily(kind), findEnd(node, kind), owner);
+    insertCopy(node.getFamily(kind), findSeenEnd(node, kind), owner);
   }
 
   /**
@@ -165,6 +175,14 @@ record BoundaryCopies(EditContext edit) {
   Entry.@Nullable Boundary findEnd(Node node, EntryKind kind) {
     Node family = edit.nodes.getNode(node.getFamily(kind));
     return family.hasKind(kind) ? family.getBoundaries(kind).findEnd(node.id) : null;
+  }
+
+  private Entry.@Nullable Boundary findSeenEnd(Node node, EntryKind kind) {
+    Entry.Boundary end = findEnd(node, kind);
+    while (end != null && !edit.hasSeen(end.member())) {
+      end = findEnd(edit.nodes.getNode(end.member()), kind);
+    }
+    return end;
   }
 
   private void insertCopy(long family, Entry.@Nullable Boundary boundary, long owner) {

@@ -44,7 +44,7 @@ record ChildKeys(EditContext edit) {
    * Returns a key before {@code index} that spends {@code keyId}, ignoring the child {@code node}.
    */
   int[] createKey(Node parent, int index, long node, long keyId) {
-    ChildGap neighbours = findGap(parent, index, node);
+    ChildGap neighbours = findSeenGap(parent, index, node);
     PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
     int[] suffix =
         edit.keys.createKey(
@@ -74,7 +74,7 @@ record ChildKeys(EditContext edit) {
     if (path == null) {
       return createKey(parent, index, node.id, keyId);
     }
-    ChildGap neighbours = findGap(parent, index, node.id);
+    ChildGap neighbours = findSeenGap(parent, index, node.id);
     if (isOwn(node.placement.key()) && (isOwn(neighbours.left()) || isOwn(neighbours.right()))) {
       return createKey(parent, index, node.id, keyId);
     }
@@ -112,6 +112,11 @@ record ChildKeys(EditContext edit) {
       }
     }
     return false;
+  }
+
+  private ChildGap findSeenGap(Node parent, int index, long excluded) {
+    ChildGap gap = findGap(parent, index, excluded);
+    return edit.baseVersion == null ? gap : edit.baseVersion.narrowGap(gap);
   }
 
   private boolean isOwn(int @Nullable [] key) {

@@ -218,10 +218,11 @@ record Crossings(EditContext edit) {
 
   /** The contexts of withdrawn placements stay for a redo, until they are many. */
   private void extendContext(Node node, int[] key, List<Entry.Crossing> crossings) {
-    if (crossings.isEmpty()) {
+    LongArrayList ids =
+        LongArrayList.toList(crossings.stream().mapToLong(Entry::id).filter(edit::hasSeen));
+    if (ids.isEmpty()) {
       return;
     }
-    LongArrayList ids = LongArrayList.toList(crossings.stream().mapToLong(Entry::id));
     List<Entry.CrossingContext> contexts = node.getList(EntryKind.CROSSING_CONTEXT);
     for (Entry.CrossingContext earlier : contexts) {
       boolean isReplaced = Arrays.equals(earlier.key(), key);

@@ -47,6 +47,7 @@ public final class EditBuilder {
   private final SideOperations sides;
   private final TextReverter textReverter;
   private final ConflictOperations conflicts;
+  private final EditRevisions revisions;
   private final EntryPinner pinner;
   private final EditContext edit;
   private final Workspace workspace;
@@ -65,7 +66,7 @@ public final class EditBuilder {
     values = new ValueOperations(edit);
     inserts = new InsertOperations(edit, workspace.tree(), workspace.summary(), moves);
     splits = new SplitOperations(edit, workspace.tree(), entries, moves, joins);
-    EditRevisions revisions = new EditRevisions(edit, workspace.revisions());
+    revisions = new EditRevisions(edit, workspace.revisions());
     marks = new MarkOperations(edit, revisions);
     sides = new SideOperations(edit);
     texts = new TextOperations(edit, revisions, marks, sides);
@@ -88,7 +89,19 @@ public final class EditBuilder {
     if (!operations.isEmpty() && operations.getFirst() instanceof Operation.Splice splice) {
       texts.reserveIds(splice.insert());
     }
-    for (Operation operation : operations) {
+    BaseVersion baseVersion = null;
+    if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
+      revisions.seenTexts = base.texts();
+      baseVersion = base.version() == null ? null : new BaseVersion(edit, base.version());
+    }
+    for (Operation requested : operations) {
+      edit.baseVersion =
+          switch (requested) {
+            case Operation.Insert _, Operation.Move _, Operation.Delete _ -> baseVersion;
+            default -> null;
+          };
+      Operation operation =
+          baseVersion == null ? requested : baseVersion.transformOperation(requested, moves);
       for (Operation pin : pinner.listPins(operation)) {
         edit.runWithoutInverses(() -> applyOperation(author, pin));
       }
@@ -98,6 +111,7 @@ public final class EditBuilder {
 
   private void applyOperation(String author, Operation operation) {
     switch (operation) {
+      case Operation.Base _ -> {}
       case Operation.Splice splice -> spliceText(splice);
       case Operation.Insert insert -> {
         if (insert.parent() == null) {

@@ -24,6 +24,7 @@ import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
 import keel.core.state.VersionVector;
 import keel.core.tree.NodeLookup;
+import org.jspecify.annotations.Nullable;
 
 /** The local edit being built: allocates its ids, and both encodes and applies each step. */
 final class EditContext implements StepSink {
@@ -39,6 +40,9 @@ final class EditContext implements StepSink {
 
   /** While an undo is applied: whether its author, on this device, has spent an id. */
   LongPredicate undoingAuthor = _ -> false;
+
+  /** What the author of the current operation saw; null if that is the current version. */
+  @Nullable BaseVersion baseVersion;
 
   private final LongSet skippedIds = new LongOpenHashSet(0);
   private final VersionVector version;
@@ -97,6 +101,15 @@ final class EditContext implements StepSink {
 
   boolean isOwnSite(long id) {
     return PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(firstId);
+  }
+
+  /** Returns whether the author of the current operation has seen the held {@code id}. */
+  boolean hasSeen(long id) {
+    return baseVersion == null || baseVersion.containsId(id);
+  }
+
+  int getHeldCounter(int siteIndex) {
+    return version.getCounterAt(siteIndex);
   }
 
   /** Returns whether this edit has created {@code id}. */

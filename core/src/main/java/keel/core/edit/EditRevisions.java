@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import keel.core.SeenText;
 import keel.core.state.Node;
 import keel.core.tree.NodeText;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class EditRevisions {
   private final Map<String, Revision> revisionsByName = new HashMap<>();
 
   private final Set<String> outdatedNames = new HashSet<>();
+
+  /** The revisions that the request itself describes, by name. */
+  Map<String, SeenText> seenTexts = Map.of();
 
   EditRevisions(EditContext edit, RevisionCache cache) {
     this.edit = edit;
@@ -37,7 +41,7 @@ final class EditRevisions {
       boolean hasSameText =
           isCurrent || (!node.isUndonePart() && name.equals(text.hashIdentities(edit.sites)));
       Revision current = openCurrentText(node);
-      revision = hasSameText ? current : cache.getRevision(node.id, name);
+      revision = hasSameText ? current : getEarlierRevision(node, name);
       revisionsByName.put(name, revision);
       if (!isCurrent) {
         outdatedNames.add(name);
@@ -49,6 +53,15 @@ final class EditRevisions {
   /** Returns whether earlier edits may have split or joined the opened revision {@code name}. */
   boolean hasOtherBreaks(String name) {
     return outdatedNames.contains(name);
+  }
+
+  private Revision getEarlierRevision(Node node, String name) {
+    SeenText seen = seenTexts.get(name);
+    if (seen == null) {
+      return cache.getRevision(node.id, name);
+    }
+    Arguments.checkText("base text", seen.characters());
+    return new RevisionRebuilder(edit, node, seen).rebuildRevision();
   }
 
   private Revision openCurrentText(Node node) {

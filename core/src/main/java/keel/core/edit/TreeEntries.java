@@ -1,10 +1,12 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -57,7 +59,7 @@ final class TreeEntries {
    * least the nodes whose text it will show.
    */
   void insertTarget(Node node, long family, int[] key, List<Node> seen) {
-    Extent extent = copies.getExtent(node);
+    Extent extent = copies.getSeenExtent(node);
     removeOutdatedEntries(node, extent, edit.findOwner(family, key));
     removeConflictMarkers(node);
     long id = edit.createId();
@@ -71,24 +73,39 @@ final class TreeEntries {
 
   /** Removes the markers by which a move of {@code node} conflicts with a split or old join. */
   void removeConflictMarkers(Node node) {
-    edit.removeEntries(node, EntryKind.SPLIT);
+    for (Entry marker : node.getList(EntryKind.SPLIT)) {
+      if (edit.hasSeen(marker.id())) {
+        edit.removeEntry(node.id, marker.id());
+      }
+    }
     for (Entry.JoinMarker marker : node.<Entry.JoinMarker>getList(EntryKind.JOIN_MARKER)) {
-      if (marker.member() != node.id) {
+      if (marker.member() != node.id && edit.hasSeen(marker.id())) {
         edit.removeEntry(node.id, marker.id());
       }
     }
   }
 
-  /** Deletes all that is in the subtree of {@code node} now, and returns the id of the marker. */
+  /** Deletes what the author saw in the subtree of {@code node}. Returns the id of the marker. */
   long insertDeleteMarker(Node node, boolean isWeak) {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
     skipRejectedCandidates();
+    Extent extent = copies.getSeenExtent(node);
+    BaseVersion base = edit.baseVersion;
+    long[] contentIds = base == null ? LongArrays.EMPTY_ARRAY : tree.readContext(node);
+    if (base != null
+        && !(Arrays.stream(contentIds).allMatch(base::containsId)
+            && copies.getExtent(node).contains(extent, edit.sites))) {
+      long[] seenIds = base.createDeleteContext(contentIds);
+      return insertMarker(
+          node,
+          new Entry.DeleteMarker(
+              edit.createId(), edit.timestamp, seenIds, extent, LongArrays.EMPTY_ARRAY, isWeak));
+    }
     DeleteContext context = tree.prepareDelete(node);
     return insertMarker(
-        node,
-        context.createMarker(edit.createId(), edit.timestamp, copies.getExtent(node), isWeak));
+        node, context.createMarker(edit.createId(), edit.timestamp, extent, isWeak));
   }
 
   /** Deletes what the withdrawn marker {@code earlier} had deleted of {@code node}. */
@@ -211,7 +228,7 @@ final class TreeEntries {
         }
       }
     }
-    ids.removeIf(edit::isOwnSite);
+    ids.removeIf((long id) -> edit.isOwnSite(id) || !edit.hasSeen(id));
     return PackedIds.createContext(ids);
   }
 }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -49,6 +50,20 @@ public final class DeleteContext {
   DeleteContext(long root, boolean isContentOnly) {
     this.root = root;
     this.isContentOnly = isContentOnly;
+  }
+
+  /** Returns the highest id of each site in {@code members} and in their families. */
+  public static long[] listLatestIds(NodeSource nodes, List<Node> members) {
+    DeleteContext context = new DeleteContext(PackedIds.NONE, false);
+    LongSet visited = new LongOpenHashSet();
+    for (Node member : members) {
+      for (long id : new long[] {member.id, member.childFamily, member.textFamily}) {
+        if (visited.add(id)) {
+          context.addNode(nodes, nodes.getNode(id));
+        }
+      }
+    }
+    return context.toIds();
   }
 
   /** Returns the marker that deletes the subtree. */

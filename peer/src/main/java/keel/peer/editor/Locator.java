@@ -9,6 +9,7 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.NodeJson;
 import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
 import keel.formats.xml.ConflictNotes;
 
@@ -56,10 +57,22 @@ public final class Locator {
     json.writeStringField("number", presenter.numberNode(node).shown());
     json.writeStringField("state", NodeJson.getStateName(node.state()));
     json.writeBooleanField("isSection", tree.isSection(node));
-    Id labelNode = presenter.findLabelNode(node).id();
-    if (!labelNode.equals(node.id())) {
-      json.writeStringField("labelNode", labelNode.toString());
+    NodeView labelNode = presenter.findLabelNode(node);
+    if (!labelNode.id().equals(node.id())) {
+      json.writeStringField("labelNode", labelNode.id().toString());
     }
+    if (!labelNode.label().equals(getSummary(node).text())) {
+      json.writeStringField("label", labelNode.label());
+      json.writeBooleanField("hasGeneratedWords", hasGeneratedWords(labelNode));
+    }
+  }
+
+  /** The name of an S1000D module's information follows a dash, and so suits any label. */
+  private boolean hasGeneratedWords(NodeView node) {
+    PresentedText title = presenter.presentNode(node, false).title();
+    return !title.spans().isEmpty()
+        && title.listInsertions(node.label()).stream()
+            .anyMatch(insertion -> !insertion.text().startsWith(" – "));
   }
 
   private Presenter.Summary getSummary(NodeView node) {

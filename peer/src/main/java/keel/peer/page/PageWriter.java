@@ -27,6 +27,7 @@ import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
 import keel.formats.presentation.TargetIndex;
+import keel.peer.api.edit.BaseJson;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,8 @@ public final class PageWriter {
       writeRelatedNodes(json, extra);
     }
     json.writeEndArray();
+    List<Long> sites = view.composition.listSites(writtenNodes.keySet());
+    json.writeStringField("baseVersion", BaseJson.formatVersion(document.getVersion(), sites));
   }
 
   private void writeRelatedNodes(JsonGenerator json, Id id) throws IOException {

@@ -1,8 +1,10 @@
 package keel.peer.review;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
@@ -20,6 +22,7 @@ import keel.peer.editor.Locator;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.presentation.PresentationQueries;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces a text in the visible nodes of a subtree, and previews that. */
 final class ReplacementResource {
@@ -29,12 +32,19 @@ final class ReplacementResource {
   private static final int PREVIEWED_NODE_COUNT = 100;
   private static final char OBJECT_CHARACTER = '\ufffc';
 
-  private record Request(String author, Id root, Replacement replacement) {}
+  private record Request(
+      String author, Id root, Replacement replacement, @Nullable String matchDigest) {}
 
   /** The nodes with a match. */
   private static final class Matches {
     final List<Id> nodes = new ArrayList<>();
     int matchCount;
+    private long digest;
+
+    /** Returns a digest of the nodes and their numbers of matches. */
+    String formatDigest() {
+      return Long.toHexString(digest);
+    }
 
     /** Returns whether {@code node} is visible. */
     boolean addNode(NodeView node, Replacement replacement) {
@@ -42,6 +52,7 @@ final class ReplacementResource {
       if (count > 0) {
         nodes.add(node.id());
         matchCount += count;
+        digest += Hashes.combine(Hashes.combine(node.id().site(), node.id().counter()), count);
       }
       return node.state().isVisible();
     }
@@ -75,6 +86,7 @@ final class ReplacementResource {
           Matches matches = findMatches(request, snapshot);
           json.writeNumberField("matchCount", matches.matchCount);
           json.writeNumberField("nodeCount", matches.nodes.size());
+          json.writeStringField("matchDigest", matches.formatDigest());
           ChangeJson.writeChanges(
               json,
               new Locator(presenter),
@@ -93,7 +105,13 @@ final class ReplacementResource {
             MAX_MATCH_COUNT,
             MAX_INSERTED_LENGTH
                 / Math.max(replacement.find().length(), replacement.replace().length()));
-    if (matches.matchCount == 0) {
+    if (request.matchDigest != null && !request.matchDigest.equals(matches.formatDigest())) {
+      throw new HttpException(
+          HttpResponseStatus.CONFLICT,
+          "stale_preview",
+          "the occurrences have changed since the preview with matchDigest "
+              + JsonReader.quoteValue(request.matchDigest));
+    } else if (matches.matchCount == 0) {
       throw HttpException.createUnchanged(
           "find is "
               + JsonReader.quoteValue(replacement.find())
@@ -127,6 +145,7 @@ final class ReplacementResource {
       String author = "";
       Id root = context.replica().getDocument().getRootId();
       String find = null;
+      String matchDigest = null;
       String replace = null;
       boolean matchesCase = true;
       boolean isWholeWord = false;
@@ -137,11 +156,12 @@ final class ReplacementResource {
               root = reader.isNull() ? root : RequestIds.parseNodeId(reader.readString(), root);
           case "find" -> find = readText(reader, 1);
           case "replace" -> replace = readText(reader, 0);
+          case "matchDigest" -> matchDigest = reader.readNullableString();
           case "matchCase" -> matchesCase = reader.readBoolean();
           case "wholeWord" -> isWholeWord = reader.readBoolean();
           default ->
               throw reader.createUnknownFieldError(
-                  "find, replace, node, matchCase, wholeWord, author");
+                  "find, replace, node, matchCase, wholeWord, matchDigest, author");
         }
       }
       Replacement replacement =
@@ -151,7 +171,7 @@ final class ReplacementResource {
               matchesCase,
               isWholeWord);
       reader.expectEnd();
-      return new Request(author, root, replacement);
+      return new Request(author, root, replacement, matchDigest);
     }
   }
 

@@ -6,6 +6,7 @@ import keel.core.document.DocumentSnapshot;
 import keel.core.text.Words;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.BaseJson;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 
@@ -35,6 +36,7 @@ final class SubtreeSizeResource implements Handler {
               json -> {
                 json.writeNumberField("nodeCount", wordCounts.getCount());
                 json.writeNumberField("wordCount", wordCounts.getSum());
+                json.writeStringField("baseVersion", BaseJson.formatVersion(snapshot.getVersion()));
               });
         });
   }

@@ -145,6 +145,7 @@ final class EditAppender {
     for (Operation operation : operations) {
       switch (operation) {
         case Operation.Insert insert -> nodes.add(insert.content());
+        case Operation.Base _ -> {}
         case Operation.Replace _ -> minCount -= INSERTS_PER_CHANGE;
         case Operation.Revert revert -> minCount -= INSERTS_PER_CHANGE * revert.inverseCount();
         default -> {

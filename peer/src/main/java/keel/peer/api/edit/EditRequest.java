@@ -22,15 +22,20 @@ public record EditRequest(String author, List<Operation> operations) {
       reader.expectObject();
       String author = "";
       List<Operation> operations = null;
+      Operation.Base base = null;
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
           case "author" -> author = readAuthor(reader);
           case "operations" -> operations = readOperations(reader, rootId);
-          default -> throw reader.createUnknownFieldError("author, operations");
+          case "base" -> base = BaseJson.readBase(reader);
+          default -> throw reader.createUnknownFieldError("author, operations, base");
         }
       }
       EditRequest request = new EditRequest(author, reader.requireField("operations", operations));
       reader.expectEnd();
+      if (base != null) {
+        request.operations.add(base);
+      }
       return request;
     }
   }

@@ -1,0 +1,230 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.SeenText;
+import keel.core.document.CachingView;
+import keel.core.document.TextComposition;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** A request that names the state that its author saw merges as a concurrent edit does. */
+class BaseStateTest {
+  private static final String TREE =
+      "P(C(a'one' b'two words' c'three' d'four') D(x'five') E(y'six'))";
+
+  private static Map<String, Function<Peer, Operation>> createRequests() {
+    NodeContent content = NodeContent.of("para", "n", "new");
+    Map<String, Function<Peer, Operation>> requests = new TreeMap<>();
+    requests.put("delete C", peer -> new Operation.Delete(peer.getId("C")));
+    requests.put("delete b", peer -> new Operation.Delete(peer.getId("b")));
+    requests.put(
+        "insert after b",
+        peer ->
+            new Operation.Insert(peer.getId("C"), new Position.After(peer.getId("b")), content));
+    requests.put(
+        "insert after C",
+        peer ->
+            new Operation.Insert(peer.getId("P"), new Position.After(peer.getId("C")), content));
+    requests.put(
+        "append to C", peer -> new Operation.Insert(peer.getId("C"), Position.LAST, content));
+    requests.put(
+        "move C into E",
+        peer -> new Operation.Move(peer.getId("C"), peer.getId("E"), Position.LAST));
+    requests.put(
+        "move b into E",
+        peer -> new Operation.Move(peer.getId("b"), peer.getId("E"), Position.LAST));
+    requests.put(
+        "move y after b",
+        peer ->
+            new Operation.Move(
+                peer.getId("y"), peer.getId("C"), new Position.After(peer.getId("b"))));
+    return requests;
+  }
+
+  private static Map<String, Consumer<Peer>> createRemoteEdits() {
+    Map<String, Consumer<Peer>> edits = new TreeMap<>();
+    edits.put("relabel D", peer -> peer.relabelNode("D", "F"));
+    edits.put("move x into C", peer -> peer.moveNode("x", "C", 0));
+    edits.put("move x into b", peer -> peer.moveNode("x", "b", 0));
+    edits.put("move b into D", peer -> peer.moveNode("b", "D", 0));
+    edits.put("move b first", peer -> peer.moveNode("b", "C", 0));
+    edits.put("move C into D", peer -> peer.moveNode("C", "D", 1));
+    edits.put("indent b", peer -> peer.moveNode("b", "a", 0));
+    edits.put("delete b", peer -> peer.deleteNode("b"));
+    edits.put("delete C", peer -> peer.deleteNode("C"));
+    edits.put("type in b", peer -> peer.replaceText("b", "two", "more"));
+    edits.put("split C", peer -> peer.splitNode("C", "b", "N"));
+    edits.put("split b", peer -> peer.splitText("b", "words", "t"));
+    return edits;
+  }
+
+  @Test
+  void structuralRequestHasTheResultOfAConcurrentEdit() {
+    SoftAssertions softly = new SoftAssertions();
+    for (var request : createRequests().entrySet()) {
+      for (var remoteEdit : createRemoteEdits().entrySet()) {
+        softly
+            .assertThat(runRace(request.getValue(), remoteEdit.getValue(), true))
+            .as("%s against %s", request.getKey(), remoteEdit.getKey())
+            .isEqualTo(runRace(request.getValue(), remoteEdit.getValue(), false));
+      }
+    }
+    softly.assertAll();
+  }
+
+  @Test
+  void retypedNumberConflictsAfterARestart() {
+    List<Peer> peers = Scenario.createPeers("P(a'Torque to 50 Nm.')", 2);
+    Peer peer = peers.getFirst();
+    SeenText seen = readSeenText(peer);
+    peers.getLast().replaceText("a", "5", "6");
+    Peer.synchronize(peers);
+    peer.restart();
+
+    spliceSeenText(peer, seen, 11, 1, "5");
+
+    assertThat(peer.getText("a")).isEqualTo("Torque to 55 Nm.");
+    assertThat(listSides(peer)).containsExactly("55", "60");
+  }
+
+  @Test
+  void charactersWithUnknownIdentitiesStayWholeInTheirSide() {
+    Peer peer = Scenario.createPeers("P(a'Torque to 60 Nm.')", 1).getFirst();
+    Id node = peer.getId("a");
+    List<SeenText.SeenRun> runs =
+        List.of(
+            new SeenText.SeenRun(node, 0, 1, 10),
+            new SeenText.SeenRun(null, 77, 1, 2),
+            new SeenText.SeenRun(node, 0, 13, 4));
+
+    spliceSeenText(peer, new SeenText("Torque to 50 Nm.", runs), 11, 1, "5");
+
+    assertThat(listSides(peer)).containsExactly("55", "60");
+    peer.restart();
+    assertThat(peer.getText("a")).isEqualTo("Torque to 55 Nm.");
+  }
+
+  @Test
+  void repeatedRunIsRefused() {
+    Peer peer = Scenario.createPeers("P(a'ab')", 1).getFirst();
+    SeenText.SeenRun run = new SeenText.SeenRun(peer.getId("a"), 0, 1, 2);
+
+    assertThatThrownBy(
+            () -> spliceSeenText(peer, new SeenText("abab", List.of(run, run)), 0, 1, ""))
+        .isInstanceOf(InvalidOperationException.class);
+    assertThat(peer.getText("a")).isEqualTo("ab");
+  }
+
+  @Test
+  void describedTextMergesAsTheCachedRevisionDoes() {
+    for (int seed = 0; seed < 500; seed++) {
+      assertThat(runTextRace(seed, true)).as("seed %d", seed).isEqualTo(runTextRace(seed, false));
+    }
+  }
+
+  /** Returns the tree and the conflicts. Checks that an undo reverts a delayed request. */
+  private static List<Object> runRace(
+      Function<Peer, Operation> request, Consumer<Peer> remoteEdit, boolean isDelayed) {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer peer = peers.getLast();
+    List<Id> version = new ArrayList<>();
+    peer.document.getVersion().forEachSite((site, counter) -> version.add(new Id(site, counter)));
+    remoteEdit.accept(peers.getFirst());
+    String remoteTree = peers.getFirst().renderTree();
+    if (isDelayed) {
+      Peer.synchronize(peers);
+    }
+    Id edit = peer.apply(request.apply(peer), new Operation.Base(version, Map.of()));
+    Peer.synchronize(peers);
+    assertThat(peer.describeState()).isEqualTo(peers.getFirst().describeState());
+    List<Object> result = List.of(peer.renderTree(), peer.describeConflicts());
+    if (isDelayed) {
+      peer.undoEdit(edit);
+      assertThat(peer.renderTree()).as("undo of %s", result).isEqualTo(remoteTree);
+    }
+    return result;
+  }
+
+  private static List<Object> runTextRace(int seed, boolean isDescribed) {
+    Random random = new Random(seed);
+    List<Peer> peers = Scenario.createPeers("P(a'Torque the bolt to 50 Nm. ' b'Then wait.')", 2);
+    Peer peer = peers.getFirst();
+    Peer other = peers.getLast();
+    if (random.nextInt(3) == 0) {
+      peer.joinText("b", "a");
+    }
+    spliceRandomly(peer, random);
+    Peer.synchronize(peers);
+    SeenText seen = readSeenText(peer);
+    String revision = peer.getRevision("a");
+    spliceRandomly(other, random);
+    if (random.nextInt(3) == 0) {
+      int offset = 1 + random.nextInt(other.getText("a").length() - 1);
+      other.apply(new Operation.SplitText(other.getId("a"), offset, null));
+    }
+    Peer.synchronize(peers);
+    int offset = random.nextInt(seen.characters().length() + 1);
+    int deleteCount = Math.min(random.nextInt(3), seen.characters().length() - offset);
+    if (isDescribed) {
+      spliceSeenText(peer, seen, offset, deleteCount, "Z");
+    } else {
+      peer.apply(new Operation.Splice(peer.getId("a"), offset, deleteCount, "Z", revision));
+    }
+    Peer.synchronize(peers);
+    assertThat(peer.describeState()).isEqualTo(other.describeState());
+    return List.of(peer.renderTree(), listSides(peer));
+  }
+
+  private static void spliceRandomly(Peer peer, Random random) {
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      int length = peer.getText("a").length();
+      int offset = random.nextInt(length + 1);
+      String insert = List.of("7", "x", " oil ").get(random.nextInt(3));
+      peer.spliceText("a", offset, Math.min(random.nextInt(4), length - offset), insert);
+    }
+  }
+
+  private static SeenText readSeenText(Peer peer) {
+    TextComposition composition = new TextComposition(new CachingView(peer.document));
+    return new SeenText(
+        peer.getText("a"),
+        composition.listCharacterRuns(peer.getId("a")).stream()
+            .map(
+                run ->
+                    new SeenText.SeenRun(
+                        run.site() == 0 ? run.family() : null,
+                        run.site(),
+                        run.start(),
+                        run.length()))
+            .toList());
+  }
+
+  private static void spliceSeenText(
+      Peer peer, SeenText seen, int offset, int deleteCount, String insert) {
+    peer.apply(
+        new Operation.Splice(peer.getId("a"), offset, deleteCount, insert, "seen"),
+        new Operation.Base(null, Map.of("seen", seen)));
+  }
+
+  private static List<String> listSides(Peer peer) {
+    return peer.document.listConflicts().stream()
+        .flatMap(conflict -> conflict.sides().stream())
+        .map(Conflict.Side::value)
+        .toList();
+  }
+}
