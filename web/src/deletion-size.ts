@@ -5,9 +5,11 @@ import { retryUntilAnswered } from "./scheduling";
 
 export const MIN_CONFIRMED_NODE_COUNT = 100;
 
-interface DeletionSize {
+export interface DeletionSize {
   nodeCount: number;
   wordCount: number;
+  /** The version of the peer in which the last subtree had its size. */
+  baseVersion?: string;
 }
 
 /** The counts exclude the subtrees `unloadedRoots`, whose size only the peer knows. */
@@ -25,6 +27,7 @@ export async function measureDeletion(api: ApiClient, deletion: Deletion): Promi
     (sum, size) => ({
       nodeCount: sum.nodeCount + size.nodeCount,
       wordCount: sum.wordCount + size.wordCount,
+      baseVersion: size.baseVersion,
     }),
     deletion,
   );

@@ -104,7 +104,7 @@ export interface Page {
    * Saves a title through the page's queue, which survives a reload. Resolves with the edit, or
    * with undefined if the peer refused it.
    */
-  renameNode(node: NodeId, label: string): Promise<string | undefined>;
+  renameNode(node: NodeId, label: string, previous?: string): Promise<string | undefined>;
   /** Likewise saves a new subtree. Until then, its temporary `id` is valid in both methods. */
   insertNode(
     parent: NodeId,
@@ -114,6 +114,10 @@ export interface Page {
   /** Makes an edit that the shell has saved the next step to undo. */
   addUndoStep(edit: string): void;
   revertStep(direction: "undo" | "redo"): void;
+  /** Increases with each change that the user makes in the text. */
+  readonly changeCount: number;
+  /** The section that is shown, or that the page is opening by itself. */
+  readonly requestedSection: NodeId;
   /** Returns what the user has typed that the peer has not confirmed. */
   getUnsavedText(): string;
   /** Moves keyboard focus to the caret. */

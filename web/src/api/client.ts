@@ -93,10 +93,18 @@ export class ApiClient {
     return { value: await readJson<Value>(response, options), sequence };
   }
 
-  /** Resolves once the edit is durable. */
-  submitEdit(author: string, operations: Operation[], idempotencyKey: string): Promise<EditReply> {
+  /** Resolves once the edit is durable. `version` is the base version that its author saw. */
+  submitEdit(
+    author: string,
+    operations: Operation[],
+    idempotencyKey: string,
+    version?: string,
+  ): Promise<EditReply> {
     const headers = { "idempotency-key": idempotencyKey };
-    return this.requestJson("POST", "/edits", { body: { author, operations }, headers });
+    return this.requestJson("POST", "/edits", {
+      body: { author, operations, base: { version } },
+      headers,
+    });
   }
 
   getNode(id: NodeId): Promise<ManualNode> {

@@ -80,6 +80,7 @@ export interface RevertPreview {
 
 export interface ReplacementPreview {
   matchCount: number;
+  matchDigest: string;
   nodeCount: number;
   changes: Change[];
 }

@@ -194,6 +194,10 @@ export interface NodeSummary {
   isSection: boolean;
   /** Present if another node holds the label, as the topic of a DITA map entry does. */
   labelNode?: NodeId;
+  /** The stored label, if it differs from `title`. */
+  label?: string;
+  /** Whether `title` has words, such as a keyed name, within its label. */
+  hasGeneratedWords?: boolean;
   /** Present if the words of `title` come from a node with an open conflict over them. */
   hasConflict?: true;
 }

@@ -16,7 +16,7 @@ import { isSameField } from "./model/anchors";
 import { getStoredId, listPath } from "./model/page-model";
 import { describeType } from "./model/vocabulary";
 import { PagePictures } from "./pictures/page-pictures";
-import { createTabQueue } from "./sync/durable-queue";
+import { createTabQueue } from "./sync/tab-queues";
 import { isLocalId, type Aliases, type Intent } from "./sync/intents";
 import { SaveReporter } from "./sync/saving";
 import { PageSession } from "./sync/session";
@@ -58,7 +58,6 @@ export class SectionPage implements Page {
     const root = container.appendChild(createBlock("page"));
     const sheet = this.scroller.appendChild(createBlock("page-sheet"));
     root.append(this.header, this.scroller);
-    const reporter = (this.reporter = new SaveReporter(host));
     const queue = createTabQueue(host.device);
     this.session = new PageSession(host.api, queue, {
       listSelectedNodes: () => {
@@ -72,20 +71,21 @@ export class SectionPage implements Page {
         this.editor.deferredInput.runReadyInput();
       },
       onStall: () => this.editor.deferredInput.runReadyInput(),
-      onQueueChange: () => reporter.reportState(),
+      onQueueChange: () => this.reporter.reportState(),
       onRefusal: (intents, error) => {
         const first = intents[0]!;
         if (first.kind === "undo" && error.code === "unknown_edit") {
           this.editor.history.dropLostSteps(first);
         }
-        reporter.reportRefusal(intents, error);
+        this.editor.history.dropEmptyStep(first.group);
+        this.reporter.reportRefusal(intents, error);
       },
       getWindowSize: computeWindowSize,
       getAuthor: () => host.getAuthor(),
     });
     this.shellEdits = new ShellEdits(this.session, () => this.refreshView());
-    reporter.sessions.add(this.session);
-    reporter.sendAbandonedQueues();
+    this.reporter = new SaveReporter(host, this.session);
+    this.reporter.adoptClosedQueues();
     this.editor = this.createEditor(sheet);
     this.pictures = new PagePictures(sheet, this.editor, this.session, host);
     this.clipboard = new PageClipboard(
@@ -94,6 +94,7 @@ export class SectionPage implements Page {
       this.pictures,
       `keel.${host.device.manualId}.cut`,
     );
+    this.editor.history.onWithdrawal = (intents) => this.clipboard.handleWithdrawal(intents);
     this.listenToInput(sheet);
     observeTyping(sheet);
     host.events.subscribe({
@@ -126,8 +127,8 @@ export class SectionPage implements Page {
       .then(() => this.showNode(node, takeFocus, matches));
   }
 
-  renameNode(node: NodeId, label: string): Promise<string | undefined> {
-    return this.shellEdits.renameNode(node, label);
+  renameNode(node: NodeId, label: string, previous?: string): Promise<string | undefined> {
+    return this.shellEdits.renameNode(node, label, previous);
   }
 
   insertNode(parent: NodeId, after: NodeId | undefined, node: NewNode) {
@@ -141,6 +142,14 @@ export class SectionPage implements Page {
 
   revertStep(direction: "undo" | "redo"): void {
     this.editor.revertStep(direction);
+  }
+
+  get changeCount(): number {
+    return this.editor.changeCount;
+  }
+
+  get requestedSection(): NodeId {
+    return this.session.requestedSection;
   }
 
   getUnsavedText(): string {
@@ -187,11 +196,6 @@ export class SectionPage implements Page {
         onUpdate: () => this.showState(),
         onRefusal: (message) => host.showNotice({ message, tone: "warning", key: "page" }),
         confirmDeletion: (deletion) => host.confirmDeletion(deletion),
-        onHiddenCaret: ({ node }) => {
-          void session
-            .openNode(node, session.requestedSection)
-            .then(() => this.editor.render(true));
-        },
       },
       {
         attributes: { role: "textbox", "aria-multiline": "true", "aria-label": "Section text" },
@@ -258,6 +262,7 @@ export class SectionPage implements Page {
       this.clipboard.applyAliases(aliases);
       if (reply.skipped?.length) this.host.showNotice(SKIPPED_UNDO_NOTICE);
     }
+    this.clipboard.handleRead(session.model, saved);
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");
     const windows = describeWindows(session.model);

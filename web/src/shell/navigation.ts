@@ -94,6 +94,7 @@ export class Navigation {
     matches?: TextMatch[],
   ): Promise<boolean> {
     const requestNumber = ++this.requestCount;
+    const { changeCount } = this.page!;
     const focused = document.activeElement;
     const [target] = await retryUntilAnswered(async () =>
       this.api.getLocations([node ?? (await this.api.getNode("root")).id]),
@@ -101,6 +102,11 @@ export class Navigation {
     if (!target) return false;
     if (requestNumber !== this.requestCount) return true;
     const section = findSection(target);
+    if (this.page!.changeCount !== changeCount && this.page!.requestedSection !== section.id) {
+      // The user has resumed writing in the open section, where the next keys belong too.
+      history.replaceState(null, "", `#node=${this.page!.requestedSection}`);
+      return true;
+    }
     this.section.value = section;
     this.target.value = target;
     this.loop.requestRefresh(); // An event that overtook the reply refreshed the previous section.

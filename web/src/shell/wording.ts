@@ -16,6 +16,7 @@ const TYPE_NAMES = new Map([
 ]);
 
 const ERROR_MESSAGES = new Map([
+  ["stale_preview", "Nothing was replaced: the occurrences have changed. Check the new preview."],
   ["cycle", "A section cannot be moved into itself."],
   ["not_live", "Someone has deleted this section. Restore it first."],
   ["unknown_conflict", "This conflict has changed or was resolved meanwhile."],

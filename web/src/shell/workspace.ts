@@ -3,7 +3,7 @@ import { ApiError, createRandomKey, type ApiClient } from "../api/client";
 import { EventStream } from "../api/events";
 import type { EditReply, NodeId, NodeSummary, Operation, PeerStatus } from "../api/types";
 import { PRESENT_STATE } from "../api/release-types";
-import { measureDeletion, MIN_CONFIRMED_NODE_COUNT, type Deletion } from "../deletion-size";
+import { measureDeletion, MIN_CONFIRMED_NODE_COUNT, type DeletionSize } from "../deletion-size";
 import { mountPage } from "../page";
 import type { Page, PageHost, SaveState } from "../page-contract";
 import { Feedback } from "./feedback";
@@ -39,12 +39,19 @@ export class Workspace {
   readonly historyNode = signal<NodeId | null>(null);
   /** Increases after each edit that the shell has saved. */
   readonly savedEditCount = signal(0);
+  /** The commands that will make an edit once the peer has answered their reads. */
+  readonly waitingCommandCount = signal(0);
+  /** When the peer last began to answer again; Infinity while it does not answer. */
+  stallEndMillis = 0;
   page?: Page;
 
   private readonly pageSaveState = signal<SaveState>({ unsavedCount: 0 });
   private readonly shellSaveState = signal<SaveState>({ unsavedCount: 0 });
   readonly saveState = computed<SaveState>(() => ({
-    unsavedCount: this.pageSaveState.value.unsavedCount + this.shellSaveState.value.unsavedCount,
+    unsavedCount:
+      this.pageSaveState.value.unsavedCount +
+      this.shellSaveState.value.unsavedCount +
+      (this.feedback.dialogs.value.length > 0 ? 0 : this.waitingCommandCount.value),
     error: this.pageSaveState.value.error ?? this.shellSaveState.value.error,
   }));
 
@@ -73,6 +80,10 @@ export class Workspace {
         this.presence.announce();
       },
     });
+    this.monitor.connection.subscribe((state) => {
+      if (state === "disconnected") this.stallEndMillis = Infinity;
+      else this.stallEndMillis = Math.min(this.stallEndMillis, performance.now());
+    });
     this.navigation.sectionId.subscribe(() => (this.historyNode.value = null));
     this.savedEditCount.subscribe(() => this.conflictLoop.requestUrgentRefresh());
     this.saveState.subscribe(() => this.monitor.loop.requestRefresh());
@@ -100,14 +111,16 @@ export class Workspace {
   }
 
   /** Saves one edit. It is retried, under one idempotency key, until the peer answers. */
-  submitEdit(...operations: Operation[]): Promise<EditReply> {
+  submitEdit(operations: Operation[], baseVersion?: string): Promise<EditReply> {
     const key = createRandomKey();
-    return this.trackSave(() => this.api.submitEdit(preferences.name.value, operations, key));
+    return this.trackSave(() =>
+      this.api.submitEdit(preferences.name.value, operations, key, baseVersion),
+    );
   }
 
   /** Saves an edit of the review panel, which Ctrl+Z then undoes. */
   async submitReviewEdit(...operations: Operation[]): Promise<void> {
-    const { edit } = await this.submitEdit(...operations);
+    const { edit } = await this.submitEdit(operations);
     this.page?.addUndoStep(edit);
   }
 
@@ -172,9 +185,12 @@ export class Workspace {
   }
 
   /** Returns whether `root`, or else the selection, may be deleted. If it is large, asks the user. */
-  async confirmDeletion(deletion: Deletion, root?: NodeSummary): Promise<boolean> {
-    const size = await measureDeletion(this.api, deletion);
-    if (size.nodeCount < MIN_CONFIRMED_NODE_COUNT) return true;
+  async confirmDeletion(
+    size: DeletionSize,
+    root?: NodeSummary,
+    asksAlways = false,
+  ): Promise<boolean> {
+    if (!asksAlways && size.nodeCount < MIN_CONFIRMED_NODE_COUNT) return true;
     return this.feedback.requestConfirmation({
       title: root ? `Delete “${formatTitle(root)}”?` : "Delete the selection?",
       message: `It holds ${formatCount(size.nodeCount - (root ? 1 : 0), "item")} with ${formatCount(size.wordCount, "word")}. They move to the memory area on every computer, and can be restored from there.`,
@@ -217,7 +233,8 @@ export class Workspace {
       },
       showNotice: (notice) => this.feedback.showNotice(notice),
       requestConfirmation: (confirmation) => this.feedback.requestConfirmation(confirmation),
-      confirmDeletion: (deletion) => this.confirmDeletion(deletion),
+      confirmDeletion: async (deletion) =>
+        this.confirmDeletion(await measureDeletion(this.api, deletion)),
       showConflict: (conflictId) => {
         this.selectedConflict.value = conflictId;
         this.panel.value = "conflicts";

@@ -118,7 +118,9 @@ export class BrowserDriver implements Driver {
   private clipboard: Record<string, string> = {};
 
   constructor(private readonly page: Page) {
-    page.on("request", (request) => (this.editCount += Number(request.url().endsWith("/edits"))));
+    page.on("response", (response) => {
+      this.editCount += Number(response.ok() && response.url().endsWith("/edits"));
+    });
   }
 
   async showSection(section: NodeId, nodes: NodeId[]): Promise<void> {

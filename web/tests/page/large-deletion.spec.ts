@@ -34,9 +34,6 @@ for (const [key, section, size, expectedText] of [
     await expect(editor).not.toContainText("Manual");
     await editor.getByText("Start", { exact: true }).click();
     await page.keyboard.press("ControlOrMeta+a");
-    // The selection scrolls the window to the last step, and must then be chosen again.
-    await expect(editor.getByText("Step 1", { exact: true }).last()).toBeAttached();
-    await page.keyboard.press("ControlOrMeta+a");
     for (const [choice, expected] of [
       ["Cancel", originalTexts],
       ["Delete", [expectedText]],

@@ -1,11 +1,11 @@
 /** Connects the browser's clipboard to the commands, and remembers the latest cut. */
 import { createRandomKey } from "../../api/client";
-import type { EditEvent } from "../../api/types";
+import type { EditEvent, NodeId } from "../../api/types";
 import { layOutEntries } from "../model/grid";
-import { isOnPage, type PageNode } from "../model/page-model";
+import { isOnPage, type PageModel, type PageNode } from "../model/page-model";
 import { embedPictures } from "../pictures/element";
 import type { PagePictures } from "../pictures/page-pictures";
-import { applyAliases, isLocalId, type Aliases } from "../sync/intents";
+import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
 import type { Editor } from "../view/editor";
 import { cleanText, countFiles, createContent, type CopiedNode } from "./content";
 import { copySelection, copySubtree, cutSelection } from "./copy";
@@ -49,6 +49,22 @@ export class PageClipboard {
       cut &&
       changes.some(({ op, node }) => op === "insert" && cut.deleted.some(({ id }) => id === node));
     if (isRestored) this.setCut(null);
+  }
+
+  /** The undo of a cut that was never sent has no event. */
+  handleWithdrawal(intents: readonly Intent[]): void {
+    const isCutNode = (node: NodeId) => this.cut?.deleted.some(({ id }) => id === node);
+    const isCut = (intent: Intent) =>
+      intent.kind === "operation" &&
+      intent.operation.op === "delete" &&
+      isCutNode(intent.operation.node);
+    if (intents.some(isCut)) this.setCut(null);
+  }
+
+  /** The event of an undo is lost if the event stream has not yet reconnected. */
+  handleRead(model: PageModel, saved: readonly Intent[]): void {
+    const isRestored = ({ id }: PageNode) => isOnPage(model, id);
+    if (saved[0]?.kind === "undo" && this.cut?.deleted.some(isRestored)) this.setCut(null);
   }
 
   applyAliases(aliases: Aliases): void {

@@ -8,7 +8,7 @@ import { findRanges, sliceRuns } from "../model/runs";
 import { SelectionExtent, type FieldRange } from "../model/selection";
 import type { Markup } from "../model/vocabulary";
 import { assignLocalIds, createLocalId } from "../sync/intents";
-import type { Change, LocalNode, NodeOperation } from "../sync/intents";
+import type { Change, Intent, LocalNode, NodeOperation, SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 
 /** Returns false if it does not apply, so that the key keeps its default meaning. */
@@ -34,6 +34,9 @@ export class Draft {
   /** Set by a command that changed nothing, because its deletion may need a confirmation. */
   unconfirmedDeletion: Deletion | undefined;
   isDeletionConfirmed = false;
+  /** Set by a command that changed nothing, because the next row is outside the window. */
+  needsLaterRows = false;
+  keepsScrollPosition = false;
   private group: string | undefined;
 
   /**
@@ -111,7 +114,7 @@ export class Draft {
     this.caret = this.from = this.to = { node, field, offset };
   }
 
-  addChange(change: Change): void {
+  addChange(change: Change & Pick<Intent, "idempotencyKey">): void {
     this.session.addIntent({ ...change, group: (this.group ??= this.beginStep()) });
   }
 
@@ -168,7 +171,8 @@ export class Draft {
   /** Gives the text from `position` on, and the children, to a new sibling. Returns its id. */
   splitText(position: Position): NodeId {
     const id = createLocalId();
-    this.addChange({ kind: "splitText", anchor: createAnchor(this.model, position), id });
+    const anchor = createAnchor(this.model, position);
+    this.addChange({ kind: "splitText", anchor, id, seen: this.copyText(position.node) });
     const children = listChildren(this.model, this.getNode(position.node));
     this.moveNodes(
       children.filter(({ state }) => state === "live"),
@@ -193,7 +197,9 @@ export class Draft {
     const replacesUnsent = unsent?.op === "relabel" && unsent.node === node;
     const previous = replacesUnsent ? unsent.previous : this.getNode(node).label;
     if (replacesUnsent) this.session.withdrawIntents(1);
-    this.applyOperation({ op: "relabel", node, label, previous });
+    const operation = { op: "relabel", node, label, previous } as const;
+    const idempotencyKey = replacesUnsent ? last!.idempotencyKey : undefined;
+    this.addChange({ kind: "operation", operation, idempotencyKey });
   }
 
   /** A change inside text that is still unsent rewrites it, so a composition is one insertion. */
@@ -211,7 +217,13 @@ export class Draft {
     }
     const anchor = createAnchor(this.model, createTextPosition(node, from));
     const removed = sliceRuns(runs, from, to);
-    this.addChange({ kind: "splice", anchor, removed, text, source: createLocalId() });
+    const seen = this.copyText(node);
+    this.addChange({ kind: "splice", anchor, removed, text, source: createLocalId(), seen });
+  }
+
+  private copyText(node: NodeId): SeenText {
+    const { text, runs } = this.getNode(node);
+    return { text, runs: sliceRuns(runs, 0) };
   }
 
   private getLastUnsentIntent() {

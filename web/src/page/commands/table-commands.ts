@@ -1,7 +1,7 @@
 /** Moving between cells, and row, column and span commands. The peer plans the latter. */
-import type { NodeId } from "../../api/types";
-import { createTextPosition, type Position } from "../model/anchors";
-import { findGridCell } from "../model/grid";
+import type { NewNode, NodeId } from "../../api/types";
+import { createTextPosition, isSameField, type Position } from "../model/anchors";
+import { computeBounds, findGridCell, readGrid, type Grid } from "../model/grid";
 import {
   findTable,
   getParent,
@@ -11,6 +11,7 @@ import {
   listRows,
 } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
+import { getRole } from "../model/vocabulary";
 import type { LocalNode, TableCommand } from "../sync/intents";
 import type { Command, Draft } from "./draft";
 
@@ -35,17 +36,38 @@ export function moveToNextCell(draft: Draft, direction: -1 | 1): boolean {
   if (!grid) return false;
   const next = grid.cells[grid.cells.indexOf(cell!) + direction];
   if (next) selectCell(draft, next);
-  else if (direction > 0 && grid.table.columns) moveToNewRow(draft, grid.table, 0);
+  else if (direction > 0) moveToNewRow(draft, grid, 0);
   return true;
+}
+
+/** Whether Enter goes to the cell below. An imported cell may hold its value in one paragraph. */
+export function isCellValue(draft: Draft): boolean {
+  const { node, model } = draft;
+  const parent = getParent(model, node);
+  if (getRole(node) === "entry") return true;
+  if (!parent || getRole(parent) !== "entry" || getRole(node) !== "paragraph") return false;
+  const fields = draft.fields.filter((field) => isInside(model, field.node, parent.id));
+  const last = fields.at(-1)!;
+  const isCellSelected =
+    isSameField(draft.from, fields[0]!) &&
+    draft.from.offset === 0 &&
+    isSameField(draft.to, last) &&
+    draft.to.offset === draft.getText(last).length;
+  return fields.length === 1 || isCellSelected || draft.getExtent().rectangle !== undefined;
 }
 
 /** Enter in a cell. In the last row it adds a row. */
 export const moveToCellBelow: Command = (draft) => {
-  const location = findCell(draft.model, draft.node.id);
-  if (!location) return;
-  const below = findCellInColumn(draft, location, 1);
+  const { grid, cell } = findGridCell(draft.model, draft.node.id) ?? {};
+  if (!grid || !cell) return;
+  const below = grid.cells.find(
+    ({ rowIndex, columnIndex, columnSpan }) =>
+      rowIndex > cell.rowIndex &&
+      columnIndex <= cell.columnIndex &&
+      cell.columnIndex < columnIndex + columnSpan,
+  );
   if (below) selectCell(draft, below);
-  else moveToNewRow(draft, location.table, location.cell.columnIndex);
+  else moveToNewRow(draft, grid, cell.columnIndex);
 };
 
 /** Returns where an arrow leads from `head` at a cell's edge; browsers would go to the next column. */
@@ -74,7 +96,11 @@ export function appendRow(draft: Draft, table: PageNode, row: PageNode): LocalNo
   const group = getParent(draft.model, row)!;
   const { window, children } = group;
   if (window && window.from + children.length < window.totalCount) return undefined;
-  const entries = table.columns!.map((column) => {
+  if (!table.columns) {
+    const content = { type: row.type, children: createSimpleEntries(draft, table) };
+    return draft.insertNode(group.id, row.id, content);
+  }
+  const entries = table.columns.map((column) => {
     return { type: "entry", attributes: column.entryAttributes };
   });
   const content = { type: "row", children: entries };
@@ -164,9 +190,19 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
   }
 }
 
-function moveToNewRow(draft: Draft, table: PageNode, columnIndex: number): void {
-  const row = appendRow(draft, table, listRows(draft.model, table).at(-1)!);
+function moveToNewRow(draft: Draft, { table, rows }: Grid, columnIndex: number): void {
+  const row = appendRow(draft, table, rows.at(-1)!);
   if (row) draft.setCaret(createTextPosition(row.children[columnIndex]!.id, 0));
+  else draft.needsLaterRows = true;
+}
+
+/** Returns the entries for a new row of a table that is not in the CALS model. */
+function createSimpleEntries(draft: Draft, table: PageNode): NewNode[] {
+  const { cells } = readGrid(draft.model, table);
+  return Array.from({ length: computeBounds(cells).columnSpan }, (_, index) => {
+    const above = cells.findLast(({ columnIndex }) => columnIndex === index) ?? cells.at(-1)!;
+    return { type: draft.getNode(above.entries[0]!).type };
+  });
 }
 
 function findCellInColumn(draft: Draft, { table, row, cell }: CellLocation, direction: -1 | 1) {

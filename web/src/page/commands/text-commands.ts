@@ -17,7 +17,7 @@ import { deleteSelection } from "./delete-selection";
 import type { Command, Draft } from "./draft";
 import { canJoin, hasNoContent, isEmpty, joinText } from "./joins";
 import { isItem } from "./list-commands";
-import { moveToCellBelow } from "./table-commands";
+import { isCellValue, moveToCellBelow } from "./table-commands";
 import { replaceWithinValue } from "./value-marks";
 
 /** Replaces the selection. If that cannot be deleted, `text` goes before it, so no key is lost. */
@@ -56,7 +56,7 @@ export const deleteForward: Command = (draft) => {
 
 /** Enter. */
 export const splitBlock: Command = (draft) => {
-  if (getRole(draft.node) === "entry") return moveToCellBelow(draft);
+  if (isCellValue(draft)) return moveToCellBelow(draft);
   if (!draft.isCollapsed && !deleteSelection(draft, "replace")) return;
   const { node, from, model } = draft;
   const role = getRole(node);

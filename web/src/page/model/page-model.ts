@@ -64,6 +64,7 @@ export interface PageReply {
   presentations?: Presentation[];
   /** A later read may resolve more references. */
   isIndexing?: boolean;
+  baseVersion: string;
   editStart?: { source: string; start: number };
 }
 

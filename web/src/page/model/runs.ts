@@ -27,6 +27,22 @@ export function sliceRuns(runs: readonly Run[], from: number, to = Infinity): Ru
   return slice;
 }
 
+export function hasSameCharacters(first: readonly Run[], second: readonly Run[]): boolean {
+  return formatRuns(first) === formatRuns(second);
+}
+
+/** The result does not depend on where consecutive characters are divided into runs. */
+function formatRuns(runs: readonly Run[]): string {
+  const isContinued = (run?: Run, next?: Run) =>
+    run && run.source === next?.source && run.start + run.length === next.start;
+  return runs
+    .map((run, index) => {
+      const start = isContinued(runs[index - 1], run) ? "" : `${run.source}:${run.start}:`;
+      return start + (isContinued(run, runs[index + 1]) ? "" : `${run.start + run.length},`);
+    })
+    .join("");
+}
+
 /** Returns the ranges of `runs`, ascending and maximal, that hold characters of `expected`. */
 export function findRanges(runs: readonly Run[], expected: readonly Run[]): TextRange[] {
   const ranges: TextRange[] = [];

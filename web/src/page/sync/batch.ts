@@ -2,10 +2,18 @@
 import { createRandomKey } from "../../api/client";
 import type { EditReply, NewNode, NodeId, Operation } from "../../api/types";
 import { resolveAnchor } from "../model/anchors";
-import { findTextHost, type PageModel, type PageReply } from "../model/page-model";
-import { findRanges } from "../model/runs";
-import { getTextNode, mentionsAny, type Aliases, type Intent, type LocalNode } from "./intents";
-import { findMarkRanges, locateSplice } from "./preview";
+import type { PageModel, PageReply } from "../model/page-model";
+import { findRanges, hasSameCharacters } from "../model/runs";
+import {
+  getTextNode,
+  listCreatedIds,
+  mentionsAny,
+  type Aliases,
+  type Intent,
+  type LocalNode,
+  type SeenText,
+} from "./intents";
+import { applyIntent, findMarkRanges, locateSplice, previewIntents } from "./preview";
 
 /** A request that is stored before it is sent, and repeated unchanged until it has an answer. */
 export interface Batch {
@@ -21,7 +29,28 @@ export interface Batch {
 
 const MAX_INTENT_COUNT = 5000;
 
-/** `listEdits` returns the saved edits of an undo group, oldest first. */
+/** One read of the page must be able to include all of them. */
+const MAX_TEXT_NODE_COUNT = 90;
+
+/**
+ * Returns the intents of the next batch. It depends only on `queued`, so a copy of the queue gives
+ * the same batches, and so the same idempotency keys.
+ */
+export function selectIntents(queued: readonly Intent[]): Intent[] {
+  const first = queued[0]!;
+  const selected: Intent[] = [];
+  const localIds = new Set<string>();
+  const textNodes = new Set<NodeId | undefined>();
+  for (const intent of queued.slice(0, MAX_INTENT_COUNT)) {
+    if (intent !== first && !canJoinBatch(intent, first, localIds)) break;
+    if (textNodes.add(getTextNode(intent)).size > MAX_TEXT_NODE_COUNT) break;
+    for (const id of listCreatedIds(intent)) localIds.add(id);
+    selected.push(intent);
+  }
+  return selected;
+}
+
+/** `intents` are from `selectIntents`. `listEdits` returns the saved edits of an undo group, oldest first. */
 export function createBatch(
   model: PageModel,
   intents: readonly Intent[],
@@ -29,9 +58,9 @@ export function createBatch(
 ): Batch {
   const first = intents[0]!;
   const batch = {
-    idempotencyKey: createRandomKey(),
+    idempotencyKey: first.idempotencyKey ?? createRandomKey(),
     createdMillis: Date.now(),
-    intentCount: 1,
+    intentCount: intents.length,
     path: "/edits",
   };
   if (first.kind === "table") {
@@ -39,20 +68,30 @@ export function createBatch(
   }
   const operations: Operation[] = [];
   const createdIds: NodeId[] = [];
+  const texts: Record<string, SeenText> = {};
   if (first.kind === "undo") {
     for (const edit of listEdits(first.undoneGroup)) operations.unshift({ op: "undo", edit });
   } else {
-    const localIds = new Set(first.kind === "splice" ? [first.source] : []);
-    batch.intentCount = 0;
-    for (const intent of intents.slice(0, MAX_INTENT_COUNT)) {
-      if (intent !== first && !canJoinBatch(model, intent, first, localIds)) break;
-      const createdCount = createdIds.length;
-      operations.push(...createOperations(model, intent, createdIds));
-      for (const id of createdIds.slice(createdCount)) localIds.add(id);
-      batch.intentCount++;
-    }
+    const preview = intents.length > 1 ? previewIntents(model, []) : model;
+    intents.forEach((intent, index) => {
+      // The peer takes a split's revision as all that its author saw, without this edit's splices.
+      if (hasOtherText(intent.kind === "splice" ? preview : model, intent)) {
+        const revision = `seen-${index}`;
+        texts[revision] = intent.seen;
+        operations.push(createSeenOperation(intent, revision, createdIds));
+      } else {
+        operations.push(...createOperations(model, intent, createdIds));
+      }
+      if (preview !== model && intent.kind === "splice") applyIntent(preview, intent);
+    });
   }
-  return { ...batch, body: operations.length > 0 ? { operations } : null, createdIds };
+  const structural = intents.filter(isStructural);
+  const version = structural.every(({ baseVersion }) => baseVersion)
+    ? structural[0]?.baseVersion
+    : undefined;
+  // Later aliases must not change a request that may have been sent.
+  const body = { operations, base: { version, texts: structuredClone(texts) } };
+  return { ...batch, body: operations.length > 0 ? body : null, createdIds };
 }
 
 export function createNodeAliases(batch: Batch, reply: EditReply): Aliases {
@@ -74,18 +113,46 @@ export function addTextAlias(aliases: Aliases, first: Intent, page: PageReply): 
 }
 
 /** Only the first operation of an edit may insert text, because only its identities are known. */
-function canJoinBatch(model: PageModel, intent: Intent, first: Intent, localIds: Set<string>) {
-  const textNode = getTextNode(intent);
+function canJoinBatch(intent: Intent, first: Intent, localIds: Set<string>) {
   return (
     intent.group === first.group &&
-    intent.kind !== "table" &&
+    intent.sharedMillis === first.sharedMillis &&
     // The peer refuses a join if others have separated its nodes, and nothing else may be lost then.
-    intent.kind !== "joinText" &&
-    first.kind !== "joinText" &&
+    [first, intent].every(({ kind }) => !["table", "undo", "joinText"].includes(kind)) &&
     !(intent.kind === "splice" && intent.text !== "") &&
-    (textNode === undefined || findTextHost(model, textNode) !== undefined) &&
+    !(intent.kind === "splitText" && !intent.seen) &&
     !mentionsAny(intent, localIds)
   );
+}
+
+function isStructural(intent: Intent): boolean {
+  if (intent.kind !== "operation") return intent.kind === "insert";
+  return intent.operation.op === "move" || intent.operation.op === "delete";
+}
+
+type TextIntent = Extract<Intent, { kind: "splice" | "splitText" }> & { seen: SeenText };
+
+/** Whether the text that `intent` changes is not, in `model`, what its user saw. */
+function hasOtherText(model: PageModel, intent: Intent): intent is TextIntent {
+  if (!("seen" in intent) || !intent.seen) return false;
+  const holder = model.nodes.get(resolveAnchor(model, intent.anchor)!.node)!;
+  if (intent.kind === "splitText" && holder.state !== "live") return false;
+  return holder.id !== intent.anchor.node || !hasSameCharacters(holder.runs, intent.seen.runs);
+}
+
+/** The peer merges the result with what has changed since, as it does a concurrent edit. */
+function createSeenOperation(
+  intent: TextIntent,
+  revision: string,
+  createdIds: NodeId[],
+): Operation {
+  const { node, offset } = intent.anchor;
+  if (intent.kind === "splitText") {
+    createdIds.push(intent.id);
+    return { op: "splitText", node, offset, revision };
+  }
+  const deleteCount = intent.removed.reduce((sum, { length }) => sum + length, 0);
+  return { op: "text", node, offset, delete: deleteCount, insert: intent.text, revision };
 }
 
 function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]): Operation[] {

@@ -7,6 +7,7 @@ import type { Attributes, NewNode, NodeId, Operation } from "../../api/types";
 import type { Anchor } from "../model/anchors";
 import type { PageNode } from "../model/page-model";
 import type { Run } from "../model/runs";
+import type { Batch } from "./batch";
 
 /** A subtree to insert, with local ids. */
 export interface LocalNode extends NewNode {
@@ -23,10 +24,23 @@ export interface TableCommand {
   columnSpan?: number;
 }
 
+/** The text of a node as the page showed it before a change. */
+export interface SeenText {
+  text: string;
+  runs: Run[];
+}
+
 export type Change =
   /** The inserted characters are numbered from 0 in the local source `source`. */
-  | { kind: "splice"; anchor: Anchor; removed: Run[]; text: string; source: string }
-  | { kind: "splitText"; anchor: Anchor; id: NodeId }
+  | {
+      kind: "splice";
+      anchor: Anchor;
+      removed: Run[];
+      text: string;
+      source: string;
+      seen?: SeenText;
+    }
+  | { kind: "splitText"; anchor: Anchor; id: NodeId; seen?: SeenText }
   /** `anchor` is at the end of the text that `node` is appended to. */
   | { kind: "joinText"; anchor: Anchor; node: NodeId }
   /** Null `attributes` remove the marks of `type`. */
@@ -42,8 +56,21 @@ export type NodeOperation = Extract<
   { op: "delete" | "restore" | "move" | "relabel" | "setAttribute" }
 >;
 
-/** The intents of one `group` are one step of the undo history. */
-export type Intent = Change & { group: string };
+/** A queue that an earlier release stored has none of the optional fields. */
+export type Intent = Change & {
+  /** The intents of one group are one step of the undo history. */
+  group: string;
+  /** That of the batch which it starts, so an outdated copy of the queue repeats no edit. */
+  idempotencyKey?: string;
+  /** The edits that its user saw: those of the page, and those of the earlier intents. */
+  baseVersion?: string;
+  /** Present if another tab may have sent it, from this time on. It must not change any more. */
+  sharedMillis?: number;
+  /** Present on an intent from another tab. */
+  author?: string;
+  /** The request that another tab had made of this intent and the next ones. */
+  batch?: Batch;
+};
 
 /** What a local id stands for once its edit is saved; `shift` renumbers characters. */
 export type Aliases = Map<string, { id: string; shift: number }>;
@@ -94,6 +121,24 @@ export function mentionsAny(intent: Intent, ids: ReadonlySet<string>): boolean {
   return isMentioned;
 }
 
+/** Returns the first `count` of `intents`, and the later ones that need their nodes or characters. */
+export function listWithDependents(intents: readonly Intent[], count: number): Intent[] {
+  const createdIds = new Set<string>();
+  return intents.filter((intent, index) => {
+    if (index >= count && !mentionsAny(intent, createdIds)) return false;
+    for (const id of listCreatedIds(intent)) createdIds.add(id);
+    return true;
+  });
+}
+
+/** Returns the local ids of the nodes and characters that `intent` creates. */
+export function listCreatedIds(intent: Intent): string[] {
+  const listIds = ({ id, children }: LocalNode): string[] => [id, ...children.flatMap(listIds)];
+  if (intent.kind === "insert") return listIds(intent.content);
+  if (intent.kind === "splitText") return [intent.id];
+  return intent.kind === "splice" ? [intent.source] : [];
+}
+
 type IdVisitor = (owner: Record<string, unknown>, key: string, id: string) => unknown;
 
 function visitIds(value: unknown, visit: IdVisitor, valueKey = ""): void {
@@ -103,7 +148,7 @@ function visitIds(value: unknown, visit: IdVisitor, valueKey = ""): void {
     const member = owner[key];
     if (typeof member === "string") {
       if (ID_KEYS.has(Array.isArray(value) ? valueKey : key)) visit(owner, key, member);
-    } else if (key !== "attributes" && key !== "content") {
+    } else if (key !== "attributes" && key !== "content" && key !== "batch") {
       visitIds(member, visit, key);
     }
   }

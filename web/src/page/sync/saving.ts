@@ -1,42 +1,43 @@
-/** Tells the shell what is unsaved or was refused, and sends the queues of closed tabs. */
+/** Tells the shell what is unsaved or was refused, and adopts the queues of closed tabs. */
 import type { ApiError } from "../../api/client";
 import { LOST_UNDO_MESSAGE, type PageHost } from "../../page-contract";
 import { retryUntilAnswered, sleep } from "../../scheduling";
 import { waitForTypingPause } from "../../typing";
-import { adoptQueues } from "./durable-queue";
 import { getTypedText, type Intent } from "./intents";
-import { PageSession } from "./session";
+import type { PageSession } from "./session";
+import { watchClosedQueues } from "./tab-queues";
 
 const LINK_TIMEOUT_MILLIS = 5000;
 const STATUS_INTERVAL_MILLIS = 400;
 
 export class SaveReporter {
-  readonly sessions = new Set<PageSession>();
+  /** The queues of closed tabs that wait for the peer's catch-up. */
+  private waitingQueueCount = 0;
 
-  constructor(private readonly host: PageHost) {
+  constructor(
+    private readonly host: PageHost,
+    private readonly session: PageSession,
+  ) {
     addEventListener("beforeunload", (event) => {
-      if ([...this.sessions].some(({ queue }) => !queue.isStored)) event.preventDefault();
+      if (!session.queue.isStored) event.preventDefault();
     });
   }
 
-  sendAbandonedQueues(): void {
-    adoptQueues(this.host.device, async (queue, isFromOtherDevice) => {
-      const session = new PageSession(this.host.api, queue, {
-        listSelectedNodes: () => [],
-        onQueueChange: () => this.reportState(),
-        onRefusal: (intents, error) => this.reportRefusal(intents, error),
-      });
+  /** The tab shows and sends their intents as its own, so that nobody types them again. */
+  adoptClosedQueues(): void {
+    watchClosedQueues(this.host.device, async (key, isFromOtherDevice) => {
+      if (isFromOtherDevice) {
+        this.waitingQueueCount++;
+        this.showState();
+        await this.waitForCatchUp();
+        this.waitingQueueCount--;
+      }
       // Only the closed tab knew the edits that an unsent undo names.
-      const unsent = session.listUnsentIntents();
-      if (unsent.some(({ kind }) => kind === "undo")) {
+      if (this.session.adoptQueue(key).some(({ kind, batch }) => kind === "undo" && !batch)) {
         const message = "An undo in a tab that was closed did not take effect. Check that section.";
         this.host.showNotice({ message, tone: "warning", isPersistent: true });
       }
-      this.sessions.add(session);
       this.reportState();
-      if (isFromOtherDevice) await this.waitForCatchUp();
-      await session.commitIntents();
-      this.sessions.delete(session);
     });
   }
 
@@ -54,24 +55,18 @@ export class SaveReporter {
 
   /** "Saved" is shown only when typing pauses, so that the indicator does not flicker. */
   reportState(): void {
-    if (this.listBusySessions().length > 0) this.showState();
+    if (this.session.queue.intents.length > 0) this.showState();
     else void waitForTypingPause().then(() => this.showState());
   }
 
   getUnsavedText(): string {
-    return joinTypedText([...this.sessions].flatMap(({ queue }) => queue.intents));
-  }
-
-  private listBusySessions(): PageSession[] {
-    return [...this.sessions].filter(({ queue }) => queue.intents.length > 0);
+    return joinTypedText(this.session.queue.intents);
   }
 
   private showState(): void {
-    const busy = this.listBusySessions();
-    this.host.reportSaveState({
-      unsavedCount: busy.reduce((count, { queue }) => count + queue.intents.length, 0),
-      error: busy.find((session) => session.stallReason)?.stallReason,
-    });
+    const { queue, stallReason } = this.session;
+    const unsavedCount = queue.intents.length + this.waitingQueueCount;
+    this.host.reportSaveState({ unsavedCount, error: unsavedCount > 0 ? stallReason : undefined });
   }
 
   /** Refused text stays in a notice until the user closes it. */
@@ -93,7 +88,17 @@ export class SaveReporter {
 }
 
 function joinTypedText(intents: Intent[]): string {
-  return intents.map(getTypedText).filter(Boolean).join("\n");
+  const typed = intents.filter(getTypedText);
+  return typed
+    .map((intent, index) => {
+      const previous = typed[index - 1];
+      const continues =
+        intent.kind === "splice" &&
+        previous?.kind === "splice" &&
+        intent.anchor.left.at(-1)?.source === previous.source;
+      return (previous && !continues ? "\n" : "") + getTypedText(intent);
+    })
+    .join("");
 }
 
 function describeRefusal(intent: Intent, { code, message }: ApiError): string {

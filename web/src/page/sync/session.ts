@@ -5,15 +5,24 @@
  * that is adopted either certainly holds an intent or certainly lacks it, and `model`, which is the
  * confirmed page plus the remaining intents, shows each change exactly once.
  */
-import { ApiError, type ApiClient } from "../../api/client";
+import { ApiError, createRandomKey, type ApiClient } from "../../api/client";
 import type { EditEvent, EditReply, NodeId } from "../../api/types";
 import { sleep } from "../../scheduling";
 import { waitForTypingGap } from "../../typing";
-import { createModel, findTextHost, getStoredId } from "../model/page-model";
+import { createModel, findTextHost, getStoredId, listPath } from "../model/page-model";
 import type { PageModel, PageReply } from "../model/page-model";
-import { addTextAlias, createBatch, createNodeAliases, type Batch } from "./batch";
+import { addTextAlias, createBatch, createNodeAliases, selectIntents, type Batch } from "./batch";
+import { addSavedEdits, takesPageVersion } from "./base-version";
+import { addsContent, hasExpired, isProvenUnsaved } from "./expiry";
 import type { DurableQueue } from "./durable-queue";
-import { applyAliases, getTextNode, isLocalId, type Aliases, type Intent } from "./intents";
+import {
+  applyAliases,
+  getTextNode,
+  isLocalId,
+  listWithDependents,
+  type Aliases,
+  type Intent,
+} from "./intents";
 import { applyIntent, previewIntents } from "./preview";
 import { SavedEdits } from "./saved-edits";
 
@@ -26,7 +35,6 @@ export interface SessionListener {
   onRead?(aliases: Aliases, saved: Intent[], reply: EditReply | null): void;
   /** A request has failed, and is being repeated. */
   onStall?(): void;
-  /** Absent for an abandoned queue, which keeps its stored author. */
   getAuthor?(): string;
   getWindowSize?(): number;
   onQueueChange(): void;
@@ -35,14 +43,14 @@ export interface SessionListener {
 }
 
 const RETRY_DELAY_MILLIS = 200;
-/** The peer remembers an idempotency key for a day; a later repetition could apply an edit twice. */
-const MAX_BATCH_AGE_MILLIS = 23 * 60 * 60 * 1000;
 /** Others' edits cause at most one read in this interval. */
 const MIN_READ_INTERVAL_MILLIS = 80;
 /** An edit elsewhere can still change a number, a reference, a conflict or the length of a list here. */
 const BACKGROUND_READ_DELAY_MILLIS = 1000;
 /** Keeps the request line short; the queue's first intents come first. */
 const MAX_INCLUDED_COUNT = 100;
+const MAX_WINDOW_COUNT = 40;
+const EXPIRED = new ApiError(410, "expired", "The idempotency key is too old to be repeated.");
 
 export class PageSession {
   model: PageModel = { section: "", ancestors: [], nodes: new Map() };
@@ -55,8 +63,10 @@ export class PageSession {
   /** Whether a section has been requested. Events count from then on, not from the first reply. */
   private isOpen = false;
   private confirmed = this.model;
+  private baseVersion: string | undefined;
   private revealedNode: NodeId | undefined;
   private readonly windowStarts = new Map<NodeId, number>();
+  private readonly movedWindows = new Set<NodeId>();
   private includedNodes = new Set<NodeId>();
   private typedLabel: { node: NodeId; label: string } | undefined;
   private needsRead = true;
@@ -82,6 +92,7 @@ export class PageSession {
     this.requestedSection = section;
     this.revealedNode = node;
     this.windowStarts.clear();
+    this.movedWindows.clear();
     return this.waitForRead();
   }
 
@@ -92,18 +103,34 @@ export class PageSession {
 
   moveWindow(node: NodeId, from: number): void {
     if (this.windowStarts.get(node) === from) return;
+    this.movedWindows.add(node);
+    this.windowStarts.delete(node); // The latest come last.
     this.windowStarts.set(node, from);
     this.requestRead();
   }
 
   /** The intents that have not been sent, and so may still be changed. */
   listUnsentIntents(): Intent[] {
-    return this.queue.intents.slice(this.queue.batch?.intentCount ?? 0);
+    return this.queue.intents
+      .slice(this.queue.batch?.intentCount ?? 0)
+      .filter(({ sharedMillis }) => sharedMillis === undefined);
   }
 
   addIntent(intent: Intent): void {
+    // An undo can take several requests, and only this tab can make them.
+    if (intent.kind !== "undo") intent.idempotencyKey ??= createRandomKey();
+    // The page's version does not cover the nodes that a paste brings from another page.
+    if ("subtree" in intent) this.baseVersion = undefined;
+    intent.baseVersion = takesPageVersion(this.model, intent) ? this.baseVersion : undefined;
     this.queue.intents.push(intent);
     applyIntent(this.model, intent);
+  }
+
+  /** Takes over the queue that a closed tab stored under `key`. The next read shows its intents. */
+  adoptQueue(key: string): Intent[] {
+    const intents = this.queue.adoptQueue(key);
+    if (intents.length > 0) this.requestRead();
+    return intents;
   }
 
   /** Takes back the last `count` intents, which must be unsent. */
@@ -123,6 +150,11 @@ export class PageSession {
   /** Whether `model` still lacks the result of an undo. */
   get isUndoPending(): boolean {
     return this.queue.intents.some(({ kind }) => kind === "undo");
+  }
+
+  /** Whether `model` lacks the result of an intent that has no preview. */
+  get isResultPending(): boolean {
+    return this.queue.intents.some(({ kind }) => kind === "undo" || kind === "table");
   }
 
   hasSentGroup(group: string): boolean {
@@ -204,17 +236,48 @@ export class PageSession {
     }
   }
 
+  /** Leaves the queue without a batch if the page must be read first, or after a refusal. */
   private prepareBatch(): void {
-    const { intents } = this.queue;
-    const node = getTextNode(intents[0]!);
-    if (node === undefined || findTextHost(this.confirmed, node)) {
-      const listEdits = (group: string) => this.savedEdits.getLastPart(group);
-      this.queue.batch = createBatch(this.confirmed, intents, listEdits);
-    } else if (isLocalId(node) || this.includedNodes.has(node)) {
-      const error = new ApiError(404, "unknown_node", "This computer no longer has that text.");
-      this.listener.onRefusal(intents.splice(0, 1), error);
+    const { queue, confirmed } = this;
+    const selected = selectIntents(queue.intents);
+    const first = selected[0]!;
+    const missing = selected.find((intent) => {
+      const node = getTextNode(intent);
+      return node !== undefined && !findTextHost(confirmed, node);
+    });
+    const addition = hasExpired(first.sharedMillis) ? selected.find(addsContent) : undefined;
+    if (first.batch) {
+      queue.batch = first.batch;
+    } else if (missing) {
+      this.refuseIfUnknown(missing);
+    } else if (addition && !selected.some((intent) => isProvenUnsaved(confirmed, intent))) {
+      const hasOpened = this.isOpen && this.revealedNode === undefined;
+      if (hasOpened) this.listener.onRefusal(this.removeWithDependents(selected.length), EXPIRED);
+    } else {
+      // Intents are sent in order, so those after an unsaved one are unsaved too.
+      const [{ sharedMillis }, nowMillis] = [first, Date.now()];
+      for (const intent of addition ? queue.intents : []) {
+        if (intent.sharedMillis === sharedMillis) intent.sharedMillis = nowMillis;
+      }
+      queue.batch = createBatch(confirmed, selected, (group) => this.savedEdits.getLastPart(group));
     }
     this.saveQueue();
+  }
+
+  private refuseIfUnknown(intent: Intent): void {
+    const { intents } = this.queue;
+    const node = getTextNode(intent)!;
+    if (!isLocalId(node) && !this.includedNodes.has(node)) return;
+    const error = new ApiError(404, "unknown_node", "This computer no longer has that text.");
+    this.listener.onRefusal(intents.splice(intents.indexOf(intent), 1), error);
+  }
+
+  /** The rest of a word must not be saved without its first characters. */
+  private removeWithDependents(count: number): Intent[] {
+    const { intents } = this.queue;
+    const removed = listWithDependents(intents, count);
+    for (const intent of removed) intents.splice(intents.indexOf(intent), 1);
+    return removed;
   }
 
   private async runCycle(): Promise<void> {
@@ -234,13 +297,20 @@ export class PageSession {
 
     // A refusal changed nothing, so after a race the same intents can be sent as a new edit.
     const isRace = outcome instanceof ApiError && this.isLostRace(outcome, intents[0]!);
-    const finished = intents.splice(0, batch && !isRace ? batch.intentCount : 0);
-    this.queue.batch = null;
+    const isPostponed = outcome instanceof ApiError && outcome.isRetryable;
+    const count = batch && !isRace && !isPostponed ? batch.intentCount : 0;
+    const finished =
+      outcome === EXPIRED ? this.removeWithDependents(count) : intents.splice(0, count);
+    if (isRace) delete intents[0]!.batch;
+    if (isPostponed) this.setStallReason(outcome.message);
+    else this.queue.batch = null;
     if (reply) {
+      addSavedEdits(intents, reply.edits ?? [reply.edit]);
       addTextAlias(aliases, finished[0]!, page);
       applyAliases(intents, aliases);
     }
     this.confirmed = createModel(page);
+    this.baseVersion = intents.some((intent) => "subtree" in intent) ? undefined : page.baseVersion;
     this.showTypedLabel(finished);
     this.model = previewIntents(this.confirmed, intents);
     for (const { id, window } of this.confirmed.nodes.values()) {
@@ -248,7 +318,7 @@ export class PageSession {
     }
     this.bufferedEvents = null;
     if (batch) this.saveQueue();
-    if (outcome instanceof ApiError && !isRace) this.listener.onRefusal(finished, outcome);
+    if (outcome instanceof ApiError && count > 0) this.listener.onRefusal(finished, outcome);
     const waiters = this.readWaiters.splice(0);
     this.revealedNode = undefined;
     this.listener.onRead?.(aliases, reply ? finished : [], reply);
@@ -289,16 +359,18 @@ export class PageSession {
     createdMillis,
   }: Batch): Promise<EditReply | ApiError> {
     const options = {
-      body: { author: this.queue.author, ...body },
+      body: { author: this.queue.intents[0]!.author ?? this.queue.author, ...body },
       headers: { "idempotency-key": idempotencyKey },
       isSilent: true,
     };
-    return this.retryRequest(async () => {
-      if (Date.now() - createdMillis > MAX_BATCH_AGE_MILLIS) {
-        throw new ApiError(410, "expired", "The idempotency key is too old to be repeated.");
-      }
-      return this.api.requestJson<EditReply>("POST", path, options);
-    });
+    return this.retryRequest(
+      async () => {
+        if (hasExpired(createdMillis)) throw EXPIRED;
+        return this.api.requestJson<EditReply>("POST", path, options);
+      },
+      // After this error the page certainly lacks the edit, so it can be read meanwhile.
+      ({ code }) => code === "disk_full" && this.needsRead,
+    );
   }
 
   /** Reads until a reply suits what is selected, queued and requested at the time it arrives. */
@@ -347,13 +419,28 @@ export class PageSession {
       focus: listStoredIds([revealed])[0] ?? selected[0],
       include: included.join(),
       windowSize: this.listener.getWindowSize?.(),
-      windows: Array.from(this.windowStarts, ([id, from]) => `${id}:${from}`).join(),
+      windows: this.formatWindows(selected[0]),
     };
     return { section: this.requestedSection, included, query };
   }
 
-  /** Returns the result, or an error that a repetition would not change. */
-  private async retryRequest<Value>(send: () => Promise<Value>): Promise<Value | ApiError> {
+  /** A window starts at 0 by default, unless it holds `focus`. */
+  private formatWindows(focus: NodeId | undefined): string {
+    const focusPath = new Set(listPath(this.confirmed, focus ?? "").map(({ id }) => id));
+    const isDefault = (id: NodeId, from: number) =>
+      from === 0 && !focusPath.has(id) && !this.movedWindows.has(id);
+    return [...this.windowStarts]
+      .filter(([id, from]) => !isDefault(id, from))
+      .slice(-MAX_WINDOW_COUNT)
+      .map(([id, from]) => `${id}:${from}`)
+      .join();
+  }
+
+  /** Returns the result, an error that a repetition would not change, or one that `isFinal`. */
+  private async retryRequest<Value>(
+    send: () => Promise<Value>,
+    isFinal?: (error: ApiError) => boolean,
+  ): Promise<Value | ApiError> {
     for (;;) {
       try {
         const value = await send();
@@ -364,6 +451,7 @@ export class PageSession {
         if (!error.isRetryable && error.status !== 401 && error.status !== 403) return error;
         this.setStallReason(error.message);
         await sleep(RETRY_DELAY_MILLIS);
+        if (isFinal?.(error)) return error;
       }
     }
   }

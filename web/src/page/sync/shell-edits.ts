@@ -12,8 +12,9 @@ export class ShellEdits {
     private readonly onChange: () => void,
   ) {}
 
-  renameNode(node: NodeId, label: string): Promise<string | undefined> {
-    return this.saveChange({ kind: "operation", operation: { op: "relabel", node, label } });
+  renameNode(node: NodeId, label: string, previous?: string): Promise<string | undefined> {
+    const operation = { op: "relabel", node, label, previous } as const;
+    return this.saveChange({ kind: "operation", operation });
   }
 
   insertNode(parent: NodeId, after: NodeId | undefined, node: NewNode) {

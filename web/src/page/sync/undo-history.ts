@@ -19,6 +19,8 @@ const MAX_STEP_COUNT = 200;
 export class UndoHistory {
   private readonly stacks = { undo: [] as Step[], redo: [] as Step[] };
 
+  onWithdrawal?: (intents: readonly Intent[]) => void;
+
   constructor(private readonly session: PageSession) {}
 
   /** Starts a step, and returns the group of its intents. */
@@ -49,6 +51,7 @@ export class UndoHistory {
       for (const intent of step.withdrawn) this.session.addIntent(intent);
     } else if (unsentCount > 0) {
       inverse.withdrawn = this.session.withdrawIntents(unsentCount);
+      this.onWithdrawal?.(inverse.withdrawn);
     } else {
       inverse.group = createLocalId();
       this.session.addIntent({ kind: "undo", undoneGroup: step.group, group: inverse.group });
@@ -68,6 +71,14 @@ export class UndoHistory {
     for (const group of lost) savedEdits.forgetGroup(group);
     this.stacks.undo = this.stacks.undo.filter(({ group }) => !lost.has(group));
     this.stacks.redo = this.stacks.redo.filter(({ group }) => !lost.has(group));
+  }
+
+  /** Forgets the step `group` if the peer has refused all of it. */
+  dropEmptyStep(group: string): void {
+    const { savedEdits, queue } = this.session;
+    if (savedEdits.hasGroup(group) || queue.intents.some((intent) => intent.group === group))
+      return;
+    this.stacks.undo = this.stacks.undo.filter((step) => step.group !== group);
   }
 
   /** Returns the size of `group` if all of it is unsent and at the end of the queue; else 0. */

@@ -172,7 +172,11 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
     ArrowDown: bindArrow("down"),
     "Shift-ArrowUp": bindArrow("up", true),
     "Shift-ArrowDown": bindArrow("down", true),
-    "Mod-a": bind(() => getContext().editor.selectAll()),
+    "Mod-a": bind((draft) => {
+      // Scrolling would move the window of a long list away from the selection's start.
+      draft.keepsScrollPosition = true;
+      getContext().editor.selectAll();
+    }),
     "Mod-Shift-z": () => getContext().editor.revertStep("redo"),
     Escape: () => (focusToolbar(), true),
   };

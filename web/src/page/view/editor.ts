@@ -20,6 +20,7 @@ import type { Format } from "../model/vocabulary";
 import { applyAliases, type Aliases } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
+import { CaretWindow, MISSING_WINDOW_MESSAGE } from "./caret-window";
 import { createDecorations, type SearchMatches } from "./decorations";
 import { DeferredInput } from "./deferred-input";
 import { DeletionPrompt } from "./deletion-prompt";
@@ -33,8 +34,6 @@ export interface EditorListener {
   onUpdate(): void;
   onRefusal(message: string): void;
   confirmDeletion(deletion: Deletion): Promise<boolean>;
-  /** The user acted on a caret that has been scrolled out of its window. */
-  onHiddenCaret(caret: Position): void;
 }
 
 /** Keystrokes that follow each other within this time are one step of the undo history. */
@@ -53,12 +52,14 @@ export class Editor {
   searchMatches: SearchMatches | null = null;
   /** While a section opens, the old page's selection is not adopted: the page would follow it back. */
   openingCount = 0;
+  changeCount = 0;
+  private readonly caretWindow: CaretWindow;
   /** The formats chosen for the next text, if they differ from those at the caret. */
   private chosenFormats: Set<Format> | null = null;
   /** The fields that the selection covered when the user last set it or acted on it. */
   private chosenFields: Field[] = [];
   private typing: { group: string; timeMillis: number } | null = null;
-  private composition: { start: Position; formats: Set<Format> } | null = null;
+  private composition: { start: Position; end?: Position; formats: Set<Format> } | null = null;
   private readonly cache = new RenderCache<Node[]>();
   private readonly deletionPrompt = new DeletionPrompt((deletion) =>
     this.listener.confirmDeletion(deletion),
@@ -73,7 +74,15 @@ export class Editor {
     props: Omit<DirectEditorProps, "state">,
   ) {
     this.history = new UndoHistory(session);
-    this.deferredInput = new DeferredInput(session);
+    this.caretWindow = new CaretWindow(
+      session,
+      () => this.caret,
+      () => {
+        this.render(true);
+        this.deferredInput.runReadyInput();
+      },
+    );
+    this.deferredInput = new DeferredInput(session, this.caretWindow);
     this.index = new FieldIndex(this.renderDocument());
     this.view = new EditorView(parent, {
       ...props,
@@ -193,9 +202,16 @@ export class Editor {
     return this.deferredInput.deferInput(run) || run();
   }
 
-  runCommandOnShownText(command: Command): boolean {
+  runCommandOnShownText(command: Command, isRepetition = false): boolean {
+    if (this.refuseWithoutWindow()) return true;
     const draft = this.createDraft(false);
     if (!draft || command(draft) === false) return false;
+    if (draft.needsLaterRows && !isRepetition) {
+      this.caretWindow.loadWindow();
+      this.deferredInput.repeatInput(() => this.runCommandOnShownText(command, true));
+      return true;
+    }
+    if (draft.needsLaterRows) draft.refusal = MISSING_WINDOW_MESSAGE;
     if (draft.caret) this.typing = this.chosenFormats = null;
     this.finishDraft(draft);
     this.retryAfterConfirmation(draft, () => this.runCommandOnShownText(command));
@@ -339,18 +355,27 @@ export class Editor {
   }
 
   typeText(text: string, range?: [Position, Position], base?: Transaction): void {
+    if (this.refuseWithoutWindow()) return;
     if (text !== "") this.leaveSelectedStub();
     const formats = this.listActiveFormats();
     const draft = this.createDraft(true, range);
     if (!draft) return;
     const { offset } = draft.getExtent().start;
     insertText(draft, text);
+    if (this.composition) this.composition.end = draft.from;
     if (!this.composition && !draft.refusal && !draft.unconfirmedDeletion) {
       setFormats(draft, { ...draft.from, from: offset, to: draft.from.offset }, formats);
       if (text !== "") this.chosenFormats = null;
     }
     this.finishDraft(draft, base);
     this.retryAfterConfirmation(draft, () => this.typeText(text));
+  }
+
+  private refuseWithoutWindow(): boolean {
+    if (!this.caretWindow.isLoading) return false;
+    this.listener.onRefusal(MISSING_WINDOW_MESSAGE);
+    this.render();
+    return true;
   }
 
   private retryAfterConfirmation({ unconfirmedDeletion }: Draft, input: () => unknown): void {
@@ -378,11 +403,19 @@ export class Editor {
       this.setCaret(draft.from);
       if (!draft.isCollapsed) this.extendSelection(draft.caret);
     }
-    if (draft.hasChanges) void this.session.commitIntents();
+    if (draft.hasChanges) {
+      this.changeCount++;
+      void this.session.commitIntents();
+    }
     if (draft.refusal) this.listener.onRefusal(draft.refusal);
-    this.render(true, base);
+    this.render(!draft.keepsScrollPosition && !draft.unconfirmedDeletion, base);
     this.chosenFields = this.getExtent()?.ranges ?? [];
-    if (this.isCaretHidden) this.listener.onHiddenCaret(this.caret!);
+    if (this.isCaretHidden) {
+      const { session } = this;
+      void session
+        .openNode(this.caret!.node, session.requestedSection)
+        .then(() => this.render(true));
+    }
   }
 
   /** Focus that lands where the view's selection already is causes no transaction. */
@@ -393,6 +426,7 @@ export class Editor {
   }
 
   private adoptViewSelection(): void {
+    this.caretWindow.cancelLoad();
     this.deletionPrompt.discardInput();
     const { selection } = this.view.state;
     const isBlock = selection instanceof NodeSelection && selection.node.type === schema.nodes.stub;
@@ -432,10 +466,9 @@ export class Editor {
     const { composition } = this;
     if (!composition || (this.view.composing && this.view.hasFocus())) return;
     const draft = this.createDraft(true);
-    if (draft) {
-      const range = { ...draft.from, from: composition.start.offset, to: draft.from.offset };
-      setFormats(draft, range, composition.formats);
-    }
+    // A click that ends the composition has moved the caret by now.
+    const { start, end, formats } = composition;
+    if (draft && end) setFormats(draft, { ...end, from: start.offset, to: end.offset }, formats);
     this.composition = this.chosenFormats = null;
     this.session.setPaused(false);
     if (draft) this.finishDraft(draft);

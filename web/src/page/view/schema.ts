@@ -2,7 +2,13 @@
  * The ProseMirror document is a rendering of the page model, with a few generic node types. Names
  * and text from the manual only ever become attribute values and text nodes.
  */
-import { Schema, type DOMOutputSpec, type Node, type NodeSpec } from "prosemirror-model";
+import {
+  Schema,
+  type Attrs,
+  type DOMOutputSpec,
+  type Node,
+  type NodeSpec,
+} from "prosemirror-model";
 import { OBJECT_CHARACTER } from "../model/page-model";
 import type { Format } from "../model/vocabulary";
 
@@ -83,6 +89,10 @@ export const schema = new Schema({
         link: { default: null },
       },
       excludes: "",
+      // ProseMirror parses a mark again whose element an input method has changed.
+      parseDOM: [
+        { tag: "[data-mark]", getAttrs: ({ dataset }) => JSON.parse(dataset.mark!) as Attrs },
+      ],
       toDOM(mark) {
         const { type, format, style, link } = mark.attrs as {
           type: string;
@@ -90,10 +100,17 @@ export const schema = new Schema({
           style: string | null;
           link: string | null;
         };
-        if (format) return [FORMAT_TAGS[format]];
+        const identity = { "data-mark": JSON.stringify(mark.attrs) };
+        if (format) return [FORMAT_TAGS[format], identity];
         return [
           "span",
-          { "data-markup": type, "data-style": style, "data-link": link, title: link || type },
+          {
+            ...identity,
+            "data-markup": type,
+            "data-style": style,
+            "data-link": link,
+            title: link || type,
+          },
         ];
       },
     },

@@ -11,13 +11,14 @@ export type OutlineCommand = {
   isQueued?: boolean;
   isEnabled?: (row: OutlineRow) => boolean;
   /** Present if the user then types a title, for the node that `run` returns. */
-  guessTitle?: (row: OutlineRow | undefined) => string;
+  guessTitle?: (editor: OutlineEditor, row: OutlineRow | undefined) => string;
 } & (
   | {
       run: (
         editor: OutlineEditor,
         row: OutlineRow,
         onQueued: (node: NodeId) => void,
+        keyMillis: number,
       ) => NodeId | void | Promise<NodeId | void>;
     }
   /** Needs no row. */
@@ -41,8 +42,17 @@ export const RENAME: OutlineCommand = {
   label: "Rename",
   shortcut: "F2",
   isEnabled: (row) => row.isSection || LABELLED_TYPES.has(row.type),
-  guessTitle: (row) => row?.title ?? "",
-  run: (_editor, row) => row.id,
+  guessTitle: (editor, row) => (row ? editor.getLabel(row) : ""),
+  isQueued: true,
+  run: (editor, row) => editor.beginRename(row),
+};
+
+const DELETE: OutlineCommand = {
+  label: "Delete",
+  shortcut: "Delete",
+  startsGroup: true,
+  isEnabled: isMovable,
+  run: (editor, row, _onQueued, keyMillis) => editor.deleteNode(row, keyMillis),
 };
 
 /** The one source of the outline's menu, its key bindings and its part of the help. */
@@ -118,34 +128,39 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     isRepeatable: true,
     runAlone: (editor) => editor.redoEdit(),
   },
-  {
-    label: "Delete",
-    shortcut: "Delete",
-    startsGroup: true,
-    isEnabled: isMovable,
-    run: (editor, row) => editor.deleteNode(row),
-  },
+  DELETE,
 ];
 
-/** Runs `command` on `node`, or else on the row that is selected once earlier commands have ended. */
+/**
+ * Runs `command` on `node`, or else on the row that is selected once earlier commands have ended. If
+ * the user cannot foresee that row, it is the one that is shown as selected now.
+ */
 export function submitCommand(editor: OutlineEditor, command: OutlineCommand, node?: NodeId): void {
   const { model, titleField } = editor;
+  const keyMillis = performance.now();
+  const { isBlocked, workspace } = model;
   const selected = model.findRow(node ?? model.selectedId.value);
-  const naming = command.guessTitle && titleField.open(command.guessTitle(selected));
+  if (isBlocked || editor.pendingDeletionCount > 0) node ??= selected?.id;
+  const naming = command.guessTitle && titleField.open(command.guessTitle(editor, selected));
+  const countCommand = (difference: number) => {
+    workspace.waitingCommandCount.value += difference;
+    if (command === DELETE) editor.pendingDeletionCount += difference;
+  };
   const runOnRow = async (knownRow?: OutlineRow) => {
     let namedNode: NodeId | void = undefined;
     try {
       if ("runAlone" in command) return await command.runAlone(editor);
       const row = knownRow ?? (await model.requireRow(node));
-      if (row && (command.isEnabled?.(row) ?? true))
-        namedNode = await command.run(editor, row, (id) => naming?.setUnsavedNode(id));
+      if (!row || command.isEnabled?.(row) === false) return;
+      const isOtherRow = command === RENAME && row.id !== selected?.id;
+      if (isOtherRow && !naming!.replaceOriginal(editor.getLabel(row))) return;
+      namedNode = await command.run(editor, row, (id) => naming?.setUnsavedNode(id), keyMillis);
     } finally {
       naming?.setNode(namedNode ?? null);
+      countCommand(-1);
     }
   };
-  const started =
-    command.isQueued && selected && model.workspace.isSavingStalled
-      ? runOnRow(selected)
-      : undefined;
+  countCommand(1);
+  const started = command.isQueued && selected && isBlocked ? runOnRow(selected) : undefined;
   model.runCommand(() => started ?? runOnRow());
 }

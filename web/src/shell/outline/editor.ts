@@ -1,10 +1,11 @@
 import { ApiError } from "../../api/client";
 import type { ManualNode, NodeId, NodeSummary, Operation, OutlineRow } from "../../api/types";
+import { measureDeletion } from "../../deletion-size";
 import { LOST_UNDO_MESSAGE, SKIPPED_UNDO_NOTICE } from "../../page-contract";
 import { retryUntilAnswered } from "../../scheduling";
 import { formatTitle } from "../wording";
 import type { OutlineModel } from "./model";
-import { TitleField } from "./title-field";
+import { TitleField, type Naming } from "./title-field";
 
 export type DropPosition = "before" | "after" | "inside";
 
@@ -31,13 +32,31 @@ export function isMovable(row: OutlineRow): boolean {
 /** Turns the outline's commands into edits. Each reads the siblings anew, just before it acts. */
 export class OutlineEditor {
   readonly titleField: TitleField;
+  /** A deletion selects the next row, which the user has not chosen. */
+  pendingDeletionCount = 0;
+  /** The labels that were typed here, until the rows show them. */
+  private readonly typedLabels = new Map<NodeId, string>();
   private readonly undoStack: string[] = [];
   private readonly redoStack: string[] = [];
   /** It has no row yet, so it stands in for the row that was selected when it was made. */
   private unsavedSection?: Pick<OutlineRow, "id" | "parent" | "type"> & { selectedId: NodeId };
 
   constructor(readonly model: OutlineModel) {
-    this.titleField = new TitleField(model, (node, label) => this.renameNode(node, label));
+    this.titleField = new TitleField(model, (naming, label) => this.renameNode(naming, label));
+  }
+
+  getLabel(row: OutlineRow): string {
+    return this.typedLabels.get(row.labelNode ?? row.id) ?? row.label ?? row.title;
+  }
+
+  /** Returns the node to rename, unless a plain field cannot show its title. */
+  beginRename(row: OutlineRow): NodeId | undefined {
+    if (!row.hasGeneratedWords) return row.id;
+    this.model.workspace.feedback.showNotice({
+      message: "This title has words that come from its markup. Change it on its page.",
+      key: "outline-refusal",
+      action: { label: "Open", run: () => this.model.openNode(row.id, true) },
+    });
   }
 
   /** Calls `onQueued` with a temporary id as soon as the section would survive a reload. */
@@ -49,7 +68,7 @@ export class OutlineEditor {
     const { workspace } = this.model;
     const row = this.unsavedSection?.selectedId === selected.id ? this.unsavedSection : selected;
     const isInside = isSubsection || row.parent === null;
-    if (!isInside && !workspace.isSavingStalled) {
+    if (!isInside && !this.model.isBlocked) {
       await workspace.api.getNode(row.parent!).then(
         (parent) => requireChild(parent, selected),
         (error) => {
@@ -84,12 +103,16 @@ export class OutlineEditor {
     return node!;
   }
 
-  async deleteNode(row: OutlineRow): Promise<void> {
+  /** `keyMillis` is when the user gave the command. */
+  async deleteNode(row: OutlineRow, keyMillis: number): Promise<void> {
     const { feedback } = this.model.workspace;
     const deletion = { nodeCount: 0, wordCount: 0, unloadedRoots: [row.id] };
-    if (!(await this.model.workspace.confirmDeletion(deletion, row))) return;
+    const size = await measureDeletion(this.model.workspace.api, deletion);
+    // A peer that was unreachable meanwhile may have content in the section that the user never saw.
+    const isDelayed = this.model.workspace.stallEndMillis > keyMillis;
+    if (!(await this.model.workspace.confirmDeletion(size, row, isDelayed))) return;
     await this.readParent(row);
-    await this.saveEdit({ op: "delete", node: row.id });
+    await this.saveEdit({ op: "delete", node: row.id }, size.baseVersion);
     await this.model.reloadViewport();
     await this.model.moveSelection(0);
     const restore = async () => {
@@ -134,11 +157,19 @@ export class OutlineEditor {
 
   async moveToPickedSection(row: OutlineRow): Promise<void> {
     const title = `Move “${formatTitle(row)}” into`;
+    const seen = this.readNode(row.id);
     const target = await this.model.workspace.feedback.pickNode(title, true);
-    if (target) await this.moveNode(row, target.id);
+    if (target && (await this.confirmContent(row, await seen))) await this.moveNode(row, target.id);
   }
 
-  async dropNode(row: OutlineRow, target: OutlineRow, position: DropPosition): Promise<void> {
+  /** `seen` is the node of `row` at the start of the drag. */
+  async dropNode(
+    row: OutlineRow,
+    seen: Promise<ManualNode>,
+    target: OutlineRow,
+    position: DropPosition,
+  ): Promise<void> {
+    if (!(await this.confirmContent(row, await seen))) return;
     if (position === "inside") return this.moveNode(row, target.id);
     const { id, children } = await this.readParent(target);
     const others = children.filter((child) => child !== row.id);
@@ -159,7 +190,7 @@ export class OutlineEditor {
     if (edit === undefined) return;
     const { workspace } = this.model;
     try {
-      const reply = await workspace.submitEdit({ op: "undo", edit });
+      const reply = await workspace.submitEdit([{ op: "undo", edit }]);
       destination.push(reply.edit);
       if (reply.skipped?.length) workspace.feedback.showNotice(SKIPPED_UNDO_NOTICE);
     } catch (error) {
@@ -169,6 +200,17 @@ export class OutlineEditor {
       workspace.feedback.showNotice({ ...notice, tone: "warning" });
     }
     await this.model.reloadViewport();
+  }
+
+  /** Returns whether `row` may move. If its end has been split off since `seen`, asks the user. */
+  private async confirmContent(row: OutlineRow, seen: ManualNode): Promise<boolean> {
+    const lastChild = seen.children.at(-1);
+    if (lastChild === undefined || (await this.readNode(lastChild)).parent === row.id) return true;
+    return this.model.workspace.feedback.requestConfirmation({
+      title: "Move only the rest?",
+      message: `Someone has just split “${formatTitle(row)}”, or moved its last part out. That part would stay where it is.`,
+      confirmLabel: "Move the rest",
+    });
   }
 
   private async moveNode(row: NodeSummary, parent: NodeId, after?: NodeId | null): Promise<void> {
@@ -185,13 +227,19 @@ export class OutlineEditor {
   }
 
   /** Queues the title at once: the commands before it may be waiting for the peer. */
-  private renameNode(node: Promise<NodeId | null>, label: string): void {
-    const { model } = this;
-    const saved = node.then((id) => (id ? model.workspace.page!.renameNode(id, label) : undefined));
+  private renameNode(naming: Naming, label: string): void {
+    const { model, typedLabels } = this;
+    const saved = naming.node.then((id) => {
+      if (id === null) return undefined;
+      typedLabels.set(id, label);
+      return model.workspace.page!.renameNode(id, label, naming.original);
+    });
     model.runCommand(async () => {
       const edit = await saved;
       if (edit) this.recordEdit(edit);
       await model.reloadViewport();
+      const id = (await naming.node) ?? "";
+      if (typedLabels.get(id) === label) typedLabels.delete(id);
     });
   }
 
@@ -207,7 +255,7 @@ export class OutlineEditor {
     return retryUntilAnswered(() => this.model.workspace.api.getLocations(nodes));
   }
 
-  private readNode(node: NodeId): Promise<ManualNode> {
+  readNode(node: NodeId): Promise<ManualNode> {
     return retryUntilAnswered(() => this.model.workspace.api.getNode(node));
   }
 
@@ -216,8 +264,8 @@ export class OutlineEditor {
   }
 
   /** Returns the created nodes. */
-  private async saveEdit(operation: Operation): Promise<NodeId[]> {
-    const { edit, created } = await this.model.workspace.submitEdit(operation);
+  private async saveEdit(operation: Operation, baseVersion?: string): Promise<NodeId[]> {
+    const { edit, created } = await this.model.workspace.submitEdit([operation], baseVersion);
     this.recordEdit(edit);
     return created;
   }

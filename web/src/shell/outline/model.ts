@@ -11,6 +11,8 @@ export const ROW_HEIGHT = 28;
 const WINDOW_ROW_COUNT = 300;
 const PREFETCH_ROW_COUNT = 20;
 const REFRESH_INTERVAL_MILLIS = 300;
+/** After this long, a user acts on the row that is shown as selected, not on an expected one. */
+const MAX_TYPE_AHEAD_MILLIS = 1000;
 
 type WindowPosition = { start: number } | { anchor: NodeId };
 
@@ -35,6 +37,7 @@ export class OutlineModel {
   private readonly commands = new TaskQueue();
   private readonly loop = new RefreshLoop(() => this.reloadViewport(), REFRESH_INTERVAL_MILLIS);
   private selectedIndex = 0;
+  private commandStartMillis: number | undefined;
   /** The node that the outline itself is opening; the selection may have moved on since. */
   private openedId: NodeId | null = null;
   /** The nodes that have changed since the pending window was requested; null without one. */
@@ -69,7 +72,17 @@ export class OutlineModel {
 
   /** Runs user commands in order, so that each sees the selection that the previous one left. */
   runCommand(command: () => Promise<unknown>): void {
-    this.workspace.feedback.runAction(() => this.commands.submitTask(command));
+    const runTimed = async () => {
+      this.commandStartMillis = performance.now();
+      await command().finally(() => (this.commandStartMillis = undefined));
+    };
+    this.workspace.feedback.runAction(() => this.commands.submitTask(runTimed));
+  }
+
+  /** Whether a command that is submitted now may run much later. */
+  get isBlocked(): boolean {
+    const waitMillis = performance.now() - (this.commandStartMillis ?? Infinity);
+    return this.workspace.isSavingStalled || waitMillis > MAX_TYPE_AHEAD_MILLIS;
   }
 
   /** Selects at once, and again after the pending commands, which may select another row. */

@@ -6,14 +6,17 @@ import { signal } from "@preact/signals";
 import { createRef } from "preact";
 import { useEffect, useLayoutEffect } from "preact/hooks";
 import type { NodeId } from "../../api/types";
-import { retryUntilAnswered } from "../../scheduling";
 import { ROW_HEIGHT, type OutlineModel } from "./model";
 
-interface Naming {
+export interface Naming {
   /** The node that holds the label; null if the command was refused. */
   node: Promise<NodeId | null>;
-  /** The label; until it has been read, a guess. */
+  /** The label that the field showed at first. */
   original: string;
+  /** What the user confirmed. */
+  label?: string;
+  /** Whether the user has replaced all of `original`. */
+  isRetyped?: boolean;
 }
 
 export class TitleField {
@@ -23,7 +26,7 @@ export class TitleField {
 
   constructor(
     readonly model: OutlineModel,
-    private readonly saveLabel: (node: Naming["node"], label: string) => void,
+    private readonly saveLabel: (naming: Naming, label: string) => void,
   ) {
     addEventListener("pagehide", () => this.close(true));
   }
@@ -40,6 +43,7 @@ export class TitleField {
   open(guessedLabel: string): {
     setNode(node: NodeId | null): void;
     setUnsavedNode(node: NodeId): void;
+    replaceOriginal(label: string): boolean;
   } {
     this.close(true);
     const { promise, resolve } = Promise.withResolvers<NodeId | null>();
@@ -54,17 +58,20 @@ export class TitleField {
       if (naming !== this.naming) return;
       if (node === null) return this.close(false);
       this.nodeId.value = node;
-      this.model.workspace.feedback.runAction(() => this.loadLabel(naming, labelNode!));
     };
-    return { setNode, setUnsavedNode: resolve };
+    return {
+      setNode,
+      setUnsavedNode: resolve,
+      replaceOriginal: (label) => this.replaceOriginal(naming, label),
+    };
   }
 
   close(isConfirmed: boolean): void {
     const { naming, input } = this;
     if (!naming) return;
     this.naming = this.nodeId.value = null;
-    const label = input.value.trim();
-    if (isConfirmed && label !== naming.original.trim()) this.saveLabel(naming.node, label);
+    const label = (naming.label = input.value.trim());
+    if (isConfirmed && label !== naming.original.trim()) this.saveLabel(naming, label);
     if (document.activeElement === input) input.closest<HTMLElement>("[role=tree]")!.focus();
     input.hidden = true;
   }
@@ -81,15 +88,29 @@ export class TitleField {
     this.model.workspace.feedback.showNotice({ message, tone: "warning", key: "outline-refusal" });
   }
 
-  /** A row's title may be shortened or taken from a child, so the guess may be wrong. */
-  private async loadLabel(naming: Naming, node: NodeId): Promise<void> {
-    const { label } = await retryUntilAnswered(() => this.model.workspace.api.getNode(node));
-    if (naming !== this.naming || label === naming.original) return;
-    if (this.input.value === naming.original) {
+  /**
+   * Earlier commands have selected another row than the one whose label the field showed. Returns
+   * false if the user has built on that label.
+   */
+  private replaceOriginal(naming: Naming, label: string): boolean {
+    const isOpen = naming === this.naming;
+    const typed = naming.label ?? this.input.value;
+    if (isOpen && typed === naming.original) {
       this.input.value = label;
       this.input.select();
+    } else if (!naming.isRetyped && typed !== naming.original) {
+      const message = `Nothing was renamed, because the selection has moved. Your text: “${typed}”`;
+      this.model.workspace.feedback.showNotice({ message, tone: "warning", isPersistent: true });
+      return false;
     }
     naming.original = label;
+    return true;
+  }
+
+  /** Call it before each change of the input's value. */
+  handleInput(): void {
+    const { selectionStart, selectionEnd, value } = this.input;
+    if (this.naming) this.naming.isRetyped ||= selectionEnd! - selectionStart! === value.length;
   }
 }
 
@@ -114,6 +135,7 @@ export function TitleInput({ field }: { field: TitleField }) {
       class="outline-rename"
       aria-label="Title"
       onKeyDown={handleKey}
+      onBeforeInput={() => field.handleInput()}
       // A switch to another window leaves the input active, and the title unfinished.
       onBlur={({ target }) => document.activeElement === target || field.close(true)}
     />

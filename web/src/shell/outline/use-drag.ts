@@ -1,5 +1,5 @@
 import { useRef, useState } from "preact/hooks";
-import type { NodeId, OutlineRow } from "../../api/types";
+import type { ManualNode, NodeId, OutlineRow } from "../../api/types";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
 import type { OutlineModel } from "./model";
 
@@ -33,6 +33,7 @@ function findDropPosition(
 export function useDrag(editor: OutlineEditor) {
   const { model } = editor;
   const source = useRef<OutlineRow | undefined>(undefined);
+  const seen = useRef<Promise<ManualNode> | undefined>(undefined);
   const hover = useRef({ node: "", startMillis: 0 });
   const [destination, setDestination] = useState<{ node: NodeId; position: DropPosition } | null>(
     null,
@@ -66,6 +67,7 @@ export function useDrag(editor: OutlineEditor) {
   const handlers = {
     onDragStart(event: DragEvent) {
       source.current = findEventRow(model, event);
+      seen.current = source.current && editor.readNode(source.current.id);
       event.dataTransfer!.effectAllowed = "move";
       event.dataTransfer!.setData("application/x-keel-node", source.current?.id ?? "");
     },
@@ -73,10 +75,11 @@ export function useDrag(editor: OutlineEditor) {
     onDragOver: handleDragOver,
     onDrop(event: DragEvent) {
       const found = findDestination(event);
-      const row = source.current;
+      const [row, node] = [source.current, seen.current!];
       event.preventDefault();
       setDestination(null);
-      if (found && row) model.runCommand(() => editor.dropNode(row, found.row, found.position));
+      if (found && row)
+        model.runCommand(() => editor.dropNode(row, node, found.row, found.position));
     },
     onDragEnd() {
       source.current = undefined;

@@ -100,7 +100,9 @@ export function ActionButton({
   children,
 }: ActionButtonProps) {
   const [isBusy, setBusy] = useState(false);
-  function handleClick() {
+  function handleClick({ detail: clickCount }: MouseEvent) {
+    // By the second click of a double click, the next card's button may be under the pointer.
+    if (clickCount > 1) return;
     document.getElementById("review-panel")?.focus({ preventScroll: true });
     setBusy(true);
     workspace.feedback.runAction(() => action().finally(() => setBusy(false)));

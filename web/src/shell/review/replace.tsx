@@ -48,10 +48,10 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
       {label}
     </label>
   );
-  const replaceAll = async ({ matchCount }: ReplacementPreview) => {
+  const replaceAll = async ({ matchCount, matchDigest }: ReplacementPreview) => {
     await workspace.submitBulkEdit(
       "/replacements",
-      body,
+      { ...body, matchDigest },
       `Replaced ${formatCount(matchCount, "occurrence")} of “${body.find}”.`,
     );
     updateFields({ find: "", replace: "" });
