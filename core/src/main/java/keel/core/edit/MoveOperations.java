@@ -1,11 +1,11 @@
 package keel.core.edit;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.Position;
+import keel.core.history.FormatOneSplits;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -14,6 +14,7 @@ import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
+import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
@@ -66,6 +67,15 @@ final class MoveOperations {
    * split.
    */
   void confirmPosition(Node node) {
+    if (node.placement.family() != PackedIds.NONE
+        && (node.state == NodeState.LIVE || !Deletions.isDeletedDirectly(node))) {
+      Entry.Placement resolved = FormatOneSplits.resolvePlacement(nodes, node.placement);
+      if (!resolved.hasSamePosition(node.placement)
+          && nodes.getOwner(resolved).state == NodeState.LIVE
+          && !isAncestorOrSelf(node, nodes.getOwner(resolved))) {
+        returnNode(node, resolved);
+      }
+    }
     if (node.state == NodeState.LIVE && keys.isInsidePreviousSibling(node)) {
       renewKey(node);
       crossings.recordReunion(node, Objects.requireNonNull(keys.findPreviousSibling(node)));
@@ -157,7 +167,9 @@ final class MoveOperations {
   }
 
   private boolean canReturn(Node node, int[] expectedKey, Entry.Placement earlier) {
-    return Arrays.equals(node.placement.key(), expectedKey)
+    Entry.Placement expected = node.placement.withKey(expectedKey);
+    return (node.placement.hasSamePosition(expected)
+            || node.placement.hasSamePosition(FormatOneSplits.resolvePlacement(nodes, expected)))
         && !isAncestorOrSelf(node, nodes.getOwner(earlier));
   }
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
-import keel.core.Position;
+import keel.core.history.FormatOneSplits;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -181,10 +181,25 @@ final class SplitOperations {
         || previous.state != NodeState.LIVE) {
       return false;
     }
-    while (half.getChildCount() > 0) {
-      moves.moveNode(nodes.getNode(half.getChild(0)), previous, Position.LAST);
+    Node family = nodes.getNode(half.childFamily);
+    int[] boundary = KeyRange.ofMember(family, EntryKind.CHILD_BOUNDARY, half.id).lower();
+    if (boundary == null
+        || nodes.getOwner(mapPlacement(family, boundary, boundary)).id != previous.id) {
+      return false;
     }
+    while (half.getChildCount() > 0) {
+      Node child = nodes.getNode(half.getChild(0));
+      moves.placeNode(
+          child, family.id, mapPlacement(family, child.placement.key(), boundary).key());
+    }
+    new ValueOperations(edit).setAttribute(half, FormatOneSplits.UNDONE_ATTRIBUTE, "true");
     return true;
+  }
+
+  private Entry.Placement mapPlacement(Node family, int[] key, int[] boundary) {
+    int[] mapped = FormatOneSplits.mapKeyBeforeBoundary(key, boundary);
+    return FormatOneSplits.resolvePlacement(
+        nodes, Entry.Placement.createInitial(PackedIds.NONE, family.id, mapped));
   }
 
   private void checkSplittable(Node node) {

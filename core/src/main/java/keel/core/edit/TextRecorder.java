@@ -15,6 +15,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
+import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
@@ -45,6 +46,9 @@ final class TextRecorder {
   /** The nodes whose joins this edit may have ended or brought back. */
   private final LongSet changedMembers = new LongLinkedOpenHashSet(0);
 
+  /** The families that may have text of format 1, which arrives without a head that covers it. */
+  private final LongSet uncoveredFamilies = new LongOpenHashSet(0);
+
   private long lastMergeId = PackedIds.NONE;
 
   TextRecorder(EditContext edit) {
@@ -69,6 +73,9 @@ final class TextRecorder {
     for (Node resolved : resolution.listFamilies()) {
       Node family = edit.nodes.getNode(resolved.id);
 
+      if (family.hasKind(EntryKind.WORD_CHANGE)) {
+        uncoveredFamilies.add(family.id);
+      }
       edit.removeEntries(family, EntryKind.WORD_CHANGE);
       if (family.getList(EntryKind.TEXT_HEAD).size() > 1) {
         new SideIndex(family)
@@ -201,6 +208,10 @@ final class TextRecorder {
               edit.removeText(family.id, run.getSiteIndex(), run.getOffset(), run.length(), copy);
               listener.onRemoval(run.key(), characters, copy);
             }
+            if (run.getSiteIndex() != SiteTable.INITIAL_SITE
+                && !edit.isOwnSite(run.getNewestId())) {
+              uncoveredFamilies.add(family.id);
+            }
           });
     }
   }
@@ -242,7 +253,10 @@ final class TextRecorder {
         finished.add(family.id);
         Tombstones.prune(edit, family);
         List<Entry.TextHead> heads = listFormerHeads(family.id);
-        if (families.size() == 1 && heads.size() == 1 && edit.isOwnSite(heads.getFirst().id())) {
+        if (families.size() == 1
+            && heads.size() == 1
+            && edit.isOwnSite(heads.getFirst().id())
+            && !uncoveredFamilies.contains(family.id)) {
           context.addIds(heads.getFirst().context()); // Typing on need not read the whole text.
         } else {
           context.addFamily(family);

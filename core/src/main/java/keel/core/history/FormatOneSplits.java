@@ -12,20 +12,20 @@ import keel.core.state.SiteTable;
 import keel.core.tree.NodeViews;
 
 /**
- * In format 1, the undo of a split kept the boundary, moved the children in front of it, and
- * deleted the second half. An earlier position in that half therefore means one in the first.
+ * The undo of a split of format 1 keeps the boundary, moves the children in front of it, and
+ * deletes the second half. An earlier position in that half therefore means one in the first.
  */
-final class FormatOneSplits {
-  private static final String UNDONE_ATTRIBUTE = "keel-split-undone";
+public final class FormatOneSplits {
+  public static final String UNDONE_ATTRIBUTE = "keel-split-undone";
 
   private static final int MAPPED_DIGIT = 1 << 21;
 
   private FormatOneSplits() {}
 
   /** Returns {@code earlier} with a key outside all such halves. */
-  static Entry.Placement resolvePlacement(NodeSource nodes, Entry.Placement earlier) {
+  public static Entry.Placement resolvePlacement(NodeSource nodes, Entry.Placement earlier) {
     Node owner = nodes.getOwner(earlier);
-    if (owner.state != NodeState.DELETED
+    if (owner.state == NodeState.LIVE
         || !owner.hasKind(EntryKind.DELETE)
         || !NodeViews.getAttributes(owner).containsKey(UNDONE_ATTRIBUTE)) {
       return earlier;
@@ -40,8 +40,8 @@ final class FormatOneSplits {
         nodes, Entry.Placement.createInitial(earlier.id(), earlier.family(), key));
   }
 
-  /** Returns the key that format 1 gave to a child with {@code key}. */
-  private static int[] mapKeyBeforeBoundary(int[] key, int[] boundary) {
+  /** Returns the key that the undo gives to a child with {@code key}. */
+  public static int[] mapKeyBeforeBoundary(int[] key, int[] boundary) {
     int commonLength = OrderKeys.getCommonLength(key, boundary);
     int[] prefix =
         OrderKeys.appendSegment(

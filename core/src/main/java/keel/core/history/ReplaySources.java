@@ -34,6 +34,7 @@ final class ReplaySources {
 
   private void addNode(Node node) {
     addWithEarlierMembers(node);
+    addWithEarlierMembers(current.getNode(node.childFamily)); // A half of format 1 is no part.
     if (textFamilyIds.contains(node.textFamily)) {
       return;
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -59,6 +60,9 @@ final class FamilyVersions {
     List<Entry.TextGap> storedGaps = family.getList(EntryKind.TEXT_GAP);
     gapIndex = new RangeIndex<>(storedGaps, Entry.TextGap::first, Entry.TextGap::last, sites);
     storedGaps.forEach(this::addGap);
+    if (heads.hasFormatOneHead) {
+      addUnrecordedRemovals();
+    }
 
     for (Run run : family.text.listRecentRuns(id -> heads.isSeenByAll(family, id))) {
       if (run.copies().length > 1 || !getInsertion(run, run.copies()[0]).isCommon()) {
@@ -91,6 +95,29 @@ final class FamilyVersions {
     if (!removal.isCommon()) {
       Lifetime lifetime = new Lifetime(gap.id(), getChange(gap.firstInsertion()), removal);
       gaps.add(new Gap(gap.first(), gap.last(), lifetime));
+    }
+  }
+
+  /** An edit of format 1 may have removed any character between its keys. */
+  private void addUnrecordedRemovals() {
+    RangeIndex<Entry.Tombstone> tombstones =
+        new RangeIndex<>(
+            family.listTombstones(), Entry.Tombstone::key, Entry.Tombstone::getLastKey, sites);
+    for (Entry.WordChange change : family.<Entry.WordChange>getList(EntryKind.WORD_CHANGE)) {
+      Change removal = getChange(change.id());
+      if (!removal.isCommon()) {
+        gaps.add(
+            new Gap(
+                change.first(), change.last(), new Lifetime(change.id(), Change.COMMON, removal)));
+        List<Entry.Tombstone> overlapping =
+            tombstones.listOverlapping(change.first(), change.last());
+        for (FormatOneHead.CodeUnit unit :
+            FormatOneHead.findSharedRemovals(
+                family, change, overlapping, heads.upgradedSites, sites)) {
+          addRemoval(
+              Objects.requireNonNull(unit.tombstone()), unit.index(), unit.index() + 1, removal);
+        }
+      }
     }
   }
 

@@ -3,7 +3,9 @@ package keel.core.tree;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import keel.core.MalformedDataException;
 import keel.core.NodeState;
 import keel.core.state.Boundaries;
@@ -35,6 +37,7 @@ final class PartResolver {
   private final ChildLists childLists;
   private final Listener listener;
   private final LongLinkedOpenHashSet changedNodes = new LongLinkedOpenHashSet();
+  private final LongLinkedOpenHashSet joinedFamilies = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet outdatedParts = new LongLinkedOpenHashSet();
 
   PartResolver(NodeTable nodes, ChildLists childLists, Listener listener) {
@@ -60,7 +63,15 @@ final class PartResolver {
     }
   }
 
+  /** Reports a change to the joins of the touched {@code family}. */
+  void onJoinsChanged(Node family) {
+    joinedFamilies.add(family.id);
+  }
+
   void resolve() {
+    while (!joinedFamilies.isEmpty()) {
+      invalidateJoinedParts(nodes.getNode(joinedFamilies.removeFirstLong()));
+    }
     while (!changedNodes.isEmpty()) {
       Node node = nodes.getNode(changedNodes.removeFirstLong());
       Node old = node.lastResolved != null ? node.lastResolved : NodeTable.getBefore(node);
@@ -83,6 +94,7 @@ final class PartResolver {
   }
 
   void discardPending() {
+    joinedFamilies.clear();
     changedNodes.clear();
     outdatedParts.clear();
   }
@@ -155,6 +167,20 @@ final class PartResolver {
           && entry.kind() != EntryKind.INITIAL
           && (other == null || other.findEntry(entry.id()) < 0)) {
         invalidateParts(node, ranged.extent());
+      }
+    }
+  }
+
+  /** Only its join tells a marker of format 1 from a deletion, and a later block may bring that. */
+  private void invalidateJoinedParts(Node family) {
+    Node old = NodeTable.getBefore(family);
+    Set<Entry> oldJoins = old == null ? Set.of() : new HashSet<>(old.getList(EntryKind.JOIN));
+    for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
+      if (!oldJoins.contains(join)) {
+        Node member = nodes.getNode(join.member());
+        member.getDeleteMarkers().stream()
+            .filter(marker -> marker.id() == join.markerId() && !marker.isWeak())
+            .forEach(marker -> invalidateParts(member, marker.extent()));
       }
     }
   }

@@ -2,6 +2,7 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
@@ -46,6 +48,11 @@ final class TextHeads implements Heads {
 
   /** By the id of its start, the end of each period of an overridden join. */
   private final Long2ObjectMap<Change> unrecordedEnds = new Long2ObjectOpenHashMap<>(0);
+
+  final boolean hasFormatOneHead;
+
+  /** The sites that the {@link FormatOneHead} has not seen. */
+  final IntSet upgradedSites;
 
   private final List<Head> heads = new ArrayList<>();
 
@@ -90,6 +97,14 @@ final class TextHeads implements Heads {
         (a, b) ->
             order.compareTimes(
                 b.entry.timestamp(), b.entry.id(), a.entry.timestamp(), a.entry.id()));
+    hasFormatOneHead =
+        nodes.getRules() != MergeRules.FORMAT_2
+            && families.stream().anyMatch(FormatOneHead::isNeeded);
+    upgradedSites = hasFormatOneHead ? FormatOneHead.findUpgradedSites(families) : IntSet.of();
+    if (hasFormatOneHead) {
+      heads.add(
+          new Head(families.getFirst().id, FormatOneHead.createHead(upgradedSites, nodes.sites)));
+    }
     families.forEach(family -> addJoinPeriods(nodes, joins, family));
     if (needsMerge()) {
       heads.forEach(head -> versions.add(findVersions(head)));

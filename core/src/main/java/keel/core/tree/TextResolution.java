@@ -44,7 +44,10 @@ public final class TextResolution {
       resumedJoins = heads.resumedJoins;
       patch = mergeHeads(nodes, stored, heads);
     } else {
-      patch = family.hasDerivedText() ? mergeFamily(nodes, family) : Patch.EMPTY;
+      patch =
+          family.hasDerivedText() || FormatOneHead.isNeeded(family)
+              ? mergeFamily(nodes, family)
+              : Patch.EMPTY;
     }
     stored.forEach(each -> families.put(each.id, each));
     applyPatch(nodes, patch);

@@ -60,6 +60,9 @@ public final class TreeResolver {
 
   /** Reports that the list of {@code kind} in {@code node} has changed. */
   public void onListChanged(Node node, EntryKind kind) {
+    if (kind == EntryKind.JOIN) {
+      parts.onJoinsChanged(node);
+    }
     if (!kind.changesTree()) {
       node.flagLateEdit();
       return;

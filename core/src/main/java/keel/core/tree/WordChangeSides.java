@@ -1,9 +1,12 @@
 package keel.core.tree;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import keel.core.Conflict;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -33,41 +36,87 @@ final class WordChangeSides {
   private WordChangeSides() {}
 
   static boolean hasCollision(Node family, SiteTable sites) {
-    return !findCollisions(family, sites).isEmpty();
+    return FormatOneHead.isNeeded(family) || !findCollisions(family, sites).isEmpty();
   }
 
   /** Returns what turns the conflicts in {@code family} that nobody has dismissed into sides. */
   static Patch createPatch(NodeSource nodes, Node family) {
     Patch patch = Patch.createMutable();
     for (Collision collision : findCollisions(family, nodes.sites)) {
-      if (!isDismissed(nodes, collision.member, collision)
+      if ((nodes.getRules() == MergeRules.FORMAT_2 || isWithinFormatOne(family, collision))
+          && !isDismissed(nodes, collision.member, collision)
           && !isDismissed(nodes, Joins.findHost(nodes, collision.member), collision)) {
-        addConflict(family, collision, nodes.sites, patch);
+        addConflict(nodes, family, collision, patch);
       }
+    }
+    if (nodes.getRules() != MergeRules.FORMAT_2
+        && !family.hasKind(EntryKind.TEXT_HEAD)
+        && hasSeveralSites(family.getList(EntryKind.WORD_CHANGE))) {
+      groupChanges(family, nodes.sites)
+          .forEach(word -> separateWord(family, word, nodes.sites, patch));
     }
     return patch;
   }
 
-  private static void addConflict(Node family, Collision collision, SiteTable sites, Patch patch) {
+  /** Gives an undisputed word the separators back that a concurrent edit has removed. */
+  private static void separateWord(Node family, Collision word, SiteTable sites, Patch patch) {
+    Entry.WordChange change = word.changes.getFirst();
+    Text merged = getMergedText(family, word, sites);
+    int from = merged.getRank(change.first(), sites);
+    int to = merged.getRankAfter(change.last(), sites);
+    if (word.changes.size() == 1 && from < to && merged.substring(from, to).equals(change.word())) {
+      for (int offset : new int[] {from, to}) {
+        if (Words.isInsideWord(merged.getCharacters(), offset)) {
+          patch.insertRun(
+              family.id, Patch.createProvisionalKey(merged.getKey(offset - 1), " "), " ");
+        }
+      }
+    }
+  }
+
+  private static boolean hasSeveralSites(List<Entry.WordChange> changes) {
+    return changes.stream().map(change -> PackedIds.getSiteIndex(change.id())).distinct().count()
+        > 1;
+  }
+
+  /** {@link TextHeads} merges a change with the edits of later formats. */
+  private static boolean isWithinFormatOne(Node family, Collision collision) {
+    return !family.hasKind(EntryKind.TEXT_HEAD) || hasSeveralSites(collision.changes);
+  }
+
+  private static void addConflict(NodeSource nodes, Node family, Collision collision, Patch patch) {
+    SiteTable sites = nodes.sites;
     Text merged = getMergedText(family, collision, sites);
-    List<HiddenSide> sides = new ArrayList<>();
-    collision.changes.forEach(change -> sides.add(createSide(change.id(), change.word())));
-    sides.sort(Comparator.comparing(HiddenSide::author, sites::compareIds));
+    boolean isFormatTwo = nodes.getRules() == MergeRules.FORMAT_2;
+    merged = isFormatTwo ? merged : trimSeparators(merged);
+    WordChangeVersions versions = new WordChangeVersions(family, merged, collision.changes, sites);
+    List<HiddenSide> sides = isFormatTwo ? listWordSides(collision, sites) : versions.listSides();
     List<String> authored =
-        sides.stream().flatMap(side -> Words.split(side.text()).stream()).toList();
+        sides.stream()
+            .filter(side -> isFormatTwo || !side.text().contains(Words.UNKNOWN_TEXT))
+            .flatMap(side -> Words.split(side.text()).stream())
+            .toList();
     int[] first = collision.changes.getFirst().first();
     int[] last = findLastKey(collision, sites);
     long winner = PackedIds.NONE;
     List<String> words = Words.split(merged.getCharacters());
-    // Several words may be a head's own, typed between the keys of a change.
     if (!authored.containsAll(words)
-        && (words.size() == 1 || !family.hasKind(EntryKind.TEXT_HEAD))) {
-      HiddenSide shown = sides.removeFirst();
-      winner = shown.author();
-      replaceText(family, merged, shown.text(), patch);
-      for (Entry.TextHead head : family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD)) {
-        sides.add(createIncompleteSide(head, merged));
+        && !(isFormatTwo && words.size() > 1 && family.hasKind(EntryKind.TEXT_HEAD))) {
+      HiddenSide shown = sides.getFirst();
+      if (shown.text().contains(Words.UNKNOWN_TEXT) && !isFormatTwo) {
+        replaceText(family, merged, "", patch);
+      } else {
+        winner = sides.removeFirst().author();
+        replaceText(family, merged, shown.text(), patch);
       }
+    }
+    if (merged.length() > 0) {
+      Comparator<int[]> order = (left, right) -> OrderKeys.compare(left, right, sites);
+      first = Collections.min(List.of(first, merged.getKey(0)), order);
+      last = Collections.max(List.of(last, merged.getKey(merged.length() - 1)), order);
+    }
+    if (sides.isEmpty()) {
+      return;
     }
     Entry entry =
         new Entry.TextSides(
@@ -89,30 +138,34 @@ final class WordChangeSides {
     }
   }
 
-  /** The characters that a concurrent edit of format 1 removed from this version are unknown. */
-  private static HiddenSide createIncompleteSide(Entry.TextHead head, Text merged) {
-    StringBuilder text = new StringBuilder();
-    merged.forEachRun(
-        (run, characters) -> {
-          if (run.getSiteIndex() == SiteTable.INITIAL_SITE || head.covers(run.getNewestId())) {
-            text.append(characters);
-          }
-        });
-    return createSide(head.id(), text + Words.UNKNOWN_TEXT);
+  private static List<HiddenSide> listWordSides(Collision collision, SiteTable sites) {
+    List<HiddenSide> sides = new ArrayList<>();
+    collision.changes.forEach(change -> sides.add(createSide(change.id(), change.word())));
+    sides.sort(Comparator.comparing(HiddenSide::author, sites::compareIds));
+    return sides;
   }
 
-  private static HiddenSide createSide(long author, String text) {
+  static HiddenSide createSide(long author, String text) {
     return new HiddenSide(author, text, List.of(), List.of());
   }
 
   private static List<Collision> findCollisions(Node family, SiteTable sites) {
-    List<Entry.WordChange> changes = family.getList(EntryKind.WORD_CHANGE);
     // The author of a head removed the changes that they saw, so each is concurrent with the head.
     int minChangeCount = family.hasKind(EntryKind.TEXT_HEAD) ? 1 : 2;
+    if (family.getList(EntryKind.WORD_CHANGE).size() < minChangeCount) {
+      return List.of();
+    }
+    List<Collision> collisions = groupChanges(family, sites);
+    collisions.removeIf(
+        each -> each.changes.size() < minChangeCount || isAgreed(family, each, sites));
+    return collisions;
+  }
+
+  /** Returns the changes by word, also where a word has only one. */
+  private static List<Collision> groupChanges(Node family, SiteTable sites) {
     List<Collision> collisions = new ArrayList<>();
     String text = "";
-    for (Entry.WordChange change :
-        changes.size() < minChangeCount ? List.<Entry.WordChange>of() : changes) {
+    for (Entry.WordChange change : family.<Entry.WordChange>getList(EntryKind.WORD_CHANGE)) {
       long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, change.first(), sites);
       TextSlice slice = TextSlice.of(family, member, sites);
       Collision previous =
@@ -133,8 +186,6 @@ final class WordChangeSides {
       }
       collisions.add(next);
     }
-    collisions.removeIf(
-        each -> each.changes.size() < minChangeCount || isAgreed(family, each, sites));
     return collisions;
   }
 
@@ -171,6 +222,16 @@ final class WordChangeSides {
   private static Text getMergedText(Node family, Collision collision, SiteTable sites) {
     int start = TextSlice.of(family, collision.member, sites).start();
     return family.text.slice(start + collision.from, start + collision.to);
+  }
+
+  private static Text trimSeparators(Text text) {
+    int[] offsets =
+        IntStream.range(0, text.length())
+            .filter(offset -> !Words.isSeparator(text.charAt(offset)))
+            .toArray();
+    return offsets.length == 0
+        ? Text.EMPTY
+        : text.slice(offsets[0], offsets[offsets.length - 1] + 1);
   }
 
   private static boolean isAgreed(Node family, Collision collision, SiteTable sites) {

@@ -1,0 +1,186 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import keel.core.Change;
+import keel.core.Conflict;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.codec.Composer;
+import keel.core.document.Document;
+import keel.core.history.ChangeHistory;
+import keel.core.text.Words;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merges and reverts edits that release 0.1.0 made; see testkit/fixtures/WriteEdits.java. */
+class FormatOneEditsTest {
+  private static final String TEXT = "Set 10 to 345 bar now";
+
+  /** The edits of one site, and the text of the paragraph p that its author then saw. */
+  private record Branch(String text, List<Edit> edits) {}
+
+  private final Map<String, Id> ids = new HashMap<>();
+  private final List<Edit> base = readEdits("base");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentSplicesLoseNoWordAndShowOnlyAuthoredOnes(boolean isSecondUpgraded) {
+    List<Branch> branches = readBranches("splice");
+    List<String> violations = new ArrayList<>();
+    for (Branch first : branches) {
+      for (Branch second : branches) {
+        Peer peer = createPeer(1);
+        if (isSecondUpgraded) {
+          retypeText(peer, second.text);
+        } else {
+          peer.receiveEdits(second.edits);
+        }
+        peer.receiveEdits(first.edits);
+        String violation = findViolation(peer, first.text, second.text);
+        if (violation != null) {
+          violations.add("%s | %s: %s".formatted(first.text, second.text, violation));
+        }
+      }
+    }
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void erasedWordOfFormatOneStaysErased() {
+    List<Peer> peers = List.of(createPeer(1), createPeer(2));
+    peers.getFirst().spliceText("p", 0, 0, "First ");
+    peers.getFirst().receiveEdits(readEdits("insertion"));
+    Peer.synchronize(peers);
+    peers.getFirst().replaceText("p", "not ", "");
+    peers.getLast().spliceText("p", 0, 0, "Stop. ");
+    Peer.synchronize(peers);
+
+    assertThat(peers.getLast().getText("p")).isEqualTo("Stop. First " + TEXT);
+  }
+
+  @Test
+  void joinInSeveralBlocksKeepsAConcurrentPart() {
+    Peer peer = createPeer(1);
+    peer.receiveEdits(readEdits("split base"));
+    ids.put("half", Document.listCreatedNodes(peer.log.getLast()).getFirst());
+    peer.splitText("half", "bar", "tail");
+    Peer reference = createPeer(2);
+    reference.receiveEdits(peer.log);
+    reference.receiveEdits(readEdits("join"));
+    Composer composer = new Composer();
+    readEdits("join").forEach(composer::addEdit);
+    peer.document.merge(composer.encode(1));
+
+    assertThat(listTexts(peer, "S"))
+        .containsExactly("Set 10 to 345 ", "bar now", "Drain. Vent.", "Open.");
+    assertThat(peer.document.getTreeHash()).isEqualTo(reference.document.getTreeHash());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete and split", "move and split", "move out and split"})
+  void revertOfASectionSplitAndAnEarlierEditGivesTheOriginalOrder(String name) {
+    Peer peer = createPeer(1);
+    List<Edit> edits = readEdits(name);
+    peer.receiveEdits(edits);
+    peer.revertEdits(edits.stream().map(Edit::getId).toArray(Id[]::new));
+
+    assertThat(listTexts(peer, "S")).containsExactly(TEXT, "Drain. Vent.", "Open.");
+    assertThat(peer.document.getChildren(peer.getId("R"))).containsExactly(peer.getId("S"));
+  }
+
+  @Test
+  void historyNamesASectionSplit() {
+    Peer peer = createPeer(1);
+    peer.receiveEdits(readEdits("delete and split"));
+    Edit split = peer.log.getLast();
+    Id half = Document.listCreatedNodes(split).getFirst();
+    ChangeHistory history = peer.document.createSnapshot().startChangeHistory(List.of(half));
+    peer.log.forEach(history::addEdit);
+
+    assertThat(history.listChanges(half, split, split))
+        .extracting(Change::kind)
+        .containsExactly(Change.Kind.SPLIT);
+  }
+
+  private Peer createPeer(int rank) {
+    Peer peer = new Peer(ids, rank);
+    peer.receiveEdits(base);
+    List<Id> created = Document.listCreatedNodes(base.getFirst());
+    ids.putAll(Map.of("R", created.get(0), "S", created.get(1), "p", created.get(2)));
+    return peer;
+  }
+
+  /** Turns the original text into {@code text} by the smallest splice. */
+  private static void retypeText(Peer peer, String text) {
+    int start = Arrays.mismatch(TEXT.toCharArray(), text.toCharArray());
+    int suffixLength = Math.min(TEXT.length(), text.length()) - start;
+    while (!TEXT.endsWith(text.substring(text.length() - suffixLength))) {
+      suffixLength--;
+    }
+    peer.spliceText(
+        "p",
+        start,
+        TEXT.length() - suffixLength - start,
+        text.substring(start, text.length() - suffixLength));
+  }
+
+  private static String findViolation(Peer peer, String first, String second) {
+    String shown = peer.getText("p");
+    List<String> sides =
+        peer.document.listConflicts().stream()
+            .flatMap(conflict -> conflict.sides().stream())
+            .map(Conflict.Side::value)
+            .toList();
+    List<String> authored = Words.split(first + " " + second);
+    for (String word : Words.split(shown)) {
+      if (!authored.contains(word)) {
+        return "nobody wrote '%s' of '%s' %s".formatted(word, shown, sides);
+      }
+    }
+    List<String> required = new ArrayList<>(Words.split(first));
+    required.retainAll(Words.split(second));
+    Words.split("6 78 max kPa Wait rust. Then").stream()
+        .filter((first + " " + second)::contains)
+        .forEach(required::add);
+    for (String word : required) {
+      if (!(shown + sides).contains(word)) {
+        return "'%s' is missing from '%s' %s".formatted(word, shown, sides);
+      }
+    }
+    return null;
+  }
+
+  private static List<String> listTexts(Peer peer, String parent) {
+    return peer.document.getChildren(peer.getId(parent)).stream()
+        .map(id -> peer.document.getNode(id).text())
+        .toList();
+  }
+
+  private static List<Edit> readEdits(String name) {
+    return readBranches(name).getFirst().edits;
+  }
+
+  private static List<Branch> readBranches(String name) {
+    return linesOf(FormatOneEditsTest.class.getResource("/format-1-edits.tsv")).stream()
+        .map(line -> line.split("\t", -1))
+        .filter(fields -> fields[0].equals(name))
+        .map(
+            fields ->
+                new Branch(
+                    fields[1],
+                    Arrays.stream(fields[2].split(" ", -1))
+                        .map(Base64.getDecoder()::decode)
+                        .map(Edit::parse)
+                        .toList()))
+        .toList();
+  }
+}

@@ -1,0 +1,10 @@
+# Edits of 0.1.0 and of an upgraded peer merged to "1112 bar"
+
+- **Found by** an independent tester of the operator's tools (a model).
+- **Showed:** one author deleted "10 to " of "10 to 12 bar", and the other changed 10 to 11. No conflict was listed. Where one was, the upgraded author's side was a fragment.
+- **Cause:** an edit of format 1 writes no head and no tombstone, so the text merge did not run. A second, weaker rule compared single words.
+- **Failed attempt:** widening that rule left 881 of 10,000 pairs wrong. It cannot see what the upgraded author removed outside the word.
+- **Fix:** `FormatOneHead` derives one head for all such edits, with a gap for what each may have removed, and the ordinary merge decides. Aligning the recorded word with the tombstones tells which characters both removed; without that, 1,000 pairs were wrong.
+- **Test:** `FormatOneEditsTest.concurrentSplicesLoseNoWordAndShowOnlyAuthoredOnes`.
+- **Cost:** the 0.1.0 author's text is always the shown side. The other has `[…]`, as no state holds what 0.1.0 removed; the node's history has it whole.
+- **Remains:** a later edit that has seen a word change removes it, and with it the gap. And a record that 0.2.0 wrote keeps its index flag until it changes, so the manual's list can omit a new conflict that the node itself lists.
