@@ -3,9 +3,10 @@
 # bin/keel and of the archive's launcher. Expects $JAVA_HOME, and the jars' parent in $build.
 : "${build:?}"
 
-# The JVM cannot open a file with a non-ASCII name in the C locale, the default of many services.
-case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
-  C | POSIX) export LC_ALL=C.UTF-8 ;;
+# The JVM reads arguments and file names as ASCII in the C locale. That is the default of many
+# services, and the fallback if any LC_ variable names a missing locale, of which `locale` warns.
+case $(locale charmap 2>&1) in
+  *ANSI_X3.4* | *ASCII* | *locale*) export LC_ALL=C.UTF-8 ;;
 esac
 
 # Each glibc arena retains its freed memory; see journal/jvm-memory.md.

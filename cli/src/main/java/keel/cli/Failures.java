@@ -1,6 +1,8 @@
 package keel.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -9,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import keel.core.ArchiveUnavailableException;
 import keel.core.InvalidOperationException;
 import keel.core.MalformedDataException;
@@ -23,20 +26,26 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class Failures {
   private static final String DEBUG_VARIABLE = "KEEL_DEBUG";
 
+  /** An invitation or administrator key, which a user may pass where a file name is expected. */
+  private static final Pattern SECRET_PATTERN =
+      Pattern.compile("(keel(?:-admin)?[0-9]+\\.)[A-Za-z0-9_-]{40,}(?:\\R[A-Za-z0-9_-]+)*");
+
   private Failures() {}
 
   static int reportUsageError(ParameterException error) {
     String command = error.getCommandLine().getCommandSpec().qualifiedName();
-    System.err.println(command + ": " + error.getMessage());
+    System.err.println(command + ": " + redactSecrets(String.valueOf(error.getMessage())));
     UnmatchedArgumentException.printSuggestions(error, System.err);
     System.err.println("Run `" + command + " --help` for the usage.");
     return ExitCode.USAGE;
   }
 
   static int reportFailure(Throwable error) {
-    System.err.println("keel: " + describeFailure(error));
+    System.err.println("keel: " + redactSecrets(describeFailure(error)));
     if (System.getenv(DEBUG_VARIABLE) != null) {
-      error.printStackTrace(System.err);
+      StringWriter trace = new StringWriter();
+      error.printStackTrace(new PrintWriter(trace));
+      System.err.print(redactSecrets(trace.toString()));
     }
     return ExitCode.SOFTWARE;
   }
@@ -59,6 +68,10 @@ final class Failures {
           error.getMessage();
       default -> "internal error: " + error + " (" + DEBUG_VARIABLE + "=1 prints the stack trace)";
     };
+  }
+
+  private static String redactSecrets(String message) {
+    return SECRET_PATTERN.matcher(message).replaceAll("$1[secret omitted]");
   }
 
   private static String getReason(FileSystemException error) {

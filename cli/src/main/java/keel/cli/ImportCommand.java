@@ -1,7 +1,6 @@
 package keel.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Add files to a manual.",
-      "Each FILE becomes a subtree. All of them form one edit, so a failure changes nothing. The"
+      "Each FILE becomes a subtree. All of them form one edit, which is saved whole or not at all. The"
           + " peer need not be running."
     },
     footer = "%nExample:%n  keel import --data ~/keel pumps.xml valves.xml")
@@ -74,27 +73,24 @@ final class ImportCommand implements Callable<Integer> {
     List<NodeContent> subtrees = manuals.stream().map(ImportedManual::root).toList();
     int nodeCount = countNodes(subtrees);
     Path stagedFile = StagedImport.createFile(data.directory);
+    // A failed deletion must not make a saved import fail.
     stagedFile.toFile().deleteOnExit();
-    try {
-      StagedImport.writeSubtrees(stagedFile, subtrees);
-      PeerQuery.runRequest(
-          data.directory,
-          "/import?file="
-              + stagedFile.getFileName()
-              + PeerQuery.formatParameter("parent", parent)
-              + PeerQuery.formatParameter("after", after)
-              + PeerQuery.formatParameter("author", author.name),
-          new byte[0],
-          body -> printResult(nodeCount, PeerQuery.readStringField(body, "edit")),
-          () ->
-              printResult(
-                  nodeCount,
-                  Manuals.importSubtrees(
-                          data.directory, author.name, new ImportTarget(parent, after), subtrees)
-                      .toString()));
-    } finally {
-      Files.deleteIfExists(stagedFile);
-    }
+    StagedImport.writeSubtrees(stagedFile, subtrees);
+    PeerQuery.runRequest(
+        data.directory,
+        "/import?file="
+            + stagedFile.getFileName()
+            + PeerQuery.formatParameter("parent", parent)
+            + PeerQuery.formatParameter("after", after)
+            + PeerQuery.formatParameter("author", author.name),
+        new byte[0],
+        body -> printResult(nodeCount, PeerQuery.readStringField(body, "edit")),
+        () ->
+            printResult(
+                nodeCount,
+                Manuals.importSubtrees(
+                        data.directory, author.name, new ImportTarget(parent, after), subtrees)
+                    .toString()));
     return ExitCode.OK;
   }
 

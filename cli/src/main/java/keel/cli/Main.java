@@ -75,7 +75,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(executeCommand(arguments));
+    System.exit(executeCommand(WindowsArguments.restoreArguments(arguments)));
   }
 
   /** Runs one command and returns its exit status. */
@@ -97,6 +97,7 @@ public final class Main {
     return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(String.class, Main::requireDecoded)
         .registerConverter(InetSocketAddress.class, Main::parseAddress)
         .setParameterExceptionHandler((error, _) -> Failures.reportUsageError(error))
         .setExecutionExceptionHandler((error, _, _) -> Failures.reportFailure(error));
@@ -111,6 +112,15 @@ public final class Main {
       }
     }
     return COMMANDS;
+  }
+
+  private static String requireDecoded(String text) {
+    if (text.indexOf('\uFFFD') >= 0) {
+      throw new TypeConversionException(
+          "the text has bytes that are not valid %s, the encoding of the locale; set LC_ALL to a locale with the terminal's encoding"
+              .formatted(System.getProperty("native.encoding")));
+    }
+    return text;
   }
 
   private static InetSocketAddress parseAddress(String text) {

@@ -1,16 +1,17 @@
 package keel.cli;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.SocketTimeoutException;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import keel.formats.JsonReader;
 import keel.peer.Endpoint;
 import keel.storage.StorageException;
@@ -25,7 +26,20 @@ final class PeerQuery {
   private static final Duration TRANSITION_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+
+  /** How long a request whose reply was lost waits for the peer to restart. */
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The reply to a POST; {@code body} is a JSON object. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Reply(int statusCode, byte[] body) {
+    InputStream openBody() {
+      return new ByteArrayInputStream(body);
+    }
+  }
+
+  private static final String OTHER_RELEASE_HINT =
+      "; if a peer of another release runs there, restart it with this one";
 
   /** Consumes the body of a successful response. */
   @FunctionalInterface
@@ -62,20 +76,19 @@ final class PeerQuery {
       FileHandler fileHandler)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + TRANSITION_TIMEOUT.toNanos();
-    for (boolean isLocked = false; ; isLocked = true) {
-      Endpoint endpoint = Endpoint.read(dataDirectory);
-      // A peer in another process namespace holds the lock under a process id that is not visible.
-      if (endpoint != null
-          && (isLocked || ProcessHandle.of(endpoint.pid()).isPresent())
-          && tryRequest(endpoint, path, body, responseHandler)) {
+    while (true) {
+      if (tryRequest(dataDirectory, path, body, responseHandler)) {
         return;
       }
       try {
         fileHandler.readFiles();
         return;
       } catch (StorageException e) {
-        if (e.getCode() != StorageException.Code.LOCKED || System.nanoTime() - deadlineNanos > 0) {
+        if (e.getCode() != StorageException.Code.LOCKED) {
           throw e;
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(e.getMessage() + OTHER_RELEASE_HINT, e);
         }
       }
       Thread.sleep(RETRY_INTERVAL);
@@ -97,10 +110,12 @@ final class PeerQuery {
   private static void sendRequest(
       Path dataDirectory, String path, byte @Nullable [] body, ResponseHandler handler)
       throws IOException {
-    Endpoint endpoint = Endpoint.read(dataDirectory);
-    if (endpoint == null || !tryRequest(endpoint, path, body, handler)) {
+    if (!tryRequest(dataDirectory, path, body, handler)) {
       throw new IOException(
-          "no peer is running in " + dataDirectory + "; start it with `keel serve`");
+          "no peer is running in "
+              + dataDirectory
+              + "; start it with `keel serve`"
+              + (Endpoint.read(dataDirectory) == null ? "" : OTHER_RELEASE_HINT));
     }
   }
 
@@ -121,50 +136,100 @@ final class PeerQuery {
     }
   }
 
-  static HttpURLConnection createConnection(Endpoint endpoint, String path) throws IOException {
-    URI uri = URI.create("http://" + endpoint.http() + "/api/v1" + path);
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    connection.setRequestProperty("Authorization", "Bearer " + endpoint.token());
-    connection.setConnectTimeout((int) READ_TIMEOUT.toMillis());
-    connection.setReadTimeout((int) READ_TIMEOUT.toMillis());
-    return connection;
-  }
-
-  /** Returns false if {@code endpoint} is stale: nothing listens there, or another peer does. */
+  /** Returns false, having sent nothing, if no peer runs in {@code dataDirectory}. */
   private static boolean tryRequest(
-      Endpoint endpoint, String path, byte @Nullable [] body, ResponseHandler handler)
+      Path dataDirectory, String path, byte @Nullable [] body, ResponseHandler handler)
       throws IOException {
-    HttpURLConnection connection = createConnection(endpoint, path);
+    VerifiedPeer peer = VerifiedPeer.findPeer(dataDirectory);
+    if (peer == null) {
+      return false;
+    }
+    if (body != null) {
+      Reply reply = postUntilAnswered(peer, dataDirectory, path, body);
+      handleReply(reply.statusCode, reply.openBody(), handler);
+      return true;
+    }
+    HttpURLConnection connection = peer.createRequest(path);
     try {
-      if (body != null) {
-        connection.setDoOutput(true);
-        // Streaming also keeps the connection from sending the edit again after a failure.
-        connection.setFixedLengthStreamingMode(body.length);
-        connection.setRequestProperty("Content-Type", "application/json");
-        connection.getOutputStream().write(body);
-      }
-      int statusCode = connection.getResponseCode();
-      if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
-        return false;
-      }
-      if (statusCode != HttpURLConnection.HTTP_OK) {
-        InputStream error = connection.getErrorStream();
-        throw new IOException(
-            error == null
-                ? "the peer at " + endpoint.http() + " returned HTTP status " + statusCode
-                : readStringField(error, "message"));
-      }
-      handler.handleBody(connection.getInputStream());
+      handleReply(connection.getResponseCode(), openBody(connection), handler);
       return true;
     } catch (ConnectException e) {
       return false;
     } catch (SocketTimeoutException e) {
-      throw new IOException(
-          "the peer with process id %d sent nothing for %d seconds"
-              .formatted(endpoint.pid(), READ_TIMEOUT.toSeconds()),
-          e);
+      throw new IOException(peer.describeTimeout(), e);
     } finally {
       connection.disconnect();
     }
+  }
+
+  /** Repeats the request under one idempotency key while its outcome is unknown. */
+  private static Reply postUntilAnswered(
+      VerifiedPeer peer, Path dataDirectory, String path, byte[] body) throws IOException {
+    String key = UUID.randomUUID().toString();
+    IOException failure;
+    try {
+      return postOnce(peer, path, body, key);
+    } catch (IOException e) {
+      failure = e;
+    }
+    long deadlineNanos = System.nanoTime() + RESTART_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      try {
+        VerifiedPeer current = VerifiedPeer.findPeer(dataDirectory);
+        if (current != null) {
+          Reply reply = postOnce(current, path, body, key);
+          // A peer that is busy or stopping may not have looked the key up.
+          if (reply.statusCode < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+            return reply;
+          }
+        }
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw new IOException(
+        "the peer did not confirm the request ("
+            + failure.getMessage()
+            + "), so it may or may not have taken effect; check `keel edits` before you repeat the command",
+        failure);
+  }
+
+  /** Throws if the outcome is unknown. */
+  private static Reply postOnce(VerifiedPeer peer, String path, byte[] body, String key)
+      throws IOException {
+    HttpURLConnection connection = peer.createRequest(path);
+    try {
+      connection.setDoOutput(true);
+      // Streaming also keeps the connection from sending the body again to an unverified address.
+      connection.setFixedLengthStreamingMode(body.length);
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setRequestProperty("Idempotency-Key", key);
+      connection.getOutputStream().write(body);
+      Reply reply = new Reply(connection.getResponseCode(), openBody(connection).readAllBytes());
+      if (reply.body.length < connection.getContentLengthLong()) {
+        throw new IOException("the reply is truncated");
+      }
+      if (reply.statusCode == HttpURLConnection.HTTP_INTERNAL_ERROR
+          && readStringField(reply.openBody(), "code").equals("failed")) {
+        throw new IOException(readStringField(reply.openBody(), "message"));
+      }
+      return reply;
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  private static InputStream openBody(HttpURLConnection connection) throws IOException {
+    InputStream error = connection.getErrorStream();
+    return error == null ? connection.getInputStream() : error;
+  }
+
+  private static void handleReply(int statusCode, InputStream body, ResponseHandler handler)
+      throws IOException {
+    if (statusCode != HttpURLConnection.HTTP_OK) {
+      throw new IOException(readStringField(body, "message"));
+    }
+    handler.handleBody(body);
   }
 }

@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The commands that find and bring back deleted subtrees and earlier versions. They print JSON. */
 final class RecoveryCommands {
@@ -85,6 +88,7 @@ final class RecoveryCommands {
       description = "Restore a deleted subtree, through the running peer.",
       footer = "%n`keel memory` lists the deleted subtrees.")
   static final class Undelete implements Callable<Integer> {
+    @Spec CommandSpec command;
     @Mixin DataOption data;
 
     @Parameters(paramLabel = "NODE", description = "The id of a deleted node.")
@@ -107,7 +111,7 @@ final class RecoveryCommands {
     @Override
     public Integer call() throws IOException {
       if (parent == null && after != null) {
-        throw new IOException("--after requires --parent");
+        throw new ParameterException(command.commandLine(), "--after requires --parent");
       }
       return postEdit(data.directory, "/edits", author, this::writeOperations);
     }
@@ -184,6 +188,9 @@ final class RecoveryCommands {
   }
 
   static final class PageOptions {
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
     @Option(names = "--limit", paramLabel = "N", description = "The page size. Default: 20.")
     int limit = 20;
 
@@ -195,16 +202,20 @@ final class RecoveryCommands {
 
     private int printPage(Path directory, String pathPrefix, PageWriter writer)
         throws IOException, InterruptedException {
-      if (limit < 1 || limit > RecoveryPages.MAX_PAGE_SIZE) {
-        throw new IOException(
-            "--limit is " + limit + ", expected 1 to " + RecoveryPages.MAX_PAGE_SIZE);
-      }
+      checkLimit(command, limit, RecoveryPages.MAX_PAGE_SIZE);
       PeerQuery.runQuery(
           directory,
           pathPrefix + "limit=" + limit + "&cursor=" + encodeUrl(cursor),
           RecoveryCommands::printJson,
           () -> printStoredPage(new DataDirectory(directory).openReadOnly(), writer));
       return ExitCode.OK;
+    }
+  }
+
+  static void checkLimit(CommandSpec command, int limit, int maxLimit) {
+    if (limit < 1 || limit > maxLimit) {
+      throw new ParameterException(
+          command.commandLine(), "--limit is " + limit + ", expected 1 to " + maxLimit);
     }
   }
 

@@ -21,8 +21,11 @@ import keel.storage.past.History;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The commands that issue, list and compare releases. They print JSON. */
 final class ReleaseCommands {
@@ -72,6 +75,7 @@ final class ReleaseCommands {
   static final class Compare implements Callable<Integer> {
     @Mixin DataOption data;
     @Mixin StateOptions states;
+    @Spec CommandSpec command;
 
     @Option(
         names = "--node",
@@ -92,11 +96,10 @@ final class ReleaseCommands {
     public Integer call() throws IOException, InterruptedException {
       StateSelector baseline = states.parseBaseline();
       if (baseline == null) {
-        throw new IOException("expected --since-release or --since-time");
+        throw new ParameterException(
+            command.commandLine(), "expected --since-release or --since-time");
       }
-      if (limit < 1 || limit > Paging.MAX_PAGE_SIZE) {
-        throw new IOException("--limit is " + limit + ", expected 1 to " + Paging.MAX_PAGE_SIZE);
-      }
+      RecoveryCommands.checkLimit(command, limit, Paging.MAX_PAGE_SIZE);
       return printReply(
           data.directory,
           "/comparison?limit="

@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import keel.formats.JsonReader;
+import keel.peer.api.context.Paging;
 import keel.peer.http.JsonFields;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,7 +31,11 @@ final class ReviewCommands {
   static final class Replace implements Callable<Integer> {
     @Mixin DataOption data;
 
-    @Parameters(index = "0", paramLabel = "FIND", description = "The text to replace.")
+    @Parameters(
+        index = "0",
+        paramLabel = "FIND",
+        converter = VerbatimConverter.class,
+        description = "The text to replace.")
     String find = "";
 
     @Parameters(index = "1", paramLabel = "REPLACE", description = "The new text.")
@@ -203,6 +209,14 @@ final class ReviewCommands {
     }
   }
 
+  /** Accepts U+FFFD, so that such characters in the manual can be replaced. */
+  static final class VerbatimConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      return text;
+    }
+  }
+
   static final class SubtreeOption {
     @Option(names = "--node", paramLabel = "NODE", description = "Only this node's subtree.")
     String node = "root";
@@ -265,6 +279,7 @@ final class ReviewCommands {
       Map<String, String> parameters,
       RecoveryCommands.PageOptions page)
       throws IOException {
+    RecoveryCommands.checkLimit(page.command, page.limit, Paging.MAX_PAGE_SIZE);
     StringBuilder target = new StringBuilder(path + "?limit=" + page.limit);
     target.append(PeerQuery.formatParameter("cursor", page.cursor.isEmpty() ? null : page.cursor));
     parameters.forEach((name, value) -> target.append(PeerQuery.formatParameter(name, value)));

@@ -3,6 +3,7 @@ package keel.cli;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Option;
 final class ServeCommand implements Callable<Integer> {
   static final String SUPERVISED_OPTION = "--exit-on-stdin-close";
 
+  private static final String TOKEN_PATTERN = "[A-Za-z0-9_-]{32,255}";
   private static final int MAX_REPAIR_COUNT = 10;
 
   @Mixin DataOption data;
@@ -135,8 +137,13 @@ final class ServeCommand implements Callable<Integer> {
   }
 
   private static String readToken(Path file) throws IOException {
+    if (file.toString().matches(TOKEN_PATTERN) && !Files.exists(file)) {
+      // The message omits the name, which is probably the token.
+      throw new IOException(
+          "--token-file names no file; expected a file name, not the token itself");
+    }
     String token = JoinOptions.readSecretFile(file).replace("\uFEFF", "").strip();
-    if (!token.matches("[A-Za-z0-9_-]{32,255}")) {
+    if (!token.matches(TOKEN_PATTERN)) {
       throw new IOException(
           file
               + " holds no valid token: expected 32 to 255 letters, digits, '-' or '_', such as the"

@@ -1,11 +1,18 @@
 package keel.cli;
 
+import keel.peer.http.HttpException;
 import keel.peer.past.StateSelector;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options that name a state of the manual, and an earlier one to compare it with. */
 final class StateOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
   @Option(
       names = "--release",
       paramLabel = "NAME",
@@ -32,18 +39,42 @@ final class StateOptions {
   @Nullable String baselineTime;
 
   StateSelector parseState() {
-    return StateSelector.parseValues(release, time);
+    return parseSelector(release, time);
   }
 
   @Nullable StateSelector parseBaseline() {
-    return StateSelector.parseBaseline(baselineRelease, baselineTime);
+    return baselineRelease == null && baselineTime == null
+        ? null
+        : parseSelector(baselineRelease, baselineTime);
   }
 
-  /** Returns the options as further query parameters. */
+  /**
+   * Returns the options as further query parameters. Times get this process's offset, not the
+   * peer's.
+   */
   String formatParameters() {
-    return PeerQuery.formatParameter("release", release)
-        + PeerQuery.formatParameter("asOf", time)
-        + PeerQuery.formatParameter("sinceRelease", baselineRelease)
-        + PeerQuery.formatParameter("sinceTime", baselineTime);
+    return formatSelector(parseState(), "release", "asOf")
+        + formatSelector(parseBaseline(), "sinceRelease", "sinceTime");
+  }
+
+  private StateSelector parseSelector(@Nullable String releaseName, @Nullable String timeText) {
+    try {
+      return StateSelector.parseValues(releaseName, timeText);
+    } catch (HttpException e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private static String formatSelector(
+      @Nullable StateSelector selector, String releaseParameter, String timeParameter) {
+    return switch (selector) {
+      case null -> "";
+      case StateSelector.Released released ->
+          PeerQuery.formatParameter(releaseParameter, released.reference());
+      case StateSelector.Dated dated ->
+          PeerQuery.formatParameter(timeParameter, dated.time().toString());
+      case StateSelector.Present present ->
+          PeerQuery.formatParameter(timeParameter, present.isDated() ? "now" : null);
+    };
   }
 }

@@ -85,6 +85,14 @@ final class StatusReport {
               "pictures that have not arrived: %,d",
               status.getNumber("/missingBlobCount")));
     }
+    if (status.hasValue("/exclusion")) {
+      boolean isRevoked = status.getText("/exclusion").equals("revoked");
+      lines.add(
+          formatRow(
+              "REFUSED",
+              "this device %s",
+              isRevoked ? "has been revoked" : "needs a new invitation"));
+    }
     if (status.hasValue("/divergence")) {
       lines.add(formatRow("DIVERGED", "%s", status.getText("/divergence")));
     }

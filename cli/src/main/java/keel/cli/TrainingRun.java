@@ -180,7 +180,7 @@ final class TrainingRun {
 
   private static InputStream sendRequest(
       Endpoint endpoint, String method, String path, @Nullable String body) throws IOException {
-    HttpURLConnection connection = PeerQuery.createConnection(endpoint, path);
+    HttpURLConnection connection = new VerifiedPeer(endpoint).createRequest(path);
     connection.setRequestMethod(method);
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");

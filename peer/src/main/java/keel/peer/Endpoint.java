@@ -1,15 +1,14 @@
 package keel.peer;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.CharConversionException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import keel.formats.Json;
 import keel.formats.JsonReader;
+import keel.peer.http.JsonFields;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Endpoint(long pid, String http, String listen, String token, String editorUrl) {
   public static final String FILE_NAME = "endpoint.json";
 
-  /** Returns the endpoint in {@code dataDirectory}, or null if there is no such file. */
+  /** Returns the endpoint in {@code dataDirectory}, or null if the file is absent or damaged. */
   public static @Nullable Endpoint read(Path dataDirectory) throws IOException {
     Path file = dataDirectory.resolve(FILE_NAME);
     try (JsonReader reader = new JsonReader(Files.newInputStream(file))) {
@@ -49,33 +48,23 @@ public record Endpoint(long pid, String http, String listen, String token, Strin
           reader.requireField("listen", listen),
           reader.requireField("token", token),
           reader.requireField("editorUrl", editorUrl));
-    } catch (NoSuchFileException e) {
+    } catch (NoSuchFileException | JsonProcessingException | CharConversionException e) {
       return null;
-    } catch (JsonProcessingException e) {
-      throw new IOException(file + " is corrupt: " + JsonReader.describeError(e), e);
     }
   }
 
   /** Replaces the file in {@code dataDirectory} atomically. Only its owner can read it. */
-  public void write(Path dataDirectory) throws IOException {
-    // On POSIX systems a temporary file has mode 0600 from its creation.
-    Path temporaryFile = Files.createTempFile(dataDirectory, "endpoint", ".tmp");
-    try {
-      try (OutputStream output = Files.newOutputStream(temporaryFile);
-          JsonGenerator json = Json.createGenerator(output)) {
-        json.writeStartObject();
-        json.writeNumberField("pid", pid);
-        json.writeStringField("http", http);
-        json.writeStringField("listen", listen);
-        json.writeStringField("token", token);
-        json.writeStringField("editorUrl", editorUrl);
-        json.writeEndObject();
-        json.writeRaw('\n');
-      }
-      Files.move(temporaryFile, dataDirectory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
+  void write(Path dataDirectory) {
+    byte[] content =
+        JsonFields.encodeObject(
+            json -> {
+              json.writeNumberField("pid", pid);
+              json.writeStringField("http", http);
+              json.writeStringField("listen", listen);
+              json.writeStringField("token", token);
+              json.writeStringField("editorUrl", editorUrl);
+            });
+    new DataDirectory(dataDirectory).writeSideFile(FILE_NAME, content);
   }
 
   /** Omits the token. */

@@ -57,6 +57,7 @@ public final class JoinPage implements AutoCloseable {
     new LocalDisk(options.dataDirectory()).createDirectory();
     new DataDirectory(options.dataDirectory())
         .writeSideFile(FILE_NAME, redirect.getBytes(StandardCharsets.UTF_8));
+    getLinkFile().toFile().deleteOnExit(); // Ctrl-C does not reach close.
   }
 
   /** Returns the page's address, which includes its token. */

@@ -1,5 +1,7 @@
 package keel.peer;
 
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -18,6 +20,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.NetworkControl;
 import keel.peer.api.events.EventStream;
 import keel.peer.api.metrics.EditMetrics;
+import keel.peer.http.Exchange;
 import keel.peer.http.Router;
 import keel.peer.link.Addresses;
 import keel.peer.link.InvalidInvitationException;
@@ -50,6 +53,7 @@ public final class Peer implements AutoCloseable {
   private final DataDirectory directory;
   private final PeerThreads threads = new PeerThreads();
   private final Observer observer = new Observer();
+  private final Object endpointFileLock = new Object();
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private volatile @Nullable PeerNetwork network;
@@ -166,6 +170,7 @@ public final class Peer implements AutoCloseable {
     }
 
     Router router = callOnEventLoop(() -> startReplica(Objects.requireNonNull(replica), links));
+    router.addPublicRoute(HttpMethod.GET, IdentityProof.PATH, this::sendIdentityProof);
     routes = router;
     String storedToken = lastRun == null ? LastRun.createToken() : lastRun.token();
     String token = options.token() == null ? storedToken : options.token();
@@ -190,8 +195,38 @@ public final class Peer implements AutoCloseable {
     if (!isJoin) {
       threads.execute(() -> links.startLinks(seeds));
     }
-    started.write(options.dataDirectory());
     endpoint = started;
+    writeEndpointFile(true);
+  }
+
+  private void sendIdentityProof(Exchange exchange) throws IOException {
+    Endpoint current = endpoint;
+    String challenge = Objects.requireNonNullElse(exchange.getQueryParameter("challenge"), "");
+    exchange.sendContent(
+        HttpResponseStatus.OK,
+        "text/plain",
+        current == null
+            ? new byte[0]
+            : IdentityProof.computeProof(current, options.dataDirectory(), challenge));
+  }
+
+  /** Retries on a worker until it succeeds, so that a peer also starts on a full disk. */
+  private void writeEndpointFile(boolean isFirstAttempt) {
+    synchronized (endpointFileLock) {
+      try {
+        if (!isClosing) {
+          getEndpoint().write(options.dataDirectory());
+        }
+      } catch (StorageException e) {
+        if (isFirstAttempt) {
+          getLogger()
+              .log(Level.WARNING, "cannot write " + Endpoint.FILE_NAME + " yet: " + e.getMessage());
+        }
+        threads.schedule(
+            () -> threads.getRequestWorker().execute(() -> writeEndpointFile(false)),
+            MAINTENANCE_INTERVAL_MILLIS);
+      }
+    }
   }
 
   private List<PeerAddress> listSeeds(@Nullable Invitation invitation) {
@@ -327,7 +362,9 @@ public final class Peer implements AutoCloseable {
 
   private void deleteEndpointFile() {
     try {
-      Files.deleteIfExists(options.dataDirectory().resolve(Endpoint.FILE_NAME));
+      synchronized (endpointFileLock) {
+        Files.deleteIfExists(options.dataDirectory().resolve(Endpoint.FILE_NAME));
+      }
     } catch (IOException e) {
       getLogger().log(Level.WARNING, "cannot remove " + Endpoint.FILE_NAME + ": " + e);
     }

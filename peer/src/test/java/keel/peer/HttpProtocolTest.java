@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,6 +106,55 @@ class HttpProtocolTest {
                 .map(match -> match.group(1)))
         .containsExactlyElementsOf(expectedStatuses);
     assertThat(replies).contains("\"text\":\"" + text + "\"");
+  }
+
+  @Test
+  void pipelinedSaveDoesNotOvertakeALargeEdit() throws Exception {
+    String paragraphs =
+        String.join(",", Collections.nCopies(2_500, "{'type':'para','text':'Fit Mk1.'}"));
+    String node =
+        peer.insertNode("root", "{'type':'section','children':[" + paragraphs + "]}").get(1);
+    String edit =
+        peer.sendPost("/replacements", "{'find':'Fit','replace':'Always install'}")
+            .getJson()
+            .get("edit")
+            .asText();
+    StringBuilder requests = new StringBuilder();
+    for (String operation :
+        List.of(
+            "{'op':'undo','edit':'" + edit + "'}",
+            "{'op':'text','node':'" + node + "','offset':7,'delete':0,'insert':' or Mk2'}")) {
+      String body = ("{'operations':[" + operation + "]}").replace('\'', '"');
+      requests.append(formatHead("POST", "/edits", "Content-Length: " + body.length() + "\r\n"));
+      requests.append(body);
+    }
+
+    assertThat(exchangeText(requests + formatHead("GET", "/nodes/" + node, CLOSE)))
+        .contains("\"Fit Mk1 or Mk2.\"");
+  }
+
+  @Test
+  void semicolonIsPartOfAQueryValue() throws Exception {
+    peer.sendGet("/memory?limit=1;2").assertError(400, "bad_request", "1;2");
+  }
+
+  @Test
+  void idleConnectionsWithoutATokenAreEvicted() throws Exception {
+    URI address = URI.create("//" + peer.peer.getEndpoint().http());
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 300) {
+        sockets.add(new Socket(address.getHost(), address.getPort()));
+      }
+      sockets.getFirst().setSoTimeout((int) PeerFixture.TIMEOUT.toMillis());
+
+      assertThat(exchangeText(formatHead("GET", "/status", CLOSE))).startsWith("HTTP/1.1 200");
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test

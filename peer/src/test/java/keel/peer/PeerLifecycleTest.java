@@ -32,6 +32,21 @@ class PeerLifecycleTest {
   @TempDir Path otherDirectory;
 
   @Test
+  void servesWhileTheEndpointFileCannotBeWritten() throws Exception {
+    PeerFixture.createManual(directory).close();
+    Path obstacle = Files.createDirectories(directory.resolve(Endpoint.FILE_NAME).resolve("child"));
+
+    try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
+      peer.insertNode("root", "{'type':'chapter'}");
+      Files.delete(obstacle);
+      Files.delete(obstacle.getParent());
+
+      PeerFixture.waitUntil(
+          "the endpoint file", () -> peer.peer.getEndpoint().equals(Endpoint.read(directory)));
+    }
+  }
+
+  @Test
   void restartKeepsEditsRepliesAndToken() throws Exception {
     Endpoint endpoint;
     String reply;

@@ -132,6 +132,29 @@ class WindowsTest {
     assertVerifies(disk);
   }
 
+  @ParameterizedTest
+  @EnumSource(NameCommit.class)
+  void scannerThatHoldsNewFilesDelaysNoDirectorySync(NameCommit nameCommit) throws IOException {
+    disk.emulateWindows(nameCommit);
+    AtomicLong sleptNanos = new AtomicLong();
+    Disk windows = new WindowsDisk(disk, sleptNanos::addAndGet);
+    try (DiskFile file = windows.createFile("synced")) {
+      file.sync();
+    }
+    windows.createFile("unsynced").close();
+    windows.createFile("temporary").close();
+    windows.renameFile("temporary", "renamed");
+    List<String> names = windows.listFiles();
+    for (String name : names) {
+      disk.holdFile(name, Integer.MAX_VALUE);
+    }
+
+    windows.syncDirectory();
+
+    assertThat(sleptNanos).hasValue(0);
+    assertThat(discardUnsyncedNames().listFiles()).hasSize(3).isEqualTo(names);
+  }
+
   @Test
   void logIsFlushedThroughAnotherHandleThanItIsWrittenThrough() {
     Fixtures.create(runtime, disk, Fixtures.createManual(2, 2));

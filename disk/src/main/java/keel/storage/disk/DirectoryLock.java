@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -51,6 +53,9 @@ final class DirectoryLock implements Closeable {
 
   /** Implements {@link Disk#renewLock}. */
   synchronized boolean renew() throws IOException {
+    if (channel != null && fileKey == null) {
+      return lockFileAgain();
+    }
     try {
       return channel == null || Objects.equals(fileKey, readFileKey()) || lockFile(false);
     } catch (NoSuchFileException e) {
@@ -67,6 +72,20 @@ final class DirectoryLock implements Closeable {
         channel = null;
         LOCKED_PATHS.remove(path);
       }
+    }
+  }
+
+  /**
+   * Windows has no file keys, but the JDK's table of locks identifies the file. Closing the second
+   * handle releases no lock there.
+   */
+  private boolean lockFileAgain() throws IOException {
+    try {
+      return lockFile(false);
+    } catch (OverlappingFileLockException e) {
+      return true;
+    } catch (FileSystemException e) {
+      return true; // The program that replaces the file keeps other peers from opening it too.
     }
   }
 
@@ -91,6 +110,6 @@ final class DirectoryLock implements Closeable {
   }
 
   private @Nullable Object readFileKey() throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    return disk.isPosix() ? Files.readAttributes(path, BasicFileAttributes.class).fileKey() : null;
   }
 }

@@ -37,8 +37,12 @@ public final class LocalDisk implements Disk {
   private volatile @Nullable DirectoryLock exclusiveLock;
 
   public LocalDisk(Path directory) {
+    this(directory, directory.getFileSystem().supportedFileAttributeViews().contains("posix"));
+  }
+
+  LocalDisk(Path directory, boolean isPosix) {
     this.directory = directory.toAbsolutePath();
-    this.isPosix = directory.getFileSystem().supportedFileAttributeViews().contains("posix");
+    this.isPosix = isPosix;
     boolean isOnWindows =
         System.getProperty("os.name", "").startsWith("Windows")
             && directory.getFileSystem().equals(FileSystems.getDefault());

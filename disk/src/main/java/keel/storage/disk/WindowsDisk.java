@@ -7,8 +7,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,11 @@ public final class WindowsDisk extends ForwardingDisk {
 
   private final LongConsumer sleeper;
 
-  /** The names that were created or renamed to, and whose file has not been flushed since. */
-  private final Set<String> unflushedNames = new ConcurrentSkipListSet<>();
+  /**
+   * The names whose file has not been flushed since it got them. A created file is the value of its
+   * name until it is closed; so long, no other program can deny the handle that flushes it.
+   */
+  private final Map<String, Object> unflushedNames = new ConcurrentSkipListMap<>();
 
   private final Object flushLock = new Object();
   private final AtomicLong deletionCount = new AtomicLong();
@@ -57,8 +60,28 @@ public final class WindowsDisk extends ForwardingDisk {
   public DiskFile createFile(String name) throws IOException {
     deleteFile(name);
     DiskFile file = disk.createFile(name);
-    unflushedNames.add(name);
-    return file;
+    unflushedNames.put(name, file);
+    return new ForwardingFile(file) {
+      private volatile boolean isFlushed;
+
+      @Override
+      public void sync() throws IOException {
+        super.sync();
+        isFlushed = true;
+      }
+
+      @Override
+      public void close() throws IOException {
+        try (file) {
+          if (file.equals(unflushedNames.get(name))) {
+            if (!isFlushed) {
+              super.sync();
+            }
+            unflushedNames.remove(name, file);
+          }
+        }
+      }
+    };
   }
 
   @Override
@@ -73,17 +96,22 @@ public final class WindowsDisk extends ForwardingDisk {
 
   @Override
   public void renameFile(String source, String target) throws IOException {
-    retryWhileInUse(
-        () -> {
-          renameFileWithoutRetry(source, target);
-          return target;
-        });
+    // Another program could open the file under its new name first, so the handle precedes the
+    // rename.
+    try (DiskFile file = openFile(source, true)) {
+      retryWhileInUse(
+          () -> {
+            disk.renameFile(source, target);
+            return target;
+          });
+      file.sync();
+    }
   }
 
   @Override
   public void renameFileWithoutRetry(String source, String target) throws IOException {
     disk.renameFile(source, target);
-    unflushedNames.add(target);
+    unflushedNames.put(target, new Object());
   }
 
   /** Frees the name durably, and the space once the file is no longer mapped. */
@@ -110,13 +138,15 @@ public final class WindowsDisk extends ForwardingDisk {
     // A second caller must not return while the first still flushes its name.
     synchronized (flushLock) {
       List<String> names = disk.listFiles();
-      for (String name : List.copyOf(unflushedNames)) {
-        unflushedNames.remove(name);
+      for (Map.Entry<String, Object> entry : List.copyOf(unflushedNames.entrySet())) {
         try {
-          flushFile(name);
-        } catch (IOException e) {
-          unflushedNames.add(name);
-          throw e;
+          flushFile(entry.getKey());
+          unflushedNames.remove(entry.getKey(), entry.getValue());
+        } catch (FileSystemException e) {
+          // After a rename that must not wait, a held file is left to a later call.
+          if (entry.getValue() instanceof DiskFile) {
+            throw e;
+          }
         }
       }
       disk.syncDirectory();
@@ -145,7 +175,7 @@ public final class WindowsDisk extends ForwardingDisk {
   }
 
   private void flushFile(String name) throws IOException {
-    try (DiskFile file = openFile(name, true)) {
+    try (DiskFile file = disk.openFile(name, true)) {
       file.sync();
     } catch (NoSuchFileException ignored) {
       // The file has a newer name, which is flushed instead.

@@ -65,7 +65,7 @@ public final class Exchange {
     this.connection = connection;
     this.channel = channel;
     this.request = request;
-    uri = new QueryStringDecoder(request.uri());
+    uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
     isKeepAlive = isHttp11() && HttpUtil.isKeepAlive(request);
   }
 

@@ -57,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final AccessGuard guard;
   private final Router router;
   private final BodyBudget budget;
+  private final AcceptLimiter limiter;
   private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>(2);
 
   /** The earlier requests that have taken effect and still owe their reply, oldest first. */
@@ -70,7 +71,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> timeout;
   private int bodySize;
 
-  HttpConnection(Channel channel, AccessGuard guard, Router router, BodyBudget budget) {
+  HttpConnection(
+      Channel channel, AccessGuard guard, Router router, BodyBudget budget, AcceptLimiter limiter) {
+    this.limiter = limiter;
     this.channel = channel;
     this.guard = guard;
     this.router = router;
@@ -236,6 +239,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       checkDecoded(request);
       guard.checkRequest(current, ((InetSocketAddress) channel.localAddress()).getAddress());
+      if (Router.requiresToken(current.getPath())) {
+        limiter.removeConnection(channel);
+      }
       handler = router.findHandler(current);
       BodyBudget.checkBodySize(HttpUtil.getContentLength(request, 0L));
     } catch (HttpException e) {

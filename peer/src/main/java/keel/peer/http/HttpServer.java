@@ -25,6 +25,7 @@ public final class HttpServer {
       EventLoop eventLoop, InetSocketAddress address, AccessGuard guard, Router router) {
     BodyBudget budget = new BodyBudget();
     ReplyBudget replyBudget = new ReplyBudget();
+    AcceptLimiter limiter = new AcceptLimiter();
     return new ServerBootstrap()
         .group(eventLoop)
         .channelFactory(NioServerSocketChannel::new)
@@ -40,7 +41,8 @@ public final class HttpServer {
                         replyBudget,
                         new HttpRequestDecoder(),
                         new HttpResponseEncoder(),
-                        new HttpConnection(channel, guard, router, budget));
+                        new HttpConnection(channel, guard, router, budget, limiter));
+                limiter.addConnection(channel);
               }
             })
         .bind(address);

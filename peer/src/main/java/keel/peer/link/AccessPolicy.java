@@ -163,7 +163,8 @@ public final class AccessPolicy {
         encodedPublicKey);
   }
 
-  private static byte[] computeHmac(byte[] key, String label, byte[] message) {
+  /** Returns the HMAC-SHA-256 of {@code label} followed by {@code message}. */
+  public static byte[] computeHmac(byte[] key, String label, byte[] message) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(key, "HmacSHA256"));

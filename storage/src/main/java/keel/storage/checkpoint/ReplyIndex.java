@@ -36,7 +36,6 @@ public final class ReplyIndex {
   /** A day, plus a margin for a wall clock that is stepped forward. */
   public static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
 
-  private static final int MAX_INVERSE_BYTES = 1 << 20;
   private static final byte[] NO_INVERSES = {};
 
   private final long salt;
@@ -54,7 +53,7 @@ public final class ReplyIndex {
     writer.writeVarint(nowMillis);
     writer.writeLong(receipt.edit().site());
     writer.writeVarint(receipt.edit().counter());
-    Encodings.writeField(writer, inverses.length > MAX_INVERSE_BYTES ? NO_INVERSES : inverses);
+    Encodings.writeField(writer, inverses);
     int previousCounter = receipt.edit().counter();
     for (Id node : receipt.created()) {
       writer.writeSignedVarint(node.counter() - (long) previousCounter);

@@ -361,6 +361,10 @@ class RevocationTest {
     waitUntil("the peer is refused", () -> started.readLog().indexOf(reason, logLength) >= 0);
     assertThat(started.createClient().getExport("all")).doesNotContain("confidential edit");
     assertThat(started.createClient().getStatus().get("receivedBytes").asLong()).isZero();
+    if (reason.contains("revoked")) {
+      assertThat(queryPeer("status", data))
+          .containsPattern("REFUSED +this device has been revoked");
+    }
     started.stop();
   }
 

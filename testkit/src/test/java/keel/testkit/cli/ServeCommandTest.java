@@ -121,6 +121,8 @@ class ServeCommandTest extends ProcessFixture {
 
       assertThat(peer.readLog()).contains("no manual").doesNotContain("#join=");
       assertThat(Endpoint.readFrom(empty)).isEmpty();
+      peer.stop();
+      assertThat(empty.resolve("join.html")).doesNotExist();
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.formats.NodeJson;
@@ -12,6 +13,7 @@ import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
 import keel.storage.EditReceipt;
+import keel.storage.ReplicaListener;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /edits}: applies an edit, and replies once it is durable. */
@@ -22,9 +24,19 @@ public final class EditSubmissionResource implements Handler {
   private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
 
   private final ApiContext context;
+  private long appliedEditCount;
 
   public EditSubmissionResource(ApiContext context) {
     this.context = context;
+    context
+        .replica()
+        .addListener(
+            new ReplicaListener() {
+              @Override
+              public void onLocalEditApplied(Edit edit) {
+                appliedEditCount++;
+              }
+            });
   }
 
   @Override
@@ -83,6 +95,7 @@ public final class EditSubmissionResource implements Handler {
 
   private void submitEdit(
       Exchange exchange, EditRequest request, @Nullable String key, boolean listsSkipped) {
+    long previousCount = appliedEditCount;
     CompletableFuture<EditReceipt> saved = saveEdit(request, key);
     exchange.sendJsonWhenDone(
         saved,
@@ -97,7 +110,8 @@ public final class EditSubmissionResource implements Handler {
                     context.replica().getDocument().listSkippedNodes(receipt.edit()));
               }
             });
-    if (!saved.isDone()) {
+    // A large edit is still being built on a worker, and the next request must not overtake it.
+    if (appliedEditCount > previousCount && !saved.isDone()) {
       exchange.allowOverlap();
     }
   }

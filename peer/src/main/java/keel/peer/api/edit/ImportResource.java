@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.formats.ImportException;
@@ -17,6 +18,7 @@ import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
 import keel.peer.http.MemoryLimits;
+import keel.storage.EditReceipt;
 
 /** {@code POST /import}: inserts the subtrees of a {@link StagedImport} as one edit. */
 public final class ImportResource implements Handler {
@@ -30,6 +32,12 @@ public final class ImportResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) {
+    String key = EditSubmissionResource.getIdempotencyKey(exchange);
+    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
+    if (first != null) {
+      sendReceipt(exchange, first); // The file or the target may be gone by now.
+      return;
+    }
     String fileName = exchange.getQueryParameter("file");
     if (fileName == null || !StagedImport.FILE_NAME.matcher(fileName).matches()) {
       throw HttpException.createBadRequest(
@@ -70,10 +78,16 @@ public final class ImportResource implements Handler {
         EditRequest.checkAuthor(
             Objects.requireNonNullElse(exchange.getQueryParameter("author"), ""));
     List<Operation> operations = target.createOperations(context.replica().getDocument(), subtrees);
-    exchange.sendJsonWhenDone(
+    sendReceipt(
+        exchange,
         context
             .replica()
-            .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)),
+            .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)));
+  }
+
+  private static void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> saved) {
+    exchange.sendJsonWhenDone(
+        saved,
         receipt ->
             json -> {
               json.writeStringField("edit", receipt.edit().toString());

@@ -1,0 +1,9 @@
+# An error message printed an invitation
+
+- **Found by:** an independent tester of the guards (a model).
+- **Symptom:** `--join-file INVITATION` failed with the whole invitation as the name of the missing file. A stray argument and
+  `--token-file TOKEN` did the same.
+- **Cause:** Messages quote file names and arguments.
+- **Fix:** `Failures` removes invitations and administrator keys from each message, and `--token-file` does not quote a name that
+  looks like a token.
+- **Test:** `ArgumentsTest.secretInPlaceOfAFileNameIsNotPrinted`.

@@ -1,0 +1,7 @@
+# `--as-of` and `--since-time` used the time zone of the peer
+
+- **Found by:** an independent tester of field use (a model).
+- **Symptom:** With the peer in UTC and the shell in UTC+1, an export held a later edit only while the peer ran.
+- **Cause:** The command passed the text on unparsed.
+- **Fix:** It sends the time with its own offset.
+- **Test:** `ArgumentsTest.timeWithoutAnOffsetIsInTheZoneOfTheCommand`.

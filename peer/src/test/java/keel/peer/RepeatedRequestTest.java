@@ -1,0 +1,56 @@
+package keel.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import keel.core.NodeContent;
+import keel.formats.StagedImport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A retry with the same idempotency key gets the first reply, whatever has changed since. */
+class RepeatedRequestTest {
+  @TempDir Path directory;
+
+  @Test
+  void importNeedsNeitherItsFileNorItsTargetAgain() throws Exception {
+    try (PeerFixture peer = PeerFixture.createManual(directory)) {
+      String chapter = peer.insertNode("root", "{'type':'chapter'}").getFirst();
+      Path file = StagedImport.createFile(directory);
+      StagedImport.writeSubtrees(file, List.of(NodeContent.of("chapter", "Pumps", "")));
+      String path = "/import?file=" + file.getFileName() + "&after=" + chapter;
+      JsonNode first = peer.sendPost(path, "").getJson();
+
+      peer.applyEdit("{'op':'delete','node':'%s'}", chapter);
+      Files.delete(file);
+
+      assertThat(peer.sendPost(path, "").getJson()).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void largeRevertListsItsSkippedNodesAfterARestart() throws Exception {
+    String request;
+    JsonNode first;
+    try (PeerFixture peer = PeerFixture.createManual(directory)) {
+      String paragraphs =
+          String.join(",", Collections.nCopies(30_000, "{'type':'para','text':'Use SAE 30.'}"));
+      String node =
+          peer.insertNode("root", "{'type':'section','children':[" + paragraphs + "]}").get(1);
+      JsonNode replacement =
+          peer.sendPost("/replacements", "{'find':'SAE 30','replace':'ISO 46'}").getJson();
+      peer.applyEdit("{'op':'text','node':'%s','offset':8,'delete':2,'insert':'68'}", node);
+      request = "{'edits':['" + replacement.get("edit").asText() + "']}";
+      first = peer.sendPost("/reverts", request).getJson();
+      assertThat(PeerFixture.listStrings(first.get("skipped"))).containsExactly(node);
+    }
+
+    try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
+      assertThat(peer.sendPost("/reverts", request).getJson()).isEqualTo(first);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package keel.testkit.cli;
+
+import static keel.testkit.cli.Workspace.KEEL;
+import static keel.testkit.cli.Workspace.assertFailure;
+import static keel.testkit.cli.Workspace.createInsert;
+import static keel.testkit.cli.Workspace.queryPeer;
+import static keel.testkit.cli.Workspace.runServe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.List;
+import keel.testkit.process.CommandResult;
+import keel.testkit.process.Launcher;
+import keel.testkit.process.PeerClient;
+import org.junit.jupiter.api.Test;
+
+/** An argument means the same in every environment, or is refused. */
+class ArgumentsTest extends ProcessFixture {
+  @Test
+  void textIsStoredAsTypedOrIsRefused() throws Exception {
+    PeerClient client = workspace.startPeer(data).createClient();
+
+    assertFailure(replaceWithBytes("\\261"), 2, "not valid UTF-8");
+    replaceWithBytes("\\302\\261").requireSuccess();
+
+    assertThat(client.getExport("manual")).contains("Tighten to ± Nm");
+  }
+
+  @Test
+  void timeWithoutAnOffsetIsInTheZoneOfTheCommand() throws Exception {
+    PeerClient client = workspace.startPeer(KEEL.withEnvironment("TZ", "UTC"), data).createClient();
+    LocalDateTime time = LocalDateTime.now(ZoneId.of("Asia/Tokyo"));
+    Thread.sleep(2);
+    client.postEdit(createInsert("root", "later edit"));
+
+    CommandResult result =
+        KEEL.withEnvironment("TZ", "Asia/Tokyo")
+            .runCommand("export", "--data", data, "--as-of", time);
+
+    assertThat(result.requireSuccess()).contains("50 Nm").doesNotContain("later edit");
+  }
+
+  @Test
+  void invalidValuesHaveTheUsageStatus() throws Exception {
+    for (String line :
+        List.of(
+            "memory --limit=0",
+            "edits --limit=0",
+            "compare --since-time=now --limit=0",
+            "compare",
+            "undelete 1-1 --after=1-2",
+            "export --as-of=yesterday")) {
+      Object[] arguments = (line + " --data=absent").split(" ", -1);
+      assertFailure(KEEL.runCommand(arguments), 2, "--help");
+    }
+  }
+
+  @Test
+  void secretInPlaceOfAFileNameIsNotPrinted() throws Exception {
+    String invitation = queryPeer("invite", data).strip();
+    String token = "0123456789abcdef".repeat(3);
+
+    for (CommandResult result :
+        List.of(
+            runServe(data, "--join-file", invitation),
+            runServe(data, invitation),
+            runServe(data, "--token-file", token))) {
+      assertThat(result.exitStatus()).isNotZero();
+      assertThat(result.errorOutput()).isNotEmpty().doesNotContain(invitation.substring(6), token);
+    }
+  }
+
+  /** A shell appends the last argument, so that this JVM's encoding does not alter its bytes. */
+  private CommandResult replaceWithBytes(String octalEscapes) throws Exception {
+    Launcher launcher =
+        KEEL.withEnvironment("LC_ALL", "xx_XX.UTF-8")
+            .withPrefix("sh", "-c", "exec \"$@\" \"$(printf \"$0\")\"", octalEscapes);
+    return launcher.runCommand("replace", "--data", data, "50", "--");
+  }
+}
