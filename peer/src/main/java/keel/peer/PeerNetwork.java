@@ -236,7 +236,8 @@ final class PeerNetwork implements NetworkControl {
               threads.getEventLoop(),
               access.getPolicy(),
               boundAddress,
-              replicator::addDiscoveredAddress);
+              replicator::addDiscoveredAddress,
+              () -> transport.listOpenLinks().isEmpty());
     } else if (!isRequired && discovery != null) {
       discovery.close();
       discovery = null;

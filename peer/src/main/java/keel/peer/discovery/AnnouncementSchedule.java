@@ -1,13 +1,15 @@
 package keel.peer.discovery;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a peer announces itself on one network. Times are monotonic milliseconds.
  *
  * <p>One address is enough to enter the overlay, whose gossip supplies the rest. So a peer that
  * hears another's announcement postpones its own, and the network carries about one announcement an
- * interval, and one answer a query, whatever the number of peers.
+ * interval, and one answer a query, whatever the number of peers. But an announced address may
+ * accept no link. A peer that stays isolated therefore repeats a query, which every peer answers.
  */
 final class AnnouncementSchedule {
   static final long MIN_INTERVAL_MILLIS = 2_000;
@@ -22,9 +24,19 @@ final class AnnouncementSchedule {
 
   private static final long MIN_GAP_MILLIS = 1_000;
 
+  /** The time that an isolated peer has to link to an announced address before it asks for all. */
+  private static final long LINK_TIMEOUT_MILLIS = 1_500;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
   private final RandomGenerator random;
   private long lastSentMillis;
   private long dueMillis;
+  private boolean isAnswerRequired;
+  private @Nullable Object querySender;
+  private long queryMillis = NEVER;
+  private long isolationStartMillis = NEVER;
+  private long repeatQueryMillis;
 
   /** Creates the schedule of a peer that has sent its first announcement at {@code nowMillis}. */
   AnnouncementSchedule(RandomGenerator random, long nowMillis) {
@@ -38,15 +50,38 @@ final class AnnouncementSchedule {
   }
 
   void recordOwnAnnouncement(long nowMillis) {
+    isAnswerRequired = false;
     lastSentMillis = nowMillis;
     dueMillis = nowMillis + drawInterval();
   }
 
   void recordOtherAnnouncement(long nowMillis) {
-    dueMillis = Math.min(nowMillis + drawInterval(), lastSentMillis + MAX_SILENCE_MILLIS);
+    if (!isAnswerRequired) {
+      dueMillis = Math.min(nowMillis + drawInterval(), lastSentMillis + MAX_SILENCE_MILLIS);
+    }
   }
 
-  void recordQuery(long nowMillis) {
+  /**
+   * Call it for each announcement of another peer. The intervals double while the isolation lasts.
+   */
+  boolean shouldRepeatQuery(boolean isIsolated, long nowMillis) {
+    if (!isIsolated) {
+      isolationStartMillis = NEVER;
+    } else if (isolationStartMillis == NEVER) {
+      isolationStartMillis = nowMillis;
+      repeatQueryMillis = nowMillis + LINK_TIMEOUT_MILLIS;
+    } else if (nowMillis >= repeatQueryMillis) {
+      repeatQueryMillis =
+          nowMillis + Math.min(nowMillis - isolationStartMillis, MAX_SILENCE_MILLIS);
+      return true;
+    }
+    return false;
+  }
+
+  void recordQuery(Object sender, long nowMillis) {
+    isAnswerRequired |= sender.equals(querySender) && nowMillis - queryMillis < MIN_GAP_MILLIS;
+    querySender = sender;
+    queryMillis = nowMillis;
     long answerMillis =
         nowMillis + random.nextLong(MIN_ANSWER_DELAY_MILLIS, MAX_ANSWER_DELAY_MILLIS);
     dueMillis = Math.min(dueMillis, Math.max(answerMillis, lastSentMillis + MIN_GAP_MILLIS));

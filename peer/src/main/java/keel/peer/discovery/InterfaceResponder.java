@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.handler.codec.dns.DatagramDnsQuery;
 import io.netty.handler.codec.dns.DatagramDnsQueryDecoder;
 import io.netty.handler.codec.dns.DatagramDnsQueryEncoder;
 import io.netty.handler.codec.dns.DatagramDnsResponseDecoder;
@@ -22,6 +23,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keel.peer.link.Addresses;
 import keel.replication.PeerAddress;
@@ -38,6 +40,7 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
   private final DiscoveryMessages messages;
   private final InetSocketAddress ownAddress;
   private final Consumer<PeerAddress> addressConsumer;
+  private final BooleanSupplier isIsolated;
   private final Channel channel;
   private final AnnouncementSchedule schedule =
       new AnnouncementSchedule(new SplittableRandom(), getNowMillis());
@@ -48,8 +51,10 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
       NetworkInterface networkInterface,
       InetSocketAddress ownAddress,
       DiscoveryMessages messages,
-      Consumer<PeerAddress> addressConsumer)
+      Consumer<PeerAddress> addressConsumer,
+      BooleanSupplier isIsolated)
       throws IOException {
+    this.isIsolated = isIsolated;
     this.messages = messages;
     this.ownAddress = ownAddress;
     this.addressConsumer = addressConsumer;
@@ -113,9 +118,9 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, DnsMessage message) {
-    if (message instanceof DnsQuery) {
+    if (message instanceof DatagramDnsQuery query) {
       if (messages.isQueryForManual(message)) {
-        schedule.recordQuery(getNowMillis());
+        schedule.recordQuery(query.sender(), getNowMillis());
         resetTimer();
       }
       return;
@@ -125,6 +130,10 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
       schedule.recordOtherAnnouncement(getNowMillis());
       resetTimer();
       addressConsumer.accept(address);
+      if (schedule.shouldRepeatQuery(isIsolated.getAsBoolean(), getNowMillis())) {
+        channel.write(messages.createQuery());
+        channel.writeAndFlush(messages.createQuery());
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keel.peer.link.AccessPolicy;
 import keel.replication.PeerAddress;
@@ -35,6 +36,7 @@ public final class MulticastDiscovery implements AutoCloseable {
   private final AccessPolicy policy;
   private final InetSocketAddress listenAddress;
   private final Consumer<PeerAddress> addressConsumer;
+  private final BooleanSupplier isIsolated;
   private final Map<Binding, InterfaceResponder> responders = new HashMap<>();
   private final Set<Binding> failedBindings = new HashSet<>();
   private final Thread monitor;
@@ -43,7 +45,9 @@ public final class MulticastDiscovery implements AutoCloseable {
       EventLoop eventLoop,
       AccessPolicy policy,
       InetSocketAddress listenAddress,
-      Consumer<PeerAddress> addressConsumer) {
+      Consumer<PeerAddress> addressConsumer,
+      BooleanSupplier isIsolated) {
+    this.isIsolated = isIsolated;
     this.eventLoop = eventLoop;
     this.policy = policy;
     this.listenAddress = listenAddress;
@@ -59,14 +63,16 @@ public final class MulticastDiscovery implements AutoCloseable {
    * @param eventLoop a loop with an NIO handler
    * @param listenAddress the bound address of the transport
    * @param addressConsumer receives other peers' addresses on the event loop, each repeatedly
+   * @param isIsolated tells, on the event loop, whether this peer has no link
    */
   public static MulticastDiscovery start(
       EventLoop eventLoop,
       AccessPolicy policy,
       InetSocketAddress listenAddress,
-      Consumer<PeerAddress> addressConsumer) {
+      Consumer<PeerAddress> addressConsumer,
+      BooleanSupplier isIsolated) {
     MulticastDiscovery discovery =
-        new MulticastDiscovery(eventLoop, policy, listenAddress, addressConsumer);
+        new MulticastDiscovery(eventLoop, policy, listenAddress, addressConsumer, isIsolated);
     if (!listenAddress.getAddress().isLoopbackAddress()) {
       discovery.monitor.start();
     }
@@ -117,7 +123,8 @@ public final class MulticastDiscovery implements AutoCloseable {
     InetSocketAddress ownAddress = new InetSocketAddress(binding.host(), listenAddress.getPort());
     try {
       InterfaceResponder responder =
-          new InterfaceResponder(networkInterface, ownAddress, messages, addressConsumer);
+          new InterfaceResponder(
+              networkInterface, ownAddress, messages, addressConsumer, isIsolated);
       responder.start(eventLoop);
       responders.put(binding, responder);
     } catch (IOException e) {

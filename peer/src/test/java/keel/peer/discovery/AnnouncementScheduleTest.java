@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,11 +39,35 @@ class AnnouncementScheduleTest {
   @Test
   void queriesAreAnsweredPromptlyButAtMostOnceASecond() {
     AnnouncementSchedule schedule = new AnnouncementSchedule(random, 0);
-    schedule.recordQuery(1_500);
+    schedule.recordQuery("first", 1_500);
     assertThat(schedule.getDueMillis()).isBetween(1_520L, 1_500 + MAX_ANSWER_DELAY_MILLIS);
     schedule.recordOwnAnnouncement(1_700);
-    schedule.recordQuery(1_701);
+    schedule.recordQuery("second", 1_701);
     assertThat(schedule.getDueMillis()).isEqualTo(2_700);
+  }
+
+  @Test
+  void onlyARepeatedQueryIsAnsweredAfterAnotherPeer() {
+    AnnouncementSchedule schedule = new AnnouncementSchedule(random, 0);
+    schedule.recordQuery("first", 1_500);
+    schedule.recordQuery("second", 1_500);
+    schedule.recordOtherAnnouncement(1_501);
+    assertThat(schedule.getDueMillis()).isGreaterThan(1_500 + MIN_INTERVAL_MILLIS);
+
+    schedule.recordQuery("second", 1_502);
+    schedule.recordOtherAnnouncement(1_503);
+
+    assertThat(schedule.getDueMillis()).isLessThan(1_502 + MAX_ANSWER_DELAY_MILLIS);
+  }
+
+  @Test
+  void isolatedPeerRepeatsItsQueryAtDoublingIntervals() {
+    AnnouncementSchedule schedule = new AnnouncementSchedule(random, 0);
+
+    assertThat(
+            LongStream.range(0, 100)
+                .filter(second -> schedule.shouldRepeatQuery(second < 20, second * 1_000)))
+        .containsExactly(2L, 4L, 8L, 16L);
   }
 
   @Test

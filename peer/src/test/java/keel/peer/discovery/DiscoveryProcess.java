@@ -27,7 +27,8 @@ final class DiscoveryProcess {
           group.next(),
           AccessPolicy.of(new UUID(0, Long.parseLong(fields[0])), new byte[32]),
           new InetSocketAddress(InetAddress.ofLiteral(fields[1]), Integer.parseInt(fields[2])),
-          address -> System.out.println(fields[2] + " found " + address));
+          address -> System.out.println(fields[2] + " found " + address),
+          () -> false);
     }
     PeerAddress wildcard = new PeerAddress("0.0.0.0", 1);
     new AddressMonitor(
