@@ -763,6 +763,16 @@ paths:
       responses:
         "200": { description: Success, content: { text/plain: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
+  /identity:
+    get:
+      operationId: getIdentity
+      summary: Proves to a `keel` command that this is the peer of its data directory
+      security: []
+      parameters:
+        - { name: challenge, in: query, description: A random text, schema: { type: string } }
+      responses:
+        "200": { description: An HMAC under the token, content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
   /:
     get:
       operationId: getEditor
