@@ -43,6 +43,9 @@ public final class Dialer {
 
   private static final long DISCOVERY_LIFETIME_MILLIS = 10_000;
 
+  /** Gossip usually reports a connected member more often than this. */
+  private static final long STALE_SIGHTING_MILLIS = 60_000;
+
   private enum Group {
     GIVEN_OR_DISCOVERED,
     FORMER_NEIGHBOR,
@@ -62,6 +65,7 @@ public final class Dialer {
   private long changeMillis;
   private long probedMillis = Member.NEVER;
   private long shuffleMillis;
+  private long discoveryHandledMillis = Member.NEVER;
   private int previousResponsiveCount;
   private long previousRootId;
   private int probeCount;
@@ -79,6 +83,9 @@ public final class Dialer {
       member.isUnreachable &= member.isLost;
       member.dialedMillis = Member.NEVER;
       member.dialAfterMillis = 0;
+      if (member.instanceId == context.instanceId) {
+        member.instanceId = 0; // On the new network, another peer may have this address.
+      }
     }
   }
 
@@ -111,6 +118,8 @@ public final class Dialer {
         transport,
         listCandidates(member -> member.isLost && !member.isUnreachable, true),
         Overlay.MAX_NEIGHBOR_COUNT);
+
+    dialDiscoveredMembers(transport);
 
     int lackingCount = Overlay.MIN_NEIGHBOR_COUNT - responsiveCount - countPromising(false);
     int dialCount = lackingCount - countPromising(true);
@@ -164,6 +173,26 @@ public final class Dialer {
     return countPromising(false) + countPromising(true) > 0
         ? Math.min(shuffleMillis, context.getMillis() + PROMPT_MILLIS / 2)
         : shuffleMillis;
+  }
+
+  /**
+   * An announced address that gossip does not confirm may belong to another overlay. Every peer hears
+   * the announcement, so each dials with a probability that gives a few links in all.
+   */
+  private void dialDiscoveredMembers(Transport transport) {
+    long staleMillis = context.scheduler.getWallClockMillis() - STALE_SIGHTING_MILLIS;
+    List<Member> announced =
+        listCandidates(
+            member -> member.discoveredMillis > discoveryHandledMillis && isDiscovered(member) && member.lastSeenMillis < staleMillis,
+            true);
+    for (Member member : announced) {
+      discoveryHandledMillis = Math.max(discoveryHandledMillis, member.discoveredMillis);
+      long recentCount =
+          overlay.table.getMembers().stream().filter(known -> known.lastSeenMillis >= staleMillis).mapToInt(known -> known.deviceId).distinct().count();
+      if (context.random.nextLong(recentCount + 1) < Overlay.MAX_NEIGHBOR_COUNT) {
+        dial(transport, member);
+      }
+    }
   }
 
   private void markUnansweredHandshakes() {

@@ -158,6 +158,42 @@ class OverlayTest {
   }
 
   @Test
+  void formerOwnAddressIsDialedAfterANetworkChange() {
+    SimulatedCluster cluster = new SimulatedCluster(3, 1);
+    SimulatedPeer peer = cluster.peers.getFirst();
+    peer.replicator.addAddress(peer.address);
+    cluster.network.runFor(5000);
+    long attemptCount = cluster.network.attemptCount;
+    peer.replicator.onNetworkChanged();
+    cluster.network.runFor(5000);
+    assertThat(cluster.network.attemptCount).isEqualTo(attemptCount + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void oneAnnouncementConnectsTwoOverlaysAtNewAddresses(int seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 12);
+    for (int index = 0; index < 12; index++) {
+      cluster.peers.getFirst().storedState = new byte[0];
+      cluster.peers.getFirst().side = 1 + index / 6;
+      SimulatedPeer previous = cluster.peers.getLast();
+      SimulatedPeer restarted = cluster.restartPeer(cluster.peers.getFirst(), true);
+      if (index % 6 != 0) {
+        restarted.replicator.addAddress(previous.address);
+      }
+    }
+    cluster.peers.getFirst().makeEdit(30);
+    cluster.network.runFor(20_000);
+    cluster.heal();
+
+    for (SimulatedPeer listener : cluster.peers.subList(1, 12)) {
+      listener.replicator.addDiscoveredAddress(cluster.peers.getFirst().address);
+    }
+
+    assertThat(cluster.awaitConvergence()).isLessThan(1000);
+  }
+
+  @Test
   void pausedPeerKeepsItsLinks() {
     SimulatedCluster cluster = new SimulatedCluster(3, 5);
     SimulatedPeer slow = cluster.peers.getLast();
