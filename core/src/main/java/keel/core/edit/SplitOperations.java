@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
+import keel.core.Position;
 import keel.core.history.FormatOneSplits;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -19,6 +20,7 @@ import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
 import keel.core.tree.Candidates;
@@ -111,6 +113,9 @@ final class SplitOperations {
 
   /** Returns false if the split is in effect again, or the node that it divided is not live. */
   boolean repeatSplit(Node part) {
+    if (!part.isPart()) {
+      return refillPermanentHalf(part);
+    }
     boolean isRepeatable =
         part.isUndonePart()
             && findHost(part.getSplitKind(), nodes.resolveUndonePart(part)).state == NodeState.LIVE;
@@ -193,6 +198,31 @@ final class SplitOperations {
           child, family.id, mapPlacement(family, child.placement.key(), boundary).key());
     }
     new ValueOperations(edit).setAttribute(half, FormatOneSplits.UNDONE_ATTRIBUTE, "true");
+    return true;
+  }
+
+  /** Repeats a section's split of format 1, which that release has undone. */
+  private boolean refillPermanentHalf(Node half) {
+    Node family = nodes.getNode(half.childFamily);
+    int[] boundary = KeyRange.ofMember(family, EntryKind.CHILD_BOUNDARY, half.id).lower();
+    if (boundary == null || half.state != NodeState.DELETED) {
+      return false;
+    }
+    Entry.Placement start = mapPlacement(family, boundary, boundary);
+    Node previous = nodes.getOwner(start);
+    if (previous.state != NodeState.LIVE) {
+      return false;
+    }
+    moves.moveNode(
+        half,
+        nodes.getOwner(previous.placement),
+        new Position.After(edit.sites.unpack(previous.id)));
+    new ValueOperations(edit).setAttribute(half, FormatOneSplits.UNDONE_ATTRIBUTE, null);
+    for (long id : ChildLists.getVisibleChildren(nodes, previous)) {
+      if (OrderKeys.compare(nodes.getPlacementKey(id), start.key(), edit.sites) >= 0) {
+        moves.moveNode(nodes.getNode(id), half, Position.LAST);
+      }
+    }
     return true;
   }
 

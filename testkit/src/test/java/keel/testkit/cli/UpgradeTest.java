@@ -112,6 +112,18 @@ class UpgradeTest {
   }
 
   @Test
+  void sectionSplitThatTheReleaseUndidCanBeRedone() throws Exception {
+    PeerClient client = workspace.startPeer(copyFixture("workstation")).createClient();
+    JsonNode reply = client.postEdit(Map.of("op", "undo", "edit", "1prl7q0whsfh6-48"));
+
+    assertThat(reply.get("skipped")).isEmpty();
+    assertThat(Json.parseLines(client.getExport("manual")))
+        .filteredOn(node -> node.get("parent").asText().equals("1prl7q0whsfh6-40"))
+        .extracting(node -> node.get("text").asText())
+        .containsExactly("Drain the line.", "Tag it out.");
+  }
+
+  @Test
   void backupIsRestoredWholeAndOnlyRead() throws Exception {
     Path restored = directory.resolve("restored");
 
