@@ -13,9 +13,11 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.formats.comparison.ChangeBars;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.exporter.XmlExporter;
 import keel.formats.html.HtmlExporter;
+import keel.formats.importer.ImportScopes;
 import keel.formats.importer.PictureImporter;
 import keel.formats.importer.ProgressInput;
 import keel.formats.importer.XmlImporter;
@@ -72,7 +74,7 @@ public final class Formats {
       throws IOException {
     Id root = request.findRoot(document);
     switch (request.format()) {
-      case JSONL -> JsonLinesExporter.writeSubtree(document, root, request.scope(), output);
+      case JSONL -> JsonLinesExporter.writeSubtree(document, root, request, output);
       case XML ->
           XmlExporter.writeDocument(createIndex(document, root, request, blobs), blobs, output);
       case ZIP ->
@@ -106,14 +108,13 @@ public final class Formats {
   public static String hashManual(DocumentView document) {
     return hashExport(
         document,
-        new ExportRequest(ExportFormat.JSONL, ExportScope.MANUAL, null),
+        new ExportRequest(ExportFormat.JSONL, ExportScope.MANUAL, null, "", ChangeBars.NONE, true),
         BlobSource.EMPTY);
   }
 
   private static ManualIndex createIndex(
       DocumentView document, Id root, ExportRequest request, BlobSource blobs) {
-    ManualIndex index =
-        new ManualIndex(document, root, request.caption(), request.format() == ExportFormat.HTML);
+    ManualIndex index = new ManualIndex(document, root, request.caption());
     blobs.prepareBlobs(index.blobHashes);
     return index;
   }
@@ -121,7 +122,8 @@ public final class Formats {
   private static ImportedManual readJsonLines(Path file, InputStream input) throws IOException {
     ImportedManual manual = JsonLinesImporter.readManual(file, input);
     PictureImporter.addNamedBlobs(file, manual);
-    return manual;
+    return new ImportedManual(
+        ImportScopes.bindScopes(manual.root()), manual.deletedIndexes(), manual.pictures());
   }
 
   /** Skips a byte order mark and the zero bytes of UTF-16; returns -1 if there is no character. */

@@ -6,7 +6,7 @@ import keel.core.NodeContent;
 /**
  * The content of an imported file.
  *
- * @param root every node, with those of the memory area as the last children of their parents
+ * @param root every node, with those of the memory area
  * @param deletedIndexes the preorder indexes, within {@code root}, of the subtrees that belong in
  *     the memory area
  */

@@ -10,6 +10,7 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.xml.ConflictNotes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one line for each node, in preorder, as UTF-8 with line feeds. The memory area follows the
@@ -18,22 +19,32 @@ import keel.formats.xml.ConflictNotes;
 final class JsonLinesExporter {
   private JsonLinesExporter() {}
 
-  static void writeSubtree(DocumentView document, Id root, ExportScope scope, OutputStream output)
+  static void writeSubtree(
+      DocumentView document, Id root, ExportRequest request, OutputStream output)
       throws IOException {
     // Listed first, so that a memory area that is not fetched fails before any output.
-    List<Id> memoryRoots = scope == ExportScope.ALL ? document.listMemoryRoots() : List.of();
+    List<Id> memoryRoots =
+        request.scope() == ExportScope.ALL ? document.listMemoryRoots() : List.of();
+    PositionJson positions =
+        request.isRelease() && request.scope() == ExportScope.MANUAL
+            ? null
+            : new PositionJson(document);
     try (JsonGenerator json = Json.createGenerator(output)) {
       // The first line has no parent, so that a subtree can be imported too.
       document.walkWithConflicts(
           root,
           (node, conflicts) ->
               writeLine(
-                  json, node.id().equals(root) ? removeParent(node) : node, node.id(), conflicts));
+                  json,
+                  node.id().equals(root) ? removeParent(node) : node,
+                  node.id(),
+                  conflicts,
+                  positions));
       for (Id memoryRoot : memoryRoots) {
         document.walkWithConflicts(
             memoryRoot,
             (node, conflicts) ->
-                writeLine(json, node, document.findTextHost(node.id()), conflicts));
+                writeLine(json, node, document.findTextHost(node.id()), conflicts, positions));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -66,12 +77,19 @@ final class JsonLinesExporter {
 
   /** The text of a joined node is written only in the line of its {@code host}. */
   private static void writeLine(
-      JsonGenerator json, NodeView node, Id host, List<Conflict> conflicts) {
+      JsonGenerator json,
+      NodeView node,
+      Id host,
+      List<Conflict> conflicts,
+      @Nullable PositionJson positions) {
     try {
       json.writeStartObject();
       NodeJson.writeFields(json, host.equals(node.id()) ? node : removeText(node));
       NodeJson.writeHost(json, node, host);
       DisputeJson.writeDisputes(json, ConflictNotes.listDisputes(conflicts));
+      if (positions != null) {
+        positions.writePosition(json, node);
+      }
       json.writeEndObject();
       json.writeRaw('\n');
 

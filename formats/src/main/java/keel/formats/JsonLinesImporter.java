@@ -9,16 +9,22 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
+import keel.core.NodeState;
+import keel.formats.presentation.Role;
 import keel.formats.xml.ConflictNotes;
 import keel.formats.xml.InlineContent;
+import keel.formats.xml.Reserved;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +33,24 @@ import org.jspecify.annotations.Nullable;
  * as their parent.
  */
 final class JsonLinesImporter {
+  private static final String COLUMN_ATTRIBUTE = Reserved.PREFIX + "column";
   private static final String FIELDS =
-      "id, key, parent, type, label, text, attributes, marks, state, joinedTo, conflicts";
+      "id, key, parent, type, label, text, attributes, marks, state, joinedTo, conflicts, index, column";
 
-  private record Line(@Nullable String id, @Nullable String parent, Node node) {}
+  private record Line(
+      @Nullable String id, @Nullable String parent, @Nullable String column, Node node) {}
 
-  private record Node(NodeContent content, int lineNumber, boolean isDeleted, boolean isJoined) {}
+  private record Node(
+      NodeContent content, int lineNumber, NodeState state, boolean isJoined, int index) {
+    boolean isDeleted() {
+      return state == NodeState.DELETED;
+    }
+  }
+
+  private record DeletedChild(NodeContent parent, Node node) {}
 
   private final Path file;
+  private final List<DeletedChild> deletedChildren = new ArrayList<>();
   private final Map<String, Node> nodesById = new HashMap<>();
 
   /** One instance of each type name. */
@@ -76,6 +92,12 @@ final class JsonLinesImporter {
     if (ancestors.isEmpty()) {
       throw createError("the file has no nodes, expected at least the root");
     }
+    deletedChildren.sort(Comparator.comparingInt(child -> child.node.index));
+    for (DeletedChild child : deletedChildren) {
+      List<NodeContent> siblings = child.parent.children();
+      siblings.add(Math.clamp(child.node.index, 0, siblings.size()), child.node.content);
+    }
+    assignAliases();
     NodeContent root = ancestors.getLast().content;
     return new ImportedManual(root, listDeletedIndexes(root));
   }
@@ -90,7 +112,9 @@ final class JsonLinesImporter {
     Map<String, String> attributes = Map.of();
     List<Mark> marks = List.of();
     List<ConflictNotes.Dispute> disputes = List.of();
-    boolean isDeleted = false;
+    NodeState state = NodeState.LIVE;
+    int index = Integer.MAX_VALUE;
+    String column = null;
     boolean isJoined = false;
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       switch (name) {
@@ -107,7 +131,9 @@ final class JsonLinesImporter {
         case "attributes" -> attributes = NodeJson.readAttributes(reader);
         case "marks" -> marks = NodeJson.readMarks(reader);
         case "conflicts" -> disputes = DisputeJson.readDisputes(reader);
-        case "state" -> isDeleted = readIsDeleted(reader);
+        case "state" -> state = readState(reader);
+        case "index" -> index = reader.readClampedInt();
+        case "column" -> column = reader.readString();
         case "joinedTo" -> isJoined = !reader.readOptionalString().isEmpty();
         default -> throw reader.createUnknownFieldError(FIELDS);
       }
@@ -135,15 +161,21 @@ final class JsonLinesImporter {
     }
     NodeContent content =
         new NodeContent(
-            reader.requireField("type", type), label, text, attributes, marks, new ArrayList<>());
-    return new Line(id, parent, new Node(content, lineNumber, isDeleted, isJoined));
+            reader.requireField("type", type),
+            label,
+            text,
+            new TreeMap<>(attributes),
+            marks,
+            new ArrayList<>());
+    return new Line(id, parent, column, new Node(content, lineNumber, state, isJoined, index));
   }
 
-  private static boolean readIsDeleted(JsonReader reader) throws IOException {
+  private static NodeState readState(JsonReader reader) throws IOException {
     String state = reader.readString();
     return switch (state) {
-      case "live", "retained" -> false;
-      case "deleted" -> true;
+      case "live" -> NodeState.LIVE;
+      case "retained" -> NodeState.RETAINED;
+      case "deleted" -> NodeState.DELETED;
       default ->
           throw reader.createError(
               "is " + JsonReader.quoteValue(state) + ", expected live, retained or deleted");
@@ -173,11 +205,11 @@ final class JsonLinesImporter {
       throw createError("the line has neither \"id\" nor \"key\"");
     }
     if (line.parent != null) {
-      attachNode(node, line.parent);
+      attachNode(node, line.parent, line.column);
     } else if (!ancestors.isEmpty()) {
       throw createError(
           "parent is null, but line " + ancestors.getLast().lineNumber + " is the root");
-    } else if (node.isDeleted) {
+    } else if (node.isDeleted()) {
       throw createError("the root has the state \"deleted\"");
     }
     Node earlier = nodesById.putIfAbsent(line.id, node);
@@ -185,23 +217,24 @@ final class JsonLinesImporter {
       throw createError(
           "id " + JsonReader.quoteValue(line.id) + " is also the id of line " + earlier.lineNumber);
     }
-    if (!node.isDeleted) {
+    if (!node.isDeleted()) {
       ancestors.push(node);
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal content does not make two lines one node.
-  private void attachNode(Node node, String parentId) throws ImportException {
+  private void attachNode(Node node, String parentId, @Nullable String column)
+      throws ImportException {
     Node parent = nodesById.get(parentId);
     if (parent == null) {
       throw createError(
           "parent " + JsonReader.quoteValue(parentId) + " is not the id of an earlier line");
     }
-    if (node.isDeleted) {
-      if (!parent.isDeleted || node.isJoined) { // A joined node does not return with its parent.
+    if (node.isDeleted()) {
+      if (!parent.isDeleted() || node.isJoined) { // A joined node does not return with its parent.
         deletedRoots.add(node.content);
       }
-    } else if (parent.isDeleted) {
+    } else if (parent.isDeleted()) {
       throw createError(
           "the node is visible, but its parent (line " + parent.lineNumber + ") is deleted");
     } else {
@@ -214,7 +247,56 @@ final class JsonLinesImporter {
         }
       }
     }
-    parent.content.children().add(node.content);
+    if (parent.state == NodeState.RETAINED
+        && Role.fromType(parent.content.type()) == Role.ROW
+        && Role.fromType(node.content.type()) == Role.ENTRY
+        && !node.isDeleted()) {
+      keepColumn(node.content, parent.content.children(), column);
+    }
+    if (node.isDeleted()) {
+      deletedChildren.add(new DeletedChild(parent.content, node));
+    } else {
+      parent.content.children().add(node.content);
+    }
+  }
+
+  /**
+   * A retained row becomes live without its deleted cells, which decided the column of {@code
+   * cell}.
+   */
+  private static void keepColumn(
+      NodeContent cell, List<NodeContent> earlierCells, @Nullable String column) {
+    if (!Collections.disjoint(
+        cell.attributes().keySet(), Set.of(COLUMN_ATTRIBUTE, "colname", "namest", "spanname"))) {
+      return;
+    }
+    if (column == null) {
+      cell.children()
+          .add(NodeContent.of("para", "", "[INCOMPLETE: the column of this cell is unknown.]"));
+    } else if (cell.type().startsWith("entry")) {
+      cell.attributes().put(COLUMN_ATTRIBUTE, column);
+    } else if (column.matches("[0-9]{1,4}") && !cell.type().startsWith("prop")) {
+      while (earlierCells.size() + 1 < Integer.parseInt(column)) {
+        earlierCells.add(NodeContent.of(cell.type().replace("chdesc", "choption"), "", ""));
+      }
+    }
+  }
+
+  /** Every node gets a new id, so cross-references name their targets by an alias. */
+  private void assignAliases() {
+    nodesById.forEach(
+        (_, node) -> {
+          for (Mark mark : node.content.marks()) {
+            String id = mark.attributes().getOrDefault(Reserved.TARGET, "");
+            Node target = Id.parse(id) == null ? null : nodesById.get(id);
+            if (target != null) {
+              mark.attributes()
+                  .put(
+                      Reserved.TARGET,
+                      target.content.attributes().computeIfAbsent(Reserved.ALIAS, _ -> "@" + id));
+            }
+          }
+        });
   }
 
   private List<Integer> listDeletedIndexes(NodeContent root) {

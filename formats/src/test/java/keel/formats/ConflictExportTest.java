@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import keel.core.Edit;
 import keel.core.EmptyNodeStore;
+import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeView;
@@ -140,6 +141,29 @@ class ConflictExportTest {
             .contains("20^3", "40^3");
       }
     }
+  }
+
+  @Test
+  void xmlSpellsOutConflictsOfNodesWithoutText() throws IOException {
+    NodeContent step = XmlFixture.createParent("step", "");
+    second.integrate(
+        List.of(
+            XmlFixture.applyEdit(
+                first,
+                new Operation.Insert(
+                    null,
+                    Position.LAST,
+                    XmlFixture.createParent("procedure", "", step, step, step)))));
+    Id middle = first.getChildren(first.getRootId()).get(1);
+    XmlFixture.applyEdit(first, new Operation.Move(middle, first.getRootId(), Position.FIRST));
+    XmlFixture.applyEdit(first, new Operation.SetAttribute(middle, "os", "a"));
+    first.integrate(
+        List.of(
+            XmlFixture.applyEdit(
+                second, new Operation.Move(middle, first.getRootId(), Position.LAST)),
+            XmlFixture.applyEdit(second, new Operation.SetAttribute(middle, "os", "b"))));
+    assertThat(XmlFixture.exportText(first, ExportFormat.XML))
+        .contains("[open conflict: concurrent move]", "[CONFLICT: os also");
   }
 
   private void createConflicts(String xml) throws IOException {

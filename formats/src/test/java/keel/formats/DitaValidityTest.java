@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -211,16 +212,24 @@ class DitaValidityTest {
       Map<String, String> files = XmlFixture.exportFiles(document);
       // The label of a map entry replaces that of its topic.
       Presenter presenter = new Presenter(new ManualTree(document), () -> TargetIndex.EMPTY);
-      assertThat(listWords(files.values().stream()))
+      List<String> stored =
+          listWords(
+              XmlFixture.listNodes(document).stream()
+                  .map(
+                      node ->
+                          (presenter.findLabelNode(node).equals(node) ? node.label() : "")
+                              + " "
+                              + node.text()));
+      List<String> exported = listWords(files.values().stream());
+      assertThat(exported).as("seed %d", seed).hasSameElementsAs(stored);
+      // A reference that is spelled out repeats a word, as it does in print.
+      List<String> printed = listWords(Stream.of(SourceFixture.printText(document)));
+      assertThat(exported)
           .as("seed %d", seed)
-          .containsExactlyInAnyOrderElementsOf(
-              listWords(
-                  XmlFixture.listNodes(document).stream()
-                      .map(
-                          node ->
-                              (presenter.findLabelNode(node).equals(node) ? node.label() : "")
-                                  + " "
-                                  + node.text())));
+          .allMatch(
+              word ->
+                  Collections.frequency(exported, word)
+                      <= Math.max(1, Collections.frequency(printed, word)));
       String allXml = String.join("", files.values());
       assertThat(files.keySet())
           .as("seed %d", seed)

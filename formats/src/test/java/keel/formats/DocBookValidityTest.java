@@ -18,6 +18,10 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.TargetIndex;
+import keel.formats.xml.XmlSyntax;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +75,9 @@ class DocBookValidityTest {
             .containsAll(listWords(expected.toString()));
       }
       if (!xml.contains("<thead")) { // A heading group moves to the top of its table.
-        assertThat(listWords(xml)).as("seed %d", seed).isEqualTo(listWords(expected.toString()));
+        assertThat(listWords(removeReferenceWords(document, xml)))
+            .as("seed %d", seed)
+            .isEqualTo(listWords(expected.toString()));
       }
       files.add(Files.writeString(directory.resolve(seed + ".xml"), xml));
     }
@@ -152,5 +158,24 @@ class DocBookValidityTest {
         Map.of(),
         hasText ? List.of(reference) : List.of(),
         List.of());
+  }
+
+  /** Removes the words that stand for a cross-reference that DocBook cannot express. */
+  private static String removeReferenceWords(Document document, String xml) {
+    Presenter presenter =
+        new Presenter(new ManualTree(document), () -> TargetIndex.build(document));
+    for (NodeView node : XmlFixture.listNodes(document)) {
+      for (Mark mark : node.marks()) {
+        StringBuilder words = new StringBuilder();
+        XmlSyntax.appendEscaped(
+            words, presenter.presentReference(node, mark.attributes()).after(), false);
+        xml =
+            words.isEmpty()
+                ? xml
+                : xml.replace(words + "<!-- xref ", "<!-- ")
+                    .replace("<phrase>" + words + "</phrase>", "");
+      }
+    }
+    return xml;
   }
 }

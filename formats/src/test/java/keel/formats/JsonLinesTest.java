@@ -131,9 +131,9 @@ class JsonLinesTest {
     assertThat(exportText(document, ExportScope.MANUAL).lines()).hasSize(2);
 
     ImportedManual manual = importText(exportText(document, ExportScope.ALL), UTF_8);
-    assertThat(manual.deletedIndexes()).containsExactly(2);
-    assertThat(manual.root().children().getLast().label()).isEqualTo("Hull");
-    assertThat(manual.root().children().getLast().children()).hasSize(1);
+    assertThat(manual.deletedIndexes()).containsExactly(1);
+    assertThat(manual.root().children().getFirst().label()).isEqualTo("Hull");
+    assertThat(manual.root().children().getFirst().children()).hasSize(1);
   }
 
   @Test

@@ -10,8 +10,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.importer.ImportScopes;
 
 /** Builds small source files of each vocabulary, and reads the text of their exports. */
 final class SourceFixture {
@@ -89,5 +93,25 @@ final class SourceFixture {
     return "<pm><content><pmEntry><pmEntryTitle>Systems</pmEntryTitle>"
         + Stream.of(infoCodes).map(XmlFixture::formatModuleReference).collect(Collectors.joining())
         + "</pmEntry></content></pm>";
+  }
+
+  /** Adds the first of the files to the root of {@code document}, as a further import. */
+  static void addSources(Document document, Path directory, String... pathsAndContents)
+      throws IOException {
+    NodeContent root = Formats.importFile(writeSources(directory, pathsAndContents)).root();
+    XmlFixture.applyEdit(
+        document,
+        new Operation.Insert(
+            document.getRootId(),
+            Position.LAST,
+            ImportScopes.isolateImport(root, "import" + document.getNodeCount())));
+  }
+
+  /** Returns the manual that an import of the file {@code entryPath} of the ZIP export gives. */
+  static Document reimportArchive(DocumentView document, Path directory, String entryPath)
+      throws IOException {
+    Path archiveDirectory = Files.createTempDirectory(directory, "archive");
+    XmlFixture.writeFiles(XmlFixture.exportFiles(document), archiveDirectory);
+    return XmlFixture.importDocument(archiveDirectory.resolve(entryPath));
   }
 }

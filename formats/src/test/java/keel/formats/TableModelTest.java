@@ -9,7 +9,9 @@ import static keel.formats.XmlFixture.exportText;
 import static keel.formats.XmlFixture.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,6 +22,8 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.comparison.ChangeBars;
+import keel.formats.picture.BlobSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +82,21 @@ class TableModelTest {
   void valueInARetainedRowKeepsItsColumn(String table) throws IOException {
     Document document = createRetainedRow(table);
     assertThat(findCellIndex(exportText(document, ExportFormat.HTML), "85 Nm")).isEqualTo(2);
+    assertThat(findCellIndex(exportText(document, ExportFormat.XML), "85 Nm")).isEqualTo(2);
+    Document copy = importSources(directory, "a.jsonl", exportText(document, ExportFormat.JSONL));
+    assertThat(findCellIndex(exportText(copy, ExportFormat.HTML), "85 Nm")).isEqualTo(2);
+
+    ByteArrayOutputStream release = new ByteArrayOutputStream();
+    Formats.exportDocument(
+        document,
+        new ExportRequest(ExportFormat.JSONL, ExportScope.MANUAL, null, "", ChangeBars.NONE, true),
+        BlobSource.EMPTY,
+        release);
+    assertThat(release.toString(StandardCharsets.UTF_8)).doesNotContain("\"column\"");
+    assertThat(
+            printText(
+                importSources(directory, "a.jsonl", release.toString(StandardCharsets.UTF_8))))
+        .contains("the column of this cell is unknown");
   }
 
   private Document createRetainedRow(String table) throws IOException {
@@ -101,7 +120,7 @@ class TableModelTest {
   private static int findCellIndex(String markup, String value) {
     String row =
         markup
-            .substring(0, markup.indexOf(">" + value + "<"))
+            .substring(0, markup.indexOf(">" + value))
             .replaceFirst("(?s).*<(tr|row|strow)[ >]", "");
     return (int) Pattern.compile("<(td|entry|stentry)[ />]").matcher(row).results().count() - 1;
   }

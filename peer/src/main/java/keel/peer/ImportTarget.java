@@ -2,6 +2,7 @@ package keel.peer;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -9,6 +10,7 @@ import keel.core.NodeContent;
 import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.formats.importer.ImportScopes;
 import keel.peer.api.context.RequestIds;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,11 @@ public record ImportTarget(String parent, @Nullable String after) {
     }
     List<Operation> operations = new ArrayList<>();
     for (NodeContent subtree : after == null ? subtrees : subtrees.reversed()) {
-      operations.add(new Operation.Insert(parentId, position, subtree));
+      String importName =
+          Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), Character.MAX_RADIX);
+      operations.add(
+          new Operation.Insert(
+              parentId, position, ImportScopes.isolateImport(subtree, importName)));
     }
     return operations;
   }

@@ -30,11 +30,15 @@ public final class DitaRepair {
 
   private DitaRepair() {}
 
-  /** Repairs {@code root}, which may be a map, an entry, a topic or any element of one. */
-  public static void repairRoot(XmlNode root) {
+  /**
+   * Returns the root of a document for {@code root}: a map, an entry, a topic or any element of
+   * one.
+   */
+  public static XmlNode repairRoot(XmlNode root) {
     if (isMapElement(root)) {
-      repairLazily(root);
-      return;
+      XmlNode map = root.name.endsWith("map") ? root : createMap(root);
+      repairLazily(map);
+      return map;
     }
     List<XmlNode> resources = root.pinChildren().stream().filter(DitaRepair::isResource).toList();
     root.setChildren(root.getChildren().stream().filter(child -> !isResource(child)).toList());
@@ -44,6 +48,15 @@ public final class DitaRepair {
     root.insertChildren(Integer.MAX_VALUE, TopicFile.repairTree(root, false));
     resources.forEach(DitaRepair::repairLazily);
     root.insertChildren(Integer.MAX_VALUE, resources);
+    return root;
+  }
+
+  private static XmlNode createMap(XmlNode entry) {
+    XmlNode map = XmlNode.createElement("map", List.of(entry));
+    map.scope = entry.scope;
+    map.setAttribute(Reserved.FILE, entry.scope);
+    map.setAttribute(Reserved.DOCTYPE, "PUBLIC \"-//OASIS//DTD DITA Map//EN\" \"map.dtd\"");
+    return map;
   }
 
   private static boolean isMapElement(XmlNode element) {
@@ -75,6 +88,7 @@ public final class DitaRepair {
     List<XmlNode> result = new ArrayList<>();
     boolean isEntry = DitaReferences.TOPIC_REFERENCES.contains(parent.name);
     boolean needsTopic = isEntry;
+    boolean hasTopic = false;
     XmlNode openTopic = null;
     Deque<XmlNode> pending = new ArrayDeque<>(children);
     while (!pending.isEmpty()) {
@@ -101,10 +115,21 @@ public final class DitaRepair {
         setNavigationTitle(parent, child, children);
       } else if (Tags.isFile(child)) {
         openTopic = child.name.endsWith("map") ? null : child;
-        result.add(
-            needsTopic && DitaReferences.namesFile(parent.attributes, parent.scope, child.scope)
-                ? child
-                : createEntry(parent, child));
+        boolean isNamed =
+            isEntry
+                && !hasTopic
+                && DitaReferences.namesFile(parent.attributes, parent.scope, child.scope);
+        result.add(needsTopic && isNamed ? child : createEntry(parent, child));
+        if (isNamed && !needsTopic) { // Other content precedes the topic, so its entry only groups.
+          for (String name : List.of("href", "keyref", "keys", "format", "type")) {
+            if (parent.attributes.containsKey(name)
+                && !(name.equals("keys") && parent.name.equals("keydef"))) {
+              result.getLast().setAttribute(name, parent.attributes.get(name));
+              parent.setAttribute(name, null);
+            }
+          }
+        }
+        hasTopic |= isNamed;
         pushAll(
             pending,
             openTopic != null && result.getLast().equals(child)

@@ -3,14 +3,16 @@ package keel.formats.exporter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
-import keel.formats.presentation.Link;
 import keel.formats.presentation.ManualTree;
-import keel.formats.presentation.Origin;
 import keel.formats.presentation.Presentation;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.Role;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
@@ -31,85 +33,251 @@ final class ElementFactory {
   /** The {@code role} of the paragraph that marks what a retained node is missing. */
   private static final String INCOMPLETE_ROLE = Reserved.PREFIX + "incomplete";
 
+  /** Bounds the recursion through content references, and through nodes without an element. */
+  private static final int MAX_DEPTH = 50;
+
+  private static final List<String> NOTICE_ATTRIBUTES =
+      List.of("applicRefId", "cautionRefs", "warningRefs");
+  private static final Set<String> TEXT_HOLDERS = Set.of("para", "programlisting", "title");
   private static final List<String> UNCHECKED_FLAGS =
       List.of(Reserved.UNCHECKED_TAG, Reserved.UNCHECKED_CONTENT);
 
-  /** The label of a node, and the title node below it that stands for that label. */
-  private record TitleOverride(Id titleNode, String label) {}
+  /**
+   * The label of a node, and the title node below it that stands for that label. A null label is
+   * already written.
+   */
+  private record TitleOverride(Id titleNode, @Nullable String label) {}
+
+  /**
+   * What a node inherits.
+   *
+   * @param reuseDepth the number of content references that the node is written for
+   * @param spliceDepth the number of its nearest ancestors that have no element
+   */
+  private record Context(@Nullable TitleOverride override, int reuseDepth, int spliceDepth) {
+    static final Context NONE = new Context(null, 0, 0);
+  }
 
   private final ManualIndex index;
-
+  private final Presenter presenter;
   private final ManualTree tree;
   private final PictureElements pictures;
   private final Vocabulary targetVocabulary;
+  private final ExportLayout layout;
+  private final ReferenceWriter references;
+  private final PresentedElements presented;
+  private final ModuleReferences modules;
+  private long remainingReusedCount;
 
   ElementFactory(ManualIndex index, PictureElements pictures) {
     this.pictures = pictures;
     this.index = index;
-
-    tree = index.presenter.tree;
+    presenter = index.presenter;
+    tree = presenter.tree;
     targetVocabulary = index.vocabulary;
+    layout = new ExportLayout(index);
+    references = new ReferenceWriter(index, layout);
+    presented = new PresentedElements(index, references, pictures);
+    modules = new ModuleReferences(index);
+    remainingReusedCount = index.getMaxReusedCount();
   }
 
-  /** Returns the element of any visible node, in the scope that its ancestors give it. */
+  /** Returns the element of the exported node, with the warnings that precede it. */
   XmlNode createRoot(Id id) {
     NodeView node = tree.getNode(id);
     XmlNode parent = XmlNode.createElement("section", List.of());
-    parent.scope = tree.getOrigin(node).scope();
+    parent.scope = layout.findScope(node);
+    parent.nodeId = id;
+    Translator.translateTag(targetVocabulary, parent);
     List<XmlNode> nodes = new ArrayList<>();
-    appendNode(node, parent, null, nodes);
+    index.precedingWarnings.forEach(
+        warning -> appendNode(tree.getNode(warning), parent, Context.NONE, nodes));
+    appendNode(node, parent, Context.NONE, nodes);
     parent.setChildren(nodes);
-    return node.type().charAt(0) == '#' ? parent : nodes.getFirst();
+    return nodes.size() == 1 && id.equals(nodes.getFirst().nodeId) ? nodes.getFirst() : parent;
   }
 
-  private void appendNode(
-      NodeView node, XmlNode parent, @Nullable TitleOverride override, List<XmlNode> siblings) {
+  private void appendNode(NodeView node, XmlNode parent, Context context, List<XmlNode> siblings) {
     XmlNode element = new XmlNode(node.type(), node.attributes());
-    element.scope = Origin.computeScope(node, parent.scope);
-    if (element.isElement()) {
-      element.nodeId = node.id();
-      finishElement(element);
-      String targetId = index.targetIds.get(node.id());
-      if (targetId != null) {
-        element.setAttribute(index.vocabulary.getIdAttribute(), targetId);
-      }
-      element.setChildLoader(() -> loadChildren(node, element, override));
-      pictures.expandImage(element);
-      siblings.add(element);
-      return;
-    }
-    if (element.isText()) {
-      if (!siblings.isEmpty() && siblings.getLast().isInline) {
-        siblings.add(XmlNode.createText("\n"));
-      }
+    element.scope = context.reuseDepth > 0 ? parent.scope : layout.computeScope(node, parent.scope);
+    if (new TitleOverride(node.id(), null).equals(context.override)) {
+      appendChildren(node, index.readChildren(node.id()), parent, context, siblings);
+    } else if (targetVocabulary == Vocabulary.S1000D && modules.isStaleReference(node)) {
+      siblings.add(presented.createComment(node));
+    } else if (context.reuseDepth > 0 || layout.isPresented(node)) {
+      appendPresented(node, element, context, siblings);
+    } else if (element.isElement()) {
+      appendElement(node, element, parent, context, siblings);
     } else {
-      element.text = node.text();
-      siblings.add(element);
+      appendLeaf(node, element, parent, siblings);
+    }
+  }
+
+  private void appendElement(
+      NodeView node, XmlNode element, XmlNode parent, Context context, List<XmlNode> siblings) {
+    boolean spellsOutNotices = !references.rewriteReferences(node, element);
+    if (spellsOutNotices) {
+      NOTICE_ATTRIBUTES.forEach(name -> element.setAttribute(name, null));
+      if (!references.rewriteReferences(node, element)) {
+        appendPresented(node, element, context, siblings);
+        return;
+      }
+    }
+    element.nodeId = node.id();
+    finishElement(element);
+    writeTargetId(node, element);
+    element.setChildLoader(() -> loadChildren(node, element, context.override, spellsOutNotices));
+    pictures.expandImage(element);
+    siblings.addAll(
+        targetVocabulary == Vocabulary.S1000D
+            ? modules.addReference(node, element, parent)
+            : List.of(element));
+  }
+
+  private void writeTargetId(NodeView node, XmlNode element) {
+    String targetId = index.targetIds.get(node.id());
+    if (targetId != null) {
+      element.setAttribute(targetVocabulary.getIdAttribute(), targetId);
+    }
+  }
+
+  private void appendLeaf(NodeView node, XmlNode leaf, XmlNode parent, List<XmlNode> siblings) {
+    if (!leaf.isText()) {
+      leaf.text = node.text();
+      siblings.add(leaf);
+    } else if (!siblings.isEmpty() && siblings.getLast().isInline) {
+      siblings.add(XmlNode.createText("\n"));
     }
     // These cannot have a label or children in XML, so what an edit put there follows them.
     if (!node.label().isEmpty()) {
       siblings.add(createParagraph(node.label(), parent));
     }
-    if (element.isText()) {
+    if (leaf.isText()) {
       siblings.addAll(
           createInlineNodes(node, new InlineContent(node.text(), node.marks()), parent));
     }
     List<NodeView> childNodes = index.readChildren(node.id());
-    if (!childNodes.isEmpty()) {
+    if (!childNodes.isEmpty() || !index.listConflictNotes(node).isEmpty()) {
       XmlNode holder = createParagraph("", parent);
       holder.setChildLoader(
-          () -> appendChildren(node, childNodes, holder, null, new ArrayList<>()));
+          () -> appendChildren(node, childNodes, holder, Context.NONE, new ArrayList<>()));
       siblings.add(holder);
     }
   }
 
+  /** Appends {@code node} as it reads, and the rest of the range that it reuses. */
+  private void appendPresented(
+      NodeView node, XmlNode element, Context context, List<XmlNode> siblings) {
+    if (presenter.isPlaceholder(node)) {
+      return;
+    } else if (!presenter.isPrintedContent(node)
+        && !node.attributes().containsKey(Reserved.LABEL)
+        && !node.type().endsWith("spec")) {
+      siblings.add(presented.createComment(node));
+      return;
+    } else if (context.reuseDepth > 0 && !canReuse(context, element, siblings)) {
+      return;
+    }
+    Presentation presentation = presenter.presentNode(node);
+    boolean isAddressable = context.reuseDepth == 0 && !layout.isPresented(node);
+    boolean isTopic = isAddressable && DitaReferences.isTopicOrMap(node.type(), node.attributes());
+    String name = isTopic ? node.type() : presented.selectName(node, presentation);
+    String xmlId = element.getXmlId();
+    for (String attribute : node.attributes().keySet()) {
+      if (!PresentedElements.isLayoutAttribute(attribute)
+          && !(isTopic && attribute.startsWith(Reserved.PREFIX))) {
+        element.setAttribute(attribute, null);
+      }
+    }
+    element.name = Objects.requireNonNullElse(name, "para");
+    finishElement(element);
+    if (isAddressable && xmlId != null) {
+      element.setAttribute(targetVocabulary.getIdAttribute(), layout.getExportedId(node, xmlId));
+    }
+    if (context.reuseDepth == 0) {
+      writeTargetId(node, element);
+    }
+    element.nodeId =
+        context.reuseDepth == 0 || presentation.role() == Role.SECTION ? node.id() : null;
+    boolean isSpliced = name == null && context.spliceDepth < MAX_DEPTH;
+    Context inner =
+        new Context(context.override, context.reuseDepth, isSpliced ? context.spliceDepth + 1 : 0);
+    Supplier<List<XmlNode>> loader =
+        () -> {
+          List<XmlNode> children =
+              presented.createHeadings(node, presentation, name, element.scope);
+          appendPresentedContent(
+              node, element, name != null && TEXT_HOLDERS.contains(name), inner, children);
+          return children;
+        };
+    if (isSpliced) {
+      siblings.addAll(element.getXmlId() == null ? List.of() : List.of(element));
+      siblings.addAll(loader.get());
+    } else {
+      element.setChildLoader(() -> normalizeChildren(element, loader.get()));
+      siblings.add(
+          presentation.role() == Role.ROW && presentation.style().equals("heading")
+              ? XmlNode.createElement("thead", List.of(element))
+              : element);
+    }
+    for (Id further : presenter.listFurtherReusedNodes(node)) {
+      appendNode(
+          tree.getNode(further),
+          element,
+          new Context(null, context.reuseDepth + 1, context.spliceDepth),
+          siblings);
+    }
+  }
+
+  private void appendPresentedContent(
+      NodeView node, XmlNode element, boolean holdsText, Context context, List<XmlNode> children) {
+    Presentation presentation = presenter.presentNode(node);
+    List<NodeView> childNodes = index.readChildren(node.id());
+    boolean enclosesChildren = node.text().isEmpty() && !childNodes.isEmpty();
+    List<XmlNode> line = presented.createLine(node, presentation, enclosesChildren, element.scope);
+    children.addAll(
+        holdsText || line.isEmpty()
+            ? line
+            : List.of(presented.createElement("para", line, element.scope)));
+    Context reuse = new Context(null, context.reuseDepth + 1, context.spliceDepth);
+    if (presentation.reusedNode() != null && canReuse(reuse, element, children)) {
+      appendPresentedContent(
+          tree.getNode(presentation.reusedNode()), element, holdsText, reuse, children);
+    }
+    Id titleNode = Titles.isWrapper(node.type()) ? null : findTitleNode(childNodes, 0);
+    appendChildren(
+        node,
+        childNodes.stream().filter(child -> !presenter.isPlaceholder(child)).toList(),
+        element,
+        new Context(
+            titleNode == null ? context.override : new TitleOverride(titleNode, null),
+            context.reuseDepth,
+            context.spliceDepth),
+        children);
+    if (enclosesChildren
+        && presentation.generated().blob() == null
+        && !presentation.generated().after().isEmpty()) {
+      children.add(createParagraph(presentation.generated().after(), element));
+    }
+  }
+
+  /** Counts one reused node. Past a limit, it appends a notice and returns false. */
+  private boolean canReuse(Context context, XmlNode element, List<XmlNode> siblings) {
+    boolean isAllowed = --remainingReusedCount > 0 && context.reuseDepth <= MAX_DEPTH;
+    appendNotice(isAllowed ? null : "[Further reused content is omitted.]", element, siblings);
+    return isAllowed;
+  }
+
   private List<XmlNode> loadChildren(
-      NodeView node, XmlNode element, @Nullable TitleOverride inheritedOverride) {
+      NodeView node,
+      XmlNode element,
+      @Nullable TitleOverride inheritedOverride,
+      boolean spellsOutNotices) {
     List<NodeView> childNodes = index.readChildren(node.id());
     List<XmlNode> children = new ArrayList<>(childNodes.size() + 1);
     InlineContent content = new InlineContent(node.text(), node.marks());
     TitleOverride override = inheritedOverride;
-    if (override != null && override.titleNode.equals(node.id())) {
+    if (override != null && override.label != null && override.titleNode.equals(node.id())) {
       content = content.applyLabel(override.label);
     }
     Id titleNode = Titles.isWrapper(node.type()) ? null : findTitleNode(childNodes, 0);
@@ -119,8 +287,15 @@ final class ElementFactory {
     } else if (!label.isEmpty()) {
       children.add(XmlNode.createElement(Titles.DEFAULT_NAME, List.of(XmlNode.createText(label))));
     }
+    if (spellsOutNotices) {
+      children.addAll(presented.createNotices(presenter.presentNode(node), element.scope));
+    }
     children.addAll(createInlineNodes(node, content, element));
-    appendChildren(node, childNodes, element, override, children);
+    return normalizeChildren(
+        element, appendChildren(node, childNodes, element, new Context(override, 0, 0), children));
+  }
+
+  private List<XmlNode> normalizeChildren(XmlNode element, List<XmlNode> children) {
     if (element.name.equals("tgroup") || element.name.endsWith("table")) {
       children = TableGrids.layOutChildren(index, element, children);
       return TableStructure.normalizeChildren(element, children);
@@ -154,13 +329,33 @@ final class ElementFactory {
       NodeView node,
       List<NodeView> childNodes,
       XmlNode element,
-      @Nullable TitleOverride override,
+      Context context,
       List<XmlNode> children) {
-    for (NodeView child : childNodes) {
-      appendNotice(index.findGapNotice(node.id(), child.id()), element, children);
-      appendNode(child, element, override, children);
+    List<String> notes = new ArrayList<>(index.listConflictNotes(node));
+    boolean isRow = Role.fromType(node.type()) == Role.ROW;
+    if (isRow && index.isRetained(node.id()) && !element.name.equals("row")) {
+      appendRetainedCells(node, element, context, children);
+    } else {
+      for (NodeView child : childNodes) {
+        if (!notes.isEmpty()
+            && (Role.fromType(child.type()) == Role.ITEM || tree.isSection(child))) {
+          notes.forEach(note -> children.add(createParagraph(note, element)));
+          notes.clear();
+        }
+        appendNotice(index.findGapNotice(node.id(), child.id()), element, children);
+        appendNode(child, element, context, children);
+      }
+      appendNotice(index.findGapNotice(node.id(), null), element, children);
     }
-    appendNotice(index.findGapNotice(node.id(), null), element, children);
+    for (String note : notes) {
+      if (isRow && !children.isEmpty() && children.getLast().nodeId != null) {
+        children
+            .getLast()
+            .insertChildren(Integer.MAX_VALUE, List.of(createParagraph(note, element)));
+      } else {
+        children.add(createParagraph(note, element));
+      }
+    }
     for (Conflict conflict : index.getConflicts(node.id())) {
       XmlNode marker =
           XmlNode.createInstruction(
@@ -171,6 +366,23 @@ final class ElementFactory {
       }
     }
     return children;
+  }
+
+  /** Outside the CALS model, only a cell for each deleted one keeps the others in their columns. */
+  private void appendRetainedCells(
+      NodeView row, XmlNode element, Context context, List<XmlNode> cells) {
+    for (Id id : index.document.getRestorableChildren(row.id())) {
+      NodeView child = tree.getNode(id);
+      if (child.state().isVisible()) {
+        appendNode(child, element, context, cells);
+      } else if (Role.fromType(child.type()) == Role.ENTRY) {
+        List<XmlNode> content = new ArrayList<>();
+        appendNotice(ManualIndex.formatGapNotice(1), element, content);
+        cells.add(XmlNode.createElement(child.type(), content));
+        cells.getLast().setAttribute("colspan", child.attributes().get("colspan"));
+        cells.getLast().setAttribute("rowspan", child.attributes().get("rowspan"));
+      }
+    }
   }
 
   private void appendNotice(@Nullable String text, XmlNode parent, List<XmlNode> children) {
@@ -184,10 +396,7 @@ final class ElementFactory {
   }
 
   private XmlNode createParagraph(String text, XmlNode parent) {
-    XmlNode paragraph = XmlNode.createElement("para", List.of(XmlNode.createText(text)));
-    paragraph.scope = parent.scope;
-    finishElement(paragraph);
-    return paragraph;
+    return presented.createElement("para", List.of(XmlNode.createText(text)), parent.scope);
   }
 
   private @Nullable Id findTitleNode(List<NodeView> nodes, int wrapperDepth) {
@@ -208,18 +417,38 @@ final class ElementFactory {
   }
 
   private List<XmlNode> createInlineNodes(NodeView holder, InlineContent content, XmlNode parent) {
-    return content.createNodes(
-        element -> {
-          element.scope = parent.scope;
-          replaceOuterReference(holder, element);
-          finishElement(element);
-          pictures.expandImage(element);
-        });
+    if (content.marks().isEmpty()) {
+      return content.createNodes();
+    }
+    List<XmlNode> elements =
+        new ArrayList<>(List.of(XmlNode.createElement("phrase", content.createNodes())));
+    for (int next = 0; next < elements.size(); next++) {
+      List<XmlNode> children = new ArrayList<>();
+      for (XmlNode child : elements.get(next).getChildren()) {
+        child.scope = parent.scope;
+        XmlNode source = child.copyElement();
+        if (!child.isElement()) {
+          children.add(child);
+        } else if (references.rewriteReferences(holder, child)) {
+          child.generatedWords = () -> presented.presentElement(holder, source).formatPrinted();
+          children.add(child);
+          elements.add(child);
+        } else {
+          children.addAll(presented.replaceElement(holder, child));
+        }
+      }
+      elements.get(next).setChildren(children);
+    }
+    for (XmlNode element : elements.subList(1, elements.size())) {
+      finishElement(element);
+      pictures.expandImage(element);
+    }
+    return elements.getFirst().getChildren();
   }
 
   private void finishElement(XmlNode element) {
     if (!element.attributes.isEmpty()) {
-      resolveTarget(element);
+
       for (String flag : UNCHECKED_FLAGS) {
         String sourceVocabulary = element.attributes.get(flag);
         if (sourceVocabulary != null
@@ -229,75 +458,5 @@ final class ElementFactory {
       }
     }
     Translator.translateTag(targetVocabulary, element);
-  }
-
-  /** Replaces a node id by the attribute with which the vocabulary names a target. */
-  private void resolveTarget(XmlNode reference) {
-    Id target = Id.parse(reference.attributes.getOrDefault(Reserved.TARGET, ""));
-    String xmlId = target == null ? null : index.targetIds.get(target);
-    if (target == null || xmlId == null) {
-      return;
-    }
-    if (targetVocabulary == Vocabulary.DITA) {
-      reference.setAttribute("href", createDitaUri(reference.scope, target, xmlId));
-    } else {
-      reference.setAttribute(
-          targetVocabulary == Vocabulary.S1000D ? "internalRefId" : "linkend", xmlId);
-    }
-  }
-
-  /**
-   * A cross-reference that leaves the exported subtree becomes the words that the manual shows for
-   * it.
-   */
-  private void replaceOuterReference(NodeView holder, XmlNode element) {
-    if (index.ancestors.size() == 1
-        || !element.name.equals("xref")
-        || DitaReferences.hasTarget(element.attributes)) {
-      return;
-    }
-    Presentation.Generated reference = index.presenter.presentReference(holder, element.attributes);
-    Link link = reference.link();
-    if (link != null
-        && !link.isBroken()
-        && link.node() != null
-        && !index.isInSubtree(link.node())) {
-      element.name = targetVocabulary.isDocBook() ? "phrase" : "emphasis";
-      element.attributes = Map.of();
-      element.setChildren(
-          element.getChildren().isEmpty()
-              ? List.of(XmlNode.createText(reference.after()))
-              : element.getChildren());
-    }
-  }
-
-  /**
-   * A section directly in a topic is written as a nested topic, and one in a map as a topic file.
-   */
-  private String createDitaUri(String basePath, Id target, String xmlId) {
-    String path = "";
-    NodeView topic = null;
-    boolean isInMap = false;
-    for (NodeView node : tree.listPath(tree.getNode(target))) {
-      if (node.attributes().containsKey(Reserved.FILE)) {
-        path = tree.getOrigin(node).scope();
-        isInMap = node.type().endsWith("map");
-        topic = node;
-      } else if (tree.findTopic(node) instanceof NodeView referenced) {
-        path = tree.getOrigin(referenced).scope();
-        topic = referenced;
-      } else if (tree.isSection(node)
-          && (isInMap || (topic != null && topic.id().equals(node.parent())))) {
-        path =
-            isInMap
-                ? DitaReferences.createTopicPath(tree.getOrigin(node).scope(), node.id())
-                : path;
-        topic = node;
-      }
-    }
-    boolean isTopic = topic == null || topic.id().equals(target) || target.equals(topic.parent());
-    String topicId =
-        topic == null ? xmlId : DitaReferences.getTopicId(topic.attributes(), topic.id());
-    return DitaReferences.createUri(basePath, path) + "#" + topicId + (isTopic ? "" : "/" + xmlId);
   }
 }

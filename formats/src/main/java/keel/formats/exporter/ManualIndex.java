@@ -15,13 +15,15 @@ import keel.core.Blob;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
-import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.formats.Json;
 import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Origin;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.ConflictNotes;
+import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
@@ -68,6 +70,9 @@ public final class ManualIndex {
   /** The XML id of each exported node that a cross-reference names by its node id. */
   final Map<Id, String> targetIds = new HashMap<>();
 
+  /** The files, modules and map entries of the subtree, in document order. */
+  final List<NodeView> publicationNodes = new ArrayList<>();
+
   /** Whether a descendant of the exported node was imported from a file of its own. */
   boolean hasNestedFile;
 
@@ -83,26 +88,21 @@ public final class ManualIndex {
   private final Map<Id, List<Conflict>> allConflicts = new HashMap<>();
   private @Nullable TargetIndex targetIndex;
   private final Set<Id> retainedNodes = new HashSet<>();
-  private final Set<Id> referencedNodes = new TreeSet<>();
+  private final Set<String> referencedNodes = new TreeSet<>();
   private final Set<@Nullable Id> parentNodes = new HashSet<>();
   private int conflictCount;
 
   /** Indexes the subtree of {@code root}. */
-  public ManualIndex(DocumentView document, Id root, String caption, boolean includesWarnings) {
+  public ManualIndex(DocumentView document, Id root, String caption) {
     this(document, root, caption, () -> TargetIndex.build(document));
     List<Conflict> conflicts = document.listConflicts();
     conflicts.forEach(this::addConflict);
     document.walkSubtree(root, (node, _) -> indexNode(node));
-    if (includesWarnings) {
-      precedingWarnings.addAll(
-          PrecedingWarnings.listWarnings(document, presenter, ancestors.getFirst()));
-      precedingWarnings.forEach(
-          warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
-    }
+    precedingWarnings.addAll(PrecedingWarnings.listWarnings(presenter, ancestors.getFirst()));
+    precedingWarnings.forEach(
+        warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
     for (Conflict conflict : conflicts) {
-      if (isInSubtree(conflict.node())
-          || precedingWarnings.stream()
-              .anyMatch(warning -> isInSubtree(conflict.node(), warning))) {
+      if (isInSubtree(conflict.node())) {
         conflictCount++;
       }
     }
@@ -166,6 +166,25 @@ public final class ManualIndex {
     return retainedNodes.contains(node);
   }
 
+  /** Bounds the nodes that content references can add. */
+  public long getMaxReusedCount() {
+    return 100_000 + 10L * document.getNodeCount();
+  }
+
+  /** Returns the notes of the conflicts that the label and text of {@code node} do not show. */
+  public List<String> listConflictNotes(NodeView node) {
+    List<String> notes = new ArrayList<>();
+    for (Conflict conflict : getConflicts(node.id())) {
+      List<ConflictNotes.Dispute> disputes = ConflictNotes.listDisputes(List.of(conflict));
+      if (disputes.isEmpty()) {
+        notes.add("[open conflict: " + Json.getPublicName(conflict.kind()).replace('_', ' ') + "]");
+      } else if (conflict.attribute() != null && node.text().isEmpty()) {
+        notes.add(ConflictNotes.formatNote(disputes.getFirst()));
+      }
+    }
+    return notes;
+  }
+
   public List<Conflict> getConflicts(Id node) {
     return allConflicts.getOrDefault(node, List.of());
   }
@@ -176,12 +195,14 @@ public final class ManualIndex {
    */
   public @Nullable String findGapNotice(Id parent, @Nullable Id child) {
     Integer count = deletedCounts.isEmpty() ? null : deletedCounts.get(new Gap(parent, child));
-    return count == null
-        ? null
-        : "[INCOMPLETE: "
-            + count
-            + (count == 1 ? " deleted item is" : " deleted items are")
-            + " missing here.]";
+    return count == null ? null : formatGapNotice(count);
+  }
+
+  static String formatGapNotice(int count) {
+    return "[INCOMPLETE: "
+        + count
+        + (count == 1 ? " deleted item is" : " deleted items are")
+        + " missing here.]";
   }
 
   /** Returns the XML id of {@code node}, unless an earlier node of the subtree has it too. */
@@ -240,6 +261,12 @@ public final class ManualIndex {
 
   private boolean indexNode(NodeView node) {
     parentNodes.add(node.parent());
+    if (node.attributes().containsKey(Reserved.FILE)
+        || node.type().equals("dmodule")
+        || DitaReferences.TOPIC_REFERENCES.contains(node.type())
+        || DitaReferences.MAP_GROUPS.contains(node.type())) {
+      publicationNodes.add(node);
+    }
     hasNestedFile |=
         node.attributes().containsKey(Reserved.FILE)
             && !node.id().equals(ancestors.getFirst().id());
@@ -278,7 +305,7 @@ public final class ManualIndex {
     if (xmlId != null) {
       nodesByXmlId.putIfAbsent(xmlId, node);
     }
-    Id target = Id.parse(attributes.getOrDefault(Reserved.TARGET, ""));
+    String target = attributes.get(Reserved.TARGET);
     if (target != null) {
       referencedNodes.add(target);
     }
@@ -303,31 +330,34 @@ public final class ManualIndex {
         });
   }
 
+  /** Returns whether {@code node} is in the exported node or one of its preceding warnings. */
   boolean isInSubtree(Id node) {
-    return ancestors.size() == 1 || isInSubtree(node, ancestors.getFirst().id());
-  }
-
-  private boolean isInSubtree(Id node, Id root) {
     Id id = node;
-    while (id != null && !id.equals(root)) {
+    while (ancestors.size() > 1
+        && id != null
+        && !id.equals(ancestors.getFirst().id())
+        && !precedingWarnings.contains(id)) {
       id = presenter.tree.getNode(id).parent();
     }
     return id != null;
   }
 
-  private void assignTargetId(Id id) {
-    NodeView node;
-    try {
-      node = document.getNode(id);
-    } catch (InvalidOperationException e) {
-      return; // The reference was copied from another manual.
+  private void assignTargetId(String name) {
+    NodeView node = presenter.targets.findNamedNode(name);
+    if (node == null) {
+      return; // It is in another manual, or in a memory area that is not fetched.
     }
+    Id id = node.id();
+    Origin origin = presenter.tree.getOrigin(node);
     if (node.state() == NodeState.DELETED || node.type().charAt(0) == '#' || !isInSubtree(id)) {
       return;
     }
     String xmlId = findXmlId(node.attributes());
     // DITA and S1000D repeat ids across files by design.
-    if (xmlId == null || (vocabulary.isDocBook() && !id.equals(nodesByXmlId.get(xmlId)))) {
+    if (xmlId == null
+        || (vocabulary.isDocBook()
+            ? !id.equals(nodesByXmlId.get(xmlId))
+            : !origin.source().equals(origin.container()))) {
       xmlId = Reserved.PREFIX + id;
       while (nodesByXmlId.putIfAbsent(xmlId, id) != null) {
         xmlId += "_";

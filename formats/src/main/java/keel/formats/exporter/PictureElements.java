@@ -119,6 +119,8 @@ final class PictureElements {
     }
     element.setAttribute(Blob.ATTRIBUTE, null);
     element.setAttribute(Reserved.BLOB, hash);
+    index.blobHashes.add(hash); // Reused content may stand outside the subtree.
+
     String uri = PictureReferences.findUri(element.attributes, index.declarations);
     if (index.vocabulary == Vocabulary.S1000D
         && PictureReferences.findEntityName(element.attributes) == null) {

@@ -34,7 +34,10 @@ public final class TableGrids {
     for (XmlNode row : rows) {
       // Anything but an entry, such as the notice in a retained row, would take a column.
       boolean isChecked = !row.attributes.containsKey(Reserved.UNCHECKED_CONTENT);
-      needsLayout |= row.nodeId != null && index.isRetained(row.nodeId);
+      needsLayout |=
+          row.nodeId != null
+              && (index.isRetained(row.nodeId)
+                  || !index.presenter.tree.getType(row.nodeId).equals("row"));
       for (XmlNode entry : row.getChildren()) {
         needsLayout |=
             hasLayoutAttribute(entry)
@@ -44,17 +47,20 @@ public final class TableGrids {
                     && !TableStructure.isEntry(entry));
       }
     }
-    if (!needsLayout || rows.isEmpty()) {
+    if (!needsLayout || rows.isEmpty() || table.nodeId == null) {
       return children;
     }
-    Grid grid =
-        Grids.readGrid(
-            index.presenter.tree,
-            index.presenter.tree.getNode(Objects.requireNonNull(table.nodeId)));
+    Grid grid = Grids.readGrid(index.presenter.tree, index.presenter.tree.getNode(table.nodeId));
     Map<Id, XmlNode> rowsById = new HashMap<>();
     rows.forEach(row -> rowsById.put(row.nodeId, row));
     for (Grid.Row gridRow : grid.rows()) {
-      layOutRow(grid, gridRow, Objects.requireNonNull(rowsById.get(gridRow.node().id())));
+      XmlNode row = rowsById.get(gridRow.node().id());
+      // The rows and entries of resolved content references are not in this grid.
+      if (row != null
+          && row.getChildren().stream()
+              .noneMatch(child -> TableStructure.isEntry(child) && child.nodeId == null)) {
+        layOutRow(grid, gridRow, row);
+      }
     }
     List<XmlNode> result = new ArrayList<>(children);
     result.removeIf(TableGrids::isSpecification);
@@ -80,9 +86,13 @@ public final class TableGrids {
     return node.name.matches("colspec|spanspec") && node.getChildren().isEmpty();
   }
 
+  static boolean isIdentityAttribute(String name) {
+    return IDENTITY_PREFIXES.stream().anyMatch(name::startsWith);
+  }
+
   private static boolean hasLayoutAttribute(XmlNode element) {
     for (String name : element.attributes.keySet()) {
-      if (IDENTITY_PREFIXES.stream().anyMatch(name::startsWith)) {
+      if (isIdentityAttribute(name)) {
         return true;
       }
     }

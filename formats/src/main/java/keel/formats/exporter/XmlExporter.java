@@ -130,7 +130,7 @@ public final class XmlExporter {
       }
       root = StructureRepair.createDocumentRoot(vocabulary, root);
     } else if (vocabulary == Vocabulary.DITA) {
-      DitaRepair.repairRoot(root);
+      root = DitaRepair.repairRoot(root);
     }
     if (vocabulary == Vocabulary.DOCBOOK5) {
       root.setAttribute("xmlns", Vocabulary.DOCBOOK_NAMESPACE);

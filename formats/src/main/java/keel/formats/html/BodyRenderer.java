@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BodyRenderer {
   private static final int MAX_REUSE_DEPTH = 50;
-  private static final Set<Role> ROW_ROLES = Set.of(Role.ROW, Role.ROWS);
 
   /** What a whole page adds to the presentation of its nodes. The defaults suit an excerpt. */
   public interface Page {
@@ -278,9 +277,7 @@ public final class BodyRenderer {
       throws IOException {
     boolean isTable =
         (presentation.role() == Role.TABLE || node.type().equals("entrytbl"))
-            && children.stream()
-                .map(child -> Role.fromType(tree.getType(child)))
-                .anyMatch(ROW_ROLES::contains);
+            && children.stream().map(tree::getType).anyMatch(Grids::holdsCells);
     Context context = isTable ? openTable(node, outer) : outer;
     Grid.Row row = context.parentTag.equals("tr") ? context.table.rows.get(node.id()) : null;
     List<Grid.Cell> cells =
@@ -345,10 +342,7 @@ public final class BodyRenderer {
 
   /** Reused rows have the layout of the table that they stand in. */
   private Context enterReuse(NodeView source, Context context) {
-    NodeView table = source;
-    while (table.parent() != null && ROW_ROLES.contains(Role.fromType(table.type()))) {
-      table = tree.getNode(table.parent());
-    }
+    NodeView table = Grids.findTable(tree, source);
     return new Context(
         context.parentTag,
         context.level,

@@ -1,19 +1,15 @@
 package keel.formats.html;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
-import keel.formats.Json;
 import keel.formats.comparison.ChangeBars;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
-import keel.formats.xml.ConflictNotes;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
 import keel.formats.xml.TextOutput;
@@ -21,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The anchors, notices and change bars of a page that shows an indexed subtree. */
 class IndexedPage implements BodyRenderer.Page {
-  /** Bounds the nodes that content references can add, beyond ten times the manual's. */
-  private static final int MAX_EXTRA_REUSED_COUNT = 100_000;
 
   private final ManualIndex index;
   private final ChangeBars changeBars;
@@ -44,11 +38,7 @@ class IndexedPage implements BodyRenderer.Page {
 
   final void renderBody(TextOutput output, BlobSource blobs) throws IOException {
     BodyRenderer renderer =
-        new BodyRenderer(
-            presenter,
-            this,
-            new HtmlWriter(output, blobs),
-            MAX_EXTRA_REUSED_COUNT + 10L * index.document.getNodeCount());
+        new BodyRenderer(presenter, this, new HtmlWriter(output, blobs), index.getMaxReusedCount());
     for (Id warning : index.precedingWarnings) {
       renderer.renderExcerpt(warning);
     }
@@ -90,15 +80,6 @@ class IndexedPage implements BodyRenderer.Page {
 
   @Override
   public List<String> listConflictNotes(NodeView node) {
-    List<String> notes = new ArrayList<>();
-    for (Conflict conflict : index.getConflicts(node.id())) {
-      List<ConflictNotes.Dispute> disputes = ConflictNotes.listDisputes(List.of(conflict));
-      if (disputes.isEmpty()) {
-        notes.add("[open conflict: " + Json.getPublicName(conflict.kind()).replace('_', ' ') + "]");
-      } else if (conflict.attribute() != null && node.text().isEmpty()) {
-        notes.add(ConflictNotes.formatNote(disputes.getFirst()));
-      }
-    }
-    return notes;
+    return index.listConflictNotes(node);
   }
 }

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import keel.core.Id;
+import keel.formats.presentation.InlineBuilder;
 import keel.formats.presentation.Link;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;

@@ -86,7 +86,7 @@ public final class XmlImporter {
     NodeContent root = importer.readFile(entryFile, sources.countBytes(entryFile, input), null);
     root = importer.references.isEmpty() ? root : importer.addReferencedFiles(root);
     sources.reportMissingFiles(options.missingFileListener());
-    return new ImportedManual(root, List.of(), importer.pictures);
+    return new ImportedManual(ImportScopes.bindScopes(root), List.of(), importer.pictures);
   }
 
   /** Reads the entry file if {@code reference} is null. */

@@ -37,6 +37,20 @@ public final class Grids {
     return grid.rows().isEmpty() ? new Grids(tree).readTable(table) : grid;
   }
 
+  /** Returns the nearest of {@code node} and its ancestors that is no row or row group. */
+  public static NodeView findTable(ManualTree tree, NodeView node) {
+    NodeView table = node;
+    while (table.parent() != null && holdsCells(table.type())) {
+      table = tree.getNode(table.parent());
+    }
+    return table;
+  }
+
+  /** Returns whether {@code type} is that of a row or a row group. */
+  public static boolean holdsCells(String type) {
+    return Role.fromType(type) == Role.ROW || Role.fromType(type) == Role.ROWS;
+  }
+
   private Grid readTable(NodeView table) {
     if (table.type().equals("properties")) {
       List<NodeView> cells =

@@ -230,7 +230,9 @@ public final class ManualTree {
       for (Id child : getChildren(node)) {
         if (getNode(child).attributes().containsKey(Reserved.FILE)
             && DitaReferences.namesFile(
-                node.attributes(), getOrigin(node).scope(), getOrigin(getNode(child)).scope())) {
+                node.attributes(),
+                getOrigin(node).source().file(),
+                getOrigin(getNode(child)).scope())) {
           return getNode(child);
         }
       }
@@ -238,7 +240,7 @@ public final class ManualTree {
     return null;
   }
 
-  boolean isMapEntry(NodeView node) {
+  public boolean isMapEntry(NodeView node) {
     return DitaReferences.TOPIC_REFERENCES.contains(node.type()) && isDita(node);
   }
 
@@ -246,7 +248,7 @@ public final class ManualTree {
     return getOrigin(node).vocabulary() == Vocabulary.DITA;
   }
 
-  @Nullable NodeView findChild(NodeView node, Predicate<String> acceptsType) {
+  public @Nullable NodeView findChild(NodeView node, Predicate<String> acceptsType) {
     for (Id child : getChildren(node)) {
       if (acceptsType.test(getType(child))) {
         return getNode(child);

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param holder the node itself, or the node whose text has the mark
  * @param isEmpty whether the element has no content
  */
-record Markup(String type, Map<String, String> attributes, NodeView holder, boolean isEmpty) {
+public record Markup(
+    String type, Map<String, String> attributes, NodeView holder, boolean isEmpty) {
   /** Returns the attribute {@code name}, or the empty string. */
   String getAttribute(String name) {
     return attributes.getOrDefault(name, "");

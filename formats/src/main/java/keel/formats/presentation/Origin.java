@@ -11,15 +11,19 @@ import org.jspecify.annotations.Nullable;
  * What a node inherits from the imported files around it.
  *
  * @param vocabulary null outside any import
- * @param scope the DITA file or S1000D module within which ids are unique; else empty
- * @param idQualifier tells equal ids of one scope apart: a DITA topic's id, or a further import's
- *     root
+ * @param scope the DITA file or S1000D module that the node stands in; else empty
+ * @param source that of the node's own ids and references
+ * @param container the {@code source} of the nearest topic, module or import around the node
  * @param isPrinted false in metadata for editors, and in content that only references supply
  */
 public record Origin(
-    @Nullable Vocabulary vocabulary, String scope, String idQualifier, boolean isPrinted) {
+    @Nullable Vocabulary vocabulary,
+    String scope,
+    SourceScope source,
+    SourceScope container,
+    boolean isPrinted) {
   /** Outside the root. */
-  static final Origin NONE = new Origin(null, "", "", true);
+  static final Origin NONE = new Origin(null, "", SourceScope.NONE, SourceScope.NONE, true);
 
   /** Each further import has a directory of its own, as its paths may repeat the manual's. */
   public static String computeScope(NodeView node, String parentScope) {
@@ -27,14 +31,12 @@ public record Origin(
     if (file == null) {
       return node.type().equals("dmodule") ? node.id().toString() : parentScope;
     }
+    String path = DitaReferences.normalizePath(file);
     String directory =
-        isFurtherImport(node) ? Reserved.PREFIX + node.id() + "/" : getImportDirectory(parentScope);
-    return directory + DitaReferences.normalizePath(file);
-  }
-
-  /** Returns the prefix that the scopes of one import share. */
-  static String getImportDirectory(String scope) {
-    return scope.startsWith(Reserved.PREFIX) ? scope.substring(0, scope.indexOf('/') + 1) : "";
+        isFurtherImport(node)
+            ? Reserved.PREFIX + node.id() + "/"
+            : SourceScope.getImportDirectory(parentScope);
+    return node.attributes().containsKey(Reserved.SCOPE) ? path : directory + path;
   }
 
   /** Content that was written in Keel has the names of DocBook 5. */
@@ -50,14 +52,26 @@ public record Origin(
     String type = node.type();
     Map<String, String> attributes = node.attributes();
     Vocabulary declared = Vocabulary.findDeclared(attributes);
-    Vocabulary inner = declared != null ? declared : vocabulary;
-    String qualifier = isFurtherImport(node) ? node.id().toString() : idQualifier;
-    if (inner == Vocabulary.DITA && DitaReferences.isTopicOrMap(type, attributes)) {
-      qualifier = attributes.getOrDefault("id", "");
-    }
+    // A DITA map entry or topic stays one outside its map.
+    boolean isDita = SourceScope.NONE.enterElement(attributes).vocabulary() == Vocabulary.DITA;
+    Vocabulary inner = declared != null ? declared : isDita ? Vocabulary.DITA : vocabulary;
+    String path = computeScope(node, scope);
+    boolean isTopic = inner == Vocabulary.DITA && DitaReferences.isTopicOrMap(type, attributes);
+    boolean startsScope = isTopic || declared != null || !path.equals(scope);
+    // An import by an earlier release has no stated scopes, so its positions decide.
+    SourceScope implied =
+        !startsScope
+            ? source
+            : new SourceScope(
+                inner,
+                path,
+                isTopic
+                    ? attributes.getOrDefault("id", "")
+                    : isFurtherImport(node) ? node.id().toString() : source.qualifier());
+    SourceScope own = implied.enterElement(attributes);
     Origin origin =
         new Origin(
-            inner, computeScope(node, scope), qualifier, isPrinted && !isOmitted(node, inner));
+            inner, path, own, startsScope ? own : container, isPrinted && !isOmitted(node, inner));
     return origin.equals(this) ? this : origin;
   }
 

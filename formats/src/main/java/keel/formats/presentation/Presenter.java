@@ -44,7 +44,7 @@ public final class Presenter {
   private final TitleFinder titles;
   private final SectionNumbers sections;
   private final ItemNumbers items;
-  private final Targets targets;
+  public final Targets targets;
   private final ReferencePresenter references;
   private final TextPresenter texts;
 
@@ -272,7 +272,7 @@ public final class Presenter {
   }
 
   /** Presents the element {@code mark} of the text of {@code node} by itself. */
-  PresentedText presentMark(NodeView node, Mark mark) {
+  public PresentedText presentMark(NodeView node, Mark mark) {
     return presentContent(
         node, new InlineContent(node.text(), node.marks()).extractRange(mark.from(), mark.to()));
   }
@@ -437,6 +437,13 @@ public final class Presenter {
       attributes.keySet().retainAll(Set.of("href", "keyref", "format", "scope"));
       words = presentReference(node, attributes);
       words = words.replaceWords("See " + words.after(), "");
+    } else if (namesRemoteTopic(node)
+        && DitaReferences.isLocalTopic(node.attributes())
+        && tree.getOrigin(node).isPrinted()
+        && findRemoteTopic(node) == null) {
+      words =
+          new Presentation.Generated(
+              targets.describeMissing(element.getAttribute("href")), "", Link.BROKEN);
     } else if (mayGenerateText(node)) {
       words = references.generateWords(element, isContainer);
     }

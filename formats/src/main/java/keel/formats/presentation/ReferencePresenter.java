@@ -87,7 +87,7 @@ final class ReferencePresenter {
     List<Presentation.Notice> notices = new ArrayList<>();
     for (NoticeKind kind : NOTICE_KINDS) {
       for (String id : Whitespace.splitWords(element.getAttribute(kind.attribute))) {
-        Targets.Target target = targets.findById(element.holder(), id);
+        Targets.Target target = targets.findById(element, id);
         notices.add(
             target == null
                 ? new Presentation.Notice(
@@ -146,7 +146,8 @@ final class ReferencePresenter {
   String numberCallout(NodeView callout) {
     StringJoiner numbers = new StringJoiner(", ");
     for (String id : Whitespace.splitWords(callout.attributes().getOrDefault("arearefs", ""))) {
-      Targets.Target target = targets.findById(callout, id);
+      Targets.Target target =
+          targets.findById(new Markup(callout.type(), callout.attributes(), callout, false), id);
       if (target != null && target.mark() != null) {
         numbers.add(numberMark(target.node(), target.mark()).replaceAll("[()]", ""));
       }
@@ -197,7 +198,9 @@ final class ReferencePresenter {
       // The code itself is shown, so a repository that was not imported hides nothing.
       String text =
           target == null
-              ? (isLink ? "[missing " + type.replace("Ref", "") + "]" : "")
+              ? (isLink
+                  ? "[missing " + type.replace("Ref", "") + "]"
+                  : isPublishedModule(element) ? " [missing module] " : "")
               : type.endsWith("Code")
                   ? ""
                   : isLink ? formatContent(target) : describeTarget(target);
@@ -207,7 +210,7 @@ final class ReferencePresenter {
     }
     Targets.Target endTerm =
         element.attributes().containsKey("endterm")
-            ? targets.findById(element.holder(), element.getAttribute("endterm"))
+            ? targets.findById(element, element.getAttribute("endterm"))
             : null;
     String text =
         endTerm != null
@@ -217,6 +220,15 @@ final class ReferencePresenter {
                 : Objects.requireNonNullElseGet(
                     findOtherFile(element), () -> describeMissing(element));
     return createWords(isBranch ? " Go to " + text : text, link);
+  }
+
+  /** Returns whether {@code code} names a module that a publication lists as its content. */
+  private boolean isPublishedModule(Markup code) {
+    List<NodeView> path = tree.listPath(code.holder()).reversed();
+    return code.type().endsWith("Code")
+        && path.size() > 3
+        && path.get(3).type().equals("pmEntry")
+        && targets.isIndexed();
   }
 
   /** Returns the path in a link to a file that is no part of a manual, such as a PDF. */

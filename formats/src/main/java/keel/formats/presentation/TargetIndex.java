@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that imported references name: by XML id, DITA key or file, and S1000D code. The first
- * definition of a key wins. Immutable. It may be older than the state that it is used with, because
- * {@link Targets} checks each result.
+ * definition of a key in the outermost map wins. Immutable. It may be older than the state that it
+ * is used with, because {@link Targets} checks each result.
  */
 public final class TargetIndex {
   /** Stands for an index that is not built yet. */
   public static final TargetIndex EMPTY = new TargetIndex();
+
+  private static final String DITA_KEY_PREFIX = "key ";
 
   private final Map<String, Id> nodesByKey = new HashMap<>();
 
@@ -37,16 +39,28 @@ public final class TargetIndex {
     TargetIndex index = new TargetIndex();
     List<Origin> origins = new ArrayList<>(List.of(Origin.NONE));
     List<String> types = new ArrayList<>(List.of(""));
+    List<Integer> fileDepths = new ArrayList<>(List.of(0));
+    Map<String, Integer> keyDepths = new HashMap<>();
     document.walkSubtree(
         document.getRootId(),
         (node, depth) -> {
           while (origins.size() > depth + 1) {
             origins.removeLast();
             types.removeLast();
+            fileDepths.removeLast();
           }
           origins.add(origins.getLast().enterNode(node));
-          listKeys(node, origins.getLast(), types.getLast())
-              .forEach(key -> index.nodesByKey.putIfAbsent(key, node.id()));
+          int fileDepth =
+              fileDepths.getLast() + (node.attributes().containsKey(Reserved.FILE) ? 1 : 0);
+          fileDepths.add(fileDepth);
+          for (String key : listKeys(node, origins.getLast(), types.getLast())) {
+            if (!key.startsWith(DITA_KEY_PREFIX)) {
+              index.nodesByKey.putIfAbsent(key, node.id());
+            } else if (fileDepth < keyDepths.getOrDefault(key, Integer.MAX_VALUE)) {
+              keyDepths.put(key, fileDepth);
+              index.nodesByKey.put(key, node.id());
+            }
+          }
           types.add(node.type());
           observer.accept(node);
           return true;
@@ -67,8 +81,17 @@ public final class TargetIndex {
     return createIdKey("", "", id);
   }
 
-  static String createDitaKey(String scope, String name) {
-    return "key " + Origin.getImportDirectory(scope) + name;
+  static String createDitaKey(SourceScope scope, String name) {
+    return DITA_KEY_PREFIX + scope.qualifyKey(name);
+  }
+
+  static String createAliasKey(String alias) {
+    return "alias " + alias;
+  }
+
+  /** Restricts {@code codeKey} to the import of {@code scope}. */
+  static String createImportKey(SourceScope scope, String codeKey) {
+    return codeKey + " in " + SourceScope.getImportDirectory(scope.file());
   }
 
   static List<String> listKeys(NodeView node, Origin origin, String parentType) {
@@ -77,34 +100,30 @@ public final class TargetIndex {
       return List.of();
     }
     List<String> keys = new ArrayList<>();
-    for (String id : listXmlIds(node)) {
-      keys.add(createAnchorKey(id));
-      keys.add(createIdKey(origin.scope(), "", id));
-      keys.add(createIdKey(origin.scope(), origin.idQualifier(), id));
+    InlineContent.forEachElement(
+        node,
+        element -> {
+          String id = XmlNode.findXmlId(element);
+          if (id != null) {
+            SourceScope scope = origin.source().enterElement(element);
+            keys.add(createAnchorKey(id));
+            keys.add(createIdKey(scope.file(), "", id));
+            keys.add(createIdKey(scope.file(), scope.qualifier(), id));
+          }
+        });
+    if (attributes.containsKey(Reserved.ALIAS)) {
+      keys.add(createAliasKey(attributes.get(Reserved.ALIAS)));
     }
     if (attributes.containsKey(Reserved.FILE)) {
       keys.add(createIdKey(origin.scope(), "", ""));
     }
     for (String name : Whitespace.splitWords(attributes.getOrDefault("keys", ""))) {
-      keys.add(createDitaKey(origin.scope(), name));
+      keys.add(createDitaKey(origin.source(), name));
     }
     if (node.type().endsWith("Ident") || ModuleCodes.IDENTS.contains(parentType)) {
       keys.add(ModuleCodes.createKey(node.type(), attributes));
+      keys.add(createImportKey(origin.source(), keys.getLast()));
     }
     return keys;
-  }
-
-  /** Returns the ids of {@code node} and of the elements in its text. */
-  private static List<String> listXmlIds(NodeView node) {
-    List<String> ids = new ArrayList<>();
-    InlineContent.forEachElement(
-        node,
-        attributes -> {
-          String id = XmlNode.findXmlId(attributes);
-          if (id != null) {
-            ids.add(id);
-          }
-        });
-    return ids;
   }
 }

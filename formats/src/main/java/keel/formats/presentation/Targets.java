@@ -16,11 +16,11 @@ import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what the references of every vocabulary name. Conditions are not evaluated. */
-final class Targets {
+public final class Targets {
   private static final Pattern WEB_URL = Pattern.compile("(?i)(https?://|ftp://|mailto:).*");
 
   /** A node or, if {@code mark} is given, an element in its text. */
-  record Target(NodeView node, @Nullable Mark mark) {}
+  public record Target(NodeView node, @Nullable Mark mark) {}
 
   private final ManualTree tree;
   private final Supplier<TargetIndex> index;
@@ -37,20 +37,24 @@ final class Targets {
 
   /** Returns what stands for the target {@code name}, which was not found. */
   String describeMissing(String name) {
-    return index.get().equals(TargetIndex.EMPTY) ? "[" + name + "]" : "[missing: " + name + "]";
+    return isIndexed() ? "[missing: " + name + "]" : "[" + name + "]";
+  }
+
+  boolean isIndexed() {
+    return !index.get().equals(TargetIndex.EMPTY);
   }
 
   /** Returns the target of a cross-reference. */
-  @Nullable Target findTarget(Markup link) {
+  public @Nullable Target findTarget(Markup link) {
     String nodeId = link.findAttribute(Reserved.TARGET);
     String xmlId = link.findAttribute("linkend", "internalRefId", "nextActionRefId", "otherterm");
     if (nodeId != null) {
-      NodeView node = tree.findNode(Id.parse(nodeId));
+      NodeView node = findNamedNode(nodeId);
       return node == null ? null : new Target(node, null);
     } else if (xmlId != null) {
-      return findById(link.holder(), xmlId);
+      return findById(link, xmlId);
     } else if (link.getAttribute("xlink:href").startsWith("#")) {
-      return findById(link.holder(), link.getAttribute("xlink:href").substring(1));
+      return findById(link, link.getAttribute("xlink:href").substring(1));
     } else if (DitaReferences.hasTarget(link.attributes())) {
       return findByUri(link, "keyref", "href");
     }
@@ -62,20 +66,35 @@ final class Targets {
     return findByUri(reference, "conkeyref", "conref");
   }
 
-  /** Returns the element with {@code xmlId} in the file or module of {@code holder}. */
-  @Nullable Target findById(NodeView holder, String xmlId) {
-    Origin origin = tree.getOrigin(holder);
-    return findInScope(origin.scope(), origin.idQualifier(), xmlId);
+  /** Returns the node whose id or alias is {@code name}. */
+  public @Nullable NodeView findNamedNode(String name) {
+    Id id = Id.parse(name);
+    return id != null ? tree.findNode(id) : findIndexed(TargetIndex.createAliasKey(name));
+  }
+
+  /** Returns the element with {@code xmlId} in the scope of {@code reference}. */
+  public @Nullable Target findById(Markup reference, String xmlId) {
+    SourceScope scope = findScope(reference);
+    // An import binds a reference to itself only if it defines the target.
+    return reference.attributes().containsKey(Reserved.SCOPE)
+        ? findElement(xmlId, TargetIndex.createIdKey(scope.file(), scope.qualifier(), xmlId))
+        : findInScope(scope.file(), scope.qualifier(), xmlId);
+  }
+
+  public SourceScope findScope(Markup element) {
+    return tree.getOrigin(element.holder()).source().enterElement(element.attributes());
+  }
+
+  private SourceScope findUriScope(Markup reference, @Nullable NodeView keyDefinition) {
+    return keyDefinition != null ? tree.getOrigin(keyDefinition).source() : findScope(reference);
   }
 
   /** Returns the definition of the DITA key in {@code attribute}, whose value is KEY or KEY/ID. */
-  @Nullable NodeView findKeyDefinition(Markup reference, String attribute) {
+  public @Nullable NodeView findKeyDefinition(Markup reference, String attribute) {
     String value = reference.findAttribute(attribute);
     return value == null
         ? null
-        : findIndexed(
-            TargetIndex.createDitaKey(
-                tree.getOrigin(reference.holder()).scope(), value.split("/", 2)[0]));
+        : findIndexed(TargetIndex.createDitaKey(findScope(reference), value.split("/", 2)[0]));
   }
 
   /** Returns the URL of a link to the web. Any other scheme could run a script. */
@@ -106,11 +125,12 @@ final class Targets {
           ? uri
           : Objects.requireNonNullElse(image.findAttribute("fileref", "xlink:href"), "");
     }
-    return DitaReferences.resolvePath(
-        tree.getOrigin(definition != null ? definition : image.holder()).scope(), uri);
+    String path = DitaReferences.resolvePath(findUriScope(image, definition).file(), uri);
+    return path.substring(SourceScope.getImportDirectory(path).length());
   }
 
-  private @Nullable Target findByUri(Markup reference, String keyAttribute, String uriAttribute) {
+  /** Returns what the key of a DITA reference names or, if it has no definition, its URI. */
+  public @Nullable Target findByUri(Markup reference, String keyAttribute, String uriAttribute) {
     NodeView definition = findKeyDefinition(reference, keyAttribute);
     String uri =
         definition != null
@@ -119,20 +139,27 @@ final class Targets {
     if (uri == null || DitaReferences.isAbsolute(uri)) {
       return null;
     }
-    Origin origin = tree.getOrigin(definition != null ? definition : reference.holder());
+    SourceScope scope = findUriScope(reference, definition);
     String[] keyParts = reference.getAttribute(keyAttribute).split("/", 2);
     String topicId = uri.replaceFirst("^[^#]*#?", "").split("/", 2)[0];
-    return findInScope(
-        DitaReferences.resolvePath(origin.scope(), uri),
-        topicId.equals(".") ? origin.idQualifier() : topicId,
-        definition != null && keyParts.length > 1 ? keyParts[1] : DitaReferences.getTargetId(uri));
+    String path = DitaReferences.resolvePath(scope.file(), uri);
+    String qualifier = topicId.equals(".") ? scope.qualifier() : topicId;
+    String xmlId =
+        definition != null && keyParts.length > 1 ? keyParts[1] : DitaReferences.getTargetId(uri);
+    // The other topics of the file may repeat the id, so they count only if the named one is
+    // absent.
+    return reference.attributes().containsKey(Reserved.SCOPE)
+            && index.get().findNode(TargetIndex.createIdKey(path, qualifier, qualifier)) != null
+        ? findElement(xmlId, TargetIndex.createIdKey(path, qualifier, xmlId))
+        : findInScope(path, qualifier, xmlId);
   }
 
   /** Returns the S1000D module, or the entry of a repository, that has the code of {@code link}. */
   private @Nullable Target findByCode(Markup link) {
+    String key = ModuleCodes.createKey(link.type(), link.attributes());
     NodeView node =
         ModuleCodes.isReference(link.type())
-            ? findIndexed(ModuleCodes.createKey(link.type(), link.attributes()))
+            ? findIndexed(TargetIndex.createImportKey(findScope(link), key), key)
             : null;
     if (node == null || node.parent() == null) {
       return null;
@@ -142,10 +169,14 @@ final class Targets {
   }
 
   private @Nullable Target findInScope(String scope, String qualifier, String xmlId) {
-    NodeView node =
-        findIndexed(
-            TargetIndex.createIdKey(scope, qualifier, xmlId),
-            TargetIndex.createIdKey(scope, "", xmlId));
+    return findElement(
+        xmlId,
+        TargetIndex.createIdKey(scope, qualifier, xmlId),
+        TargetIndex.createIdKey(scope, "", xmlId));
+  }
+
+  private @Nullable Target findElement(String xmlId, String... keys) {
+    NodeView node = findIndexed(keys);
     if (node == null) {
       return null;
     }

@@ -158,7 +158,8 @@ final class TextPresenter {
     if (xml.isEmpty() || object.type().startsWith("#")) {
       return PresentedText.fromString(xml);
     }
-    TextRun run = TextRun.convertNodes(vocabulary, Fragments.parseNodes(xml), false);
+    TextRun run =
+        TextRun.convertNodes(vocabulary, Fragments.parseObject(xml, object.attributes()), false);
     return presentText(
         new Markup(object.type(), object.attributes(), holder, false),
         new InlineContent(run.text(), run.marks()));

@@ -66,6 +66,18 @@ public final class Fragments {
     return root.getChildren();
   }
 
+  /** Parses the content of an object, whose elements get the scope in its {@code attributes}. */
+  public static List<XmlNode> parseObject(String xml, Map<String, String> attributes) {
+    List<XmlNode> nodes = parseNodes(xml);
+    String scope = attributes.get(Reserved.SCOPE);
+    if (scope != null) {
+      XmlNode.createElement("object", nodes).listSubtree().stream()
+          .filter(node -> !node.attributes.isEmpty())
+          .forEach(element -> element.setAttribute(Reserved.SCOPE, scope));
+    }
+    return nodes;
+  }
+
   private static XmlNode readElement(XMLStreamReader reader) {
     Map<String, String> attributes = new TreeMap<>();
     for (int index = 0; index < reader.getAttributeCount(); index++) {

@@ -22,11 +22,8 @@ public record InlineContent(String text, List<Mark> marks) {
           .thenComparingInt(span -> -span.to)
           .thenComparingInt(Span::rank);
 
-  /**
-   * Returns the inline nodes; a mark that crosses the end of another is cut in two there. {@code
-   * finisher} sees each element once, with its attributes.
-   */
-  public List<XmlNode> createNodes(Consumer<XmlNode> finisher) {
+  /** Returns the inline nodes; a mark that crosses the end of another is cut in two there. */
+  public List<XmlNode> createNodes() {
     if (marks.isEmpty()) {
       return text.isEmpty() ? List.of() : List.of(XmlNode.createText(text));
     }
@@ -58,7 +55,7 @@ public record InlineContent(String text, List<Mark> marks) {
       XmlNode element = new XmlNode(span.mark.type(), span.mark.attributes());
       element.isInline = true;
       if (isObject(span.mark)) {
-        fillObject(element, finisher);
+        fillObject(element);
         offset = span.to;
       } else {
         List<XmlNode> children = new ArrayList<>();
@@ -66,9 +63,7 @@ public record InlineContent(String text, List<Mark> marks) {
         element.setChildren(children);
         openSpans.push(new OpenSpan(Math.min(span.to, parent.to), children));
       }
-      if (element.isElement()) {
-        finisher.accept(element);
-      }
+
       parent.children.add(element);
     }
     return roots;
@@ -126,18 +121,17 @@ public record InlineContent(String text, List<Mark> marks) {
       consumer.accept(mark.attributes());
       String content = mark.attributes().getOrDefault(Reserved.OBJECT, "");
       if (mark.type().charAt(0) != '#' && content.contains("=")) {
-        XmlNode.createElement("object", Fragments.parseNodes(content))
+        XmlNode.createElement("object", Fragments.parseObject(content, mark.attributes()))
             .listSubtree()
             .forEach(element -> consumer.accept(element.attributes));
       }
     }
   }
 
-  private static void fillObject(XmlNode object, Consumer<XmlNode> finisher) {
+  private static void fillObject(XmlNode object) {
     String content = object.attributes.getOrDefault(Reserved.OBJECT, "");
     if (object.isElement()) {
-      object.setChildren(Fragments.parseNodes(content));
-      object.listSubtree().stream().skip(1).filter(XmlNode::isElement).forEach(finisher);
+      object.setChildren(Fragments.parseObject(content, object.attributes));
     } else {
       object.text = content;
     }

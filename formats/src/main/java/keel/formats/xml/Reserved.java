@@ -19,8 +19,19 @@ public final class Reserved {
   /** On a DITA image with a key: the hash of the picture that only stands in for that key. */
   public static final String FALLBACK_BLOB = PREFIX + "fallback-blob";
 
-  /** On a cross-reference: the id of the target node. */
+  /** On a cross-reference: the id or the {@link #ALIAS} of the target node. */
   public static final String TARGET = PREFIX + "target";
+
+  /**
+   * On a node from JSON Lines, whose id has changed: the name that cross-references have for it.
+   */
+  public static final String ALIAS = PREFIX + "alias";
+
+  /** The scope of an imported element's ids, keys and paths, which a move does not change. */
+  public static final String SCOPE = PREFIX + "scope";
+
+  /** On the S1000D reference after which an import put its module. */
+  public static final String MODULE_REFERENCE = PREFIX + "module-reference";
 
   /**
    * The element's content did not conform to its vocabulary in the source, so an export in that

@@ -19,6 +19,7 @@ public final class Translator {
           """
           para=p programlisting=codeblock itemizedlist=ul orderedlist=ol listitem=li procedure=ol
           literal=codeph subscript=sub superscript=sup warning=note caution=note emphasis=i
+          footnote=fn
           """);
   private static final Map<String, String> S1000D_NAMES =
       parsePairs(
@@ -162,6 +163,13 @@ public final class Translator {
       element.setAttribute("role", null); // Bold is the default.
     } else if (element.name.equals("emphasis") && element.attributes.isEmpty()) {
       element.setAttribute("emphasisType", "em02");
+    } else if (element.name.equals("link") && element.attributes.containsKey(XLINK_HREF)) {
+      element.name = "externalPubRef";
+      for (String name : List.of("externalPubTitle", "externalPubRefIdent")) {
+        XmlNode wrapper = XmlNode.createElement(name, element.getChildren());
+        wrapper.isInline = true;
+        element.setChildren(List.of(wrapper));
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import static keel.testkit.cli.Workspace.queryPeer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -53,7 +54,9 @@ class FormatTwoUpgradeTest {
 
     assertThat(FIXTURES.resolve("expected", name, "version.txt"))
         .hasContent(client.getStatus().get("version").asText());
+    // Format 2 exported no positions of deleted nodes or retained cells.
     assertThat(Json.parseLines(client.getExport("all")))
+        .<JsonNode>map(line -> ((ObjectNode) line).remove(List.of("index", "column")))
         .containsExactlyElementsOf(readExpected(name, "export"));
     assertThat(client.getJson("/conflicts?limit=1000").findValuesAsText("node"))
         .containsAll(

@@ -1,15 +1,14 @@
-package keel.formats.html;
+package keel.formats.presentation;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
-import keel.formats.presentation.PresentedText;
 import keel.formats.xml.TreeCollector;
 import keel.formats.xml.XmlNode;
 
-/** Turns a presented text into nested HTML elements. A span that crosses another is cut in two. */
-final class InlineBuilder implements PresentedText.Visitor {
+/** Turns a presented text into nested elements. A span that crosses another is cut in two. */
+public final class InlineBuilder implements PresentedText.Visitor {
   private record OpenSpan(PresentedText.Span span, int elementCount) {}
 
   private final Function<PresentedText.Span, List<XmlNode>> elementFactory;
@@ -21,7 +20,7 @@ final class InlineBuilder implements PresentedText.Visitor {
   }
 
   /** {@code elementFactory} returns the elements around a span's content, the outermost first. */
-  static List<XmlNode> createNodes(
+  public static List<XmlNode> createNodes(
       PresentedText text, Function<PresentedText.Span, List<XmlNode>> elementFactory) {
     InlineBuilder builder = new InlineBuilder(elementFactory);
     text.visitPrinted(builder);

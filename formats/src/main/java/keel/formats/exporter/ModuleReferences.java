@@ -1,0 +1,111 @@
+package keel.formats.exporter;
+
+import java.util.List;
+import java.util.Objects;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Markup;
+import keel.formats.presentation.Targets;
+import keel.formats.xml.ModuleCodes;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.XmlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an S1000D publication list its modules where the manual has them. */
+final class ModuleReferences {
+  private final ManualIndex index;
+  private final ManualTree tree;
+
+  ModuleReferences(ManualIndex index) {
+    this.index = index;
+    tree = index.presenter.tree;
+  }
+
+  /** Returns whether {@code node} is the reference that a moved or deleted module left behind. */
+  boolean isStaleReference(NodeView node) {
+    NodeView code = node.type().endsWith("mRef") ? findCode(node) : null;
+    if (code == null
+        || node.parent() == null
+        || !tree.getType(node.parent()).equals("pmEntry")
+        || isPair(node, findSibling(node, 1))) {
+      return false;
+    } else if (node.attributes().containsKey(Reserved.MODULE_REFERENCE)) {
+      return true;
+    }
+    // An earlier release did not flag it, but created it as the only reference before its module.
+    Targets.Target module =
+        index.presenter.targets.findTarget(new Markup(code.type(), code.attributes(), code, true));
+    return module != null
+        && module.node().attributes().containsKey(Reserved.FILE)
+        && !module.node().attributes().containsKey(Reserved.SCOPE)
+        && node.id().site() == module.node().id().site()
+        && node.id().compareTo(module.node().id()) < 0;
+  }
+
+  /** Returns {@code element}, which stands for {@code node}, with the reference that it lacks. */
+  List<XmlNode> addReference(NodeView node, XmlNode element, XmlNode parent) {
+    if (!isModule(node) || node.id().equals(index.ancestors.getFirst().id())) {
+      return List.of(element);
+    }
+    NodeView code = findCode(node);
+    boolean isInPublication =
+        parent.nodeId != null
+            && parent.name.matches("pm|pmEntry|content")
+            && tree.findSection(tree.getNode(parent.nodeId)).type().startsWith("pm");
+    if (code == null || !isInPublication || !index.ancestors.getFirst().type().equals("pm")) {
+      element.setAttribute(Reserved.FILE, null); // No reference could reach its file.
+      return List.of(element);
+    }
+    element.setAttribute(Reserved.FILE, element.scope);
+    List<XmlNode> nodes =
+        parent.name.equals("pmEntry") && isPair(findSibling(node, -1), node)
+            ? List.of(element)
+            : List.of(createReference(code), element);
+    return parent.name.equals("pmEntry") ? nodes : List.of(XmlNode.createElement("pmEntry", nodes));
+  }
+
+  private XmlNode createReference(NodeView code) {
+    List<XmlNode> identity =
+        tree.getChildren(tree.getNode(Objects.requireNonNull(code.parent()))).stream()
+            .map(tree::getNode)
+            .filter(part -> part.type().matches("identExtension|[dp]mCode|issueInfo"))
+            .map(part -> new XmlNode(part.type(), part.attributes()))
+            .toList();
+    String name = code.type().replace("Code", "Ref");
+    return XmlNode.createElement(name, List.of(XmlNode.createElement(name + "Ident", identity)));
+  }
+
+  private static boolean isModule(NodeView node) {
+    return node.type().equals("dmodule") || node.type().equals("pm");
+  }
+
+  private boolean isPair(@Nullable NodeView reference, @Nullable NodeView module) {
+    NodeView named = reference == null || isModule(reference) ? null : findCode(reference);
+    NodeView own = module == null || !isModule(module) ? null : findCode(module);
+    return named != null
+        && own != null
+        && ModuleCodes.formatCode(named.type(), named.attributes())
+            .equals(ModuleCodes.formatCode(own.type(), own.attributes()));
+  }
+
+  private @Nullable NodeView findSibling(NodeView node, int offset) {
+    List<Id> siblings = tree.getChildren(tree.getNode(Objects.requireNonNull(node.parent())));
+    int siblingIndex = siblings.indexOf(node.id()) + offset;
+    return siblingIndex < 0 || siblingIndex == siblings.size()
+        ? null
+        : tree.getNode(siblings.get(siblingIndex));
+  }
+
+  /** Returns the code of a module, or the code that a reference names. */
+  private @Nullable NodeView findCode(NodeView root) {
+    NodeView node = root;
+    while (node != null && !node.type().endsWith("mCode")) {
+      node =
+          tree.findChild(
+              node,
+              type -> type.matches("identAndStatusSection|[dp]m(Address|Ident|RefIdent|Code)"));
+    }
+    return node;
+  }
+}

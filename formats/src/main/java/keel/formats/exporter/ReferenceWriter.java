@@ -1,0 +1,193 @@
+package keel.formats.exporter;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Markup;
+import keel.formats.presentation.SourceScope;
+import keel.formats.presentation.Targets;
+import keel.formats.xml.DitaReferences;
+import keel.formats.xml.PictureReferences;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.Vocabulary;
+import keel.formats.xml.Whitespace;
+import keel.formats.xml.XmlNode;
+
+/** Makes the ids, keys and paths of an element name in the export what they name in the manual. */
+final class ReferenceWriter {
+  private final ManualIndex index;
+  private final ExportLayout layout;
+  private final ManualTree tree;
+  private final Targets targets;
+  private final Vocabulary vocabulary;
+
+  ReferenceWriter(ManualIndex index, ExportLayout layout) {
+    this.index = index;
+    this.layout = layout;
+    tree = index.presenter.tree;
+    targets = index.presenter.targets;
+    vocabulary = index.vocabulary;
+  }
+
+  /**
+   * Rewrites {@code element}, which is {@code holder} or in its text. Returns false, and changes
+   * nothing, if the export cannot express one of its references.
+   */
+  boolean rewriteReferences(NodeView holder, XmlNode element) {
+    if (element.attributes.isEmpty()) {
+      return true;
+    }
+    Markup source = new Markup(element.name, element.attributes, holder, true);
+    boolean isExpressible =
+        !layout.isForeign(targets.findScope(source))
+            && switch (vocabulary) {
+              case GENERIC -> true;
+              case DITA -> rewriteDitaReferences(source, element);
+              default -> rewriteIdReferences(source, element);
+            }
+            && writeNodeReference(element);
+    String xmlId = element.getXmlId();
+    if (!isExpressible) {
+      element.attributes = source.attributes();
+    } else if (xmlId != null && vocabulary != Vocabulary.GENERIC) {
+      element.setAttribute(
+          element.attributes.containsKey("xml:id") ? "xml:id" : "id",
+          layout.getExportedId(holder, xmlId));
+    }
+    return isExpressible;
+  }
+
+  /** Adds the attribute by which the vocabulary names a {@link Reserved#TARGET}, if it can. */
+  boolean writeNodeReference(XmlNode reference) {
+    String name = reference.attributes.get(Reserved.TARGET);
+    NodeView target = name == null ? null : targets.findNamedNode(name);
+    String xmlId = target == null ? null : index.targetIds.get(target.id());
+    if (target == null || xmlId == null) {
+      // The repair of DocBook marks a missing target.
+      return name == null || (vocabulary.isDocBook() && isMissing(name));
+    } else if (vocabulary == Vocabulary.DITA) {
+      reference.setAttribute("href", layout.createDitaUri(reference.scope, target, xmlId, false));
+    } else if (vocabulary != Vocabulary.S1000D) {
+      reference.setAttribute("linkend", xmlId);
+    } else if (layout.findScope(target).equals(reference.scope)) {
+      reference.setAttribute("internalRefId", xmlId);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  boolean isMissing(String nodeName) {
+    NodeView target = targets.findNamedNode(nodeName);
+    return target == null || target.state() == NodeState.DELETED;
+  }
+
+  private boolean rewriteIdReferences(Markup source, XmlNode element) {
+    for (Map.Entry<String, String> attribute : source.attributes().entrySet()) {
+      List<String> ids = SourceScope.listReferencedIds(Map.ofEntries(attribute));
+      List<String> exportedIds = new ArrayList<>();
+      for (String id : ids) {
+        Targets.Target target = targets.findById(source, id);
+        if (target == null
+            ? mayNameOtherElement(source, id)
+            : !isReachable(target.node(), element)) {
+          return false;
+        }
+        exportedIds.add(target == null ? id : layout.getExportedId(target.node(), id));
+      }
+      if (!exportedIds.equals(ids)) {
+        element.setAttribute(
+            attribute.getKey(),
+            (attribute.getValue().startsWith("#") ? "#" : "") + String.join(" ", exportedIds));
+      }
+    }
+    return true;
+  }
+
+  private boolean mayNameOtherElement(Markup source, String missingId) {
+    return vocabulary.isDocBook()
+        ? index.nodesByXmlId.containsKey(missingId)
+        : layout.isDisplaced(source.holder(), targets.findScope(source));
+  }
+
+  private boolean isReachable(NodeView target, XmlNode reference) {
+    return layout.isAddressable(target)
+        && (vocabulary.isDocBook() || layout.findScope(target).equals(reference.scope));
+  }
+
+  private boolean rewriteDitaReferences(Markup source, XmlNode element) {
+    SourceScope scope = targets.findScope(source);
+    for (String name : List.of("keys", "keyref", "conkeyref")) {
+      List<String> keys = Whitespace.splitWords(source.attributes().getOrDefault(name, ""));
+      List<String> qualified = keys.stream().map(scope::qualifyKey).toList();
+      if (!qualified.equals(keys)) {
+        element.setAttribute(name, String.join(" ", qualified));
+      }
+    }
+    for (String name : List.of("href", "conref", "conrefend")) {
+      String uri = source.attributes().getOrDefault(name, "");
+      if (!uri.isEmpty() && !DitaReferences.isAbsolute(uri) && !uri.startsWith("-dita-use")) {
+        redirectUri(element, name, DitaReferences.resolvePath(scope.file(), uri));
+      }
+    }
+    boolean isEntry = !element.isInline && tree.isMapEntry(source.holder());
+    NodeView topic = isEntry ? tree.findTopic(source.holder()) : null;
+    if (topic != null) {
+      NodeView definition = targets.findKeyDefinition(source, "keyref");
+      if (definition == null || !layout.isAddressable(definition)) {
+        element.setAttribute(
+            "keyref", definition == null ? element.attributes.get("keyref") : null);
+        redirectUri(element, "href", layout.findScope(topic));
+      }
+      return true;
+    }
+    return ((PictureReferences.overridesKey(source.attributes())
+                || rewriteUri(source, element, "keyref", "href"))
+            && rewriteUri(source, element, "conkeyref", "conref"))
+        || (isEntry && !tree.getOrigin(source.holder()).isPrinted());
+  }
+
+  /** Makes the URI in the attribute {@code name} lead to the file {@code path}. */
+  private static void redirectUri(XmlNode element, String name, String path) {
+    String uri = element.attributes.getOrDefault(name, "");
+    if (!DitaReferences.resolvePath(element.scope, uri).equals(path)) {
+      element.setAttribute(
+          name, DitaReferences.createUri(element.scope, path) + uri.replaceFirst("^[^#]*", ""));
+    }
+  }
+
+  private boolean rewriteUri(Markup source, XmlNode element, String keyName, String uriName) {
+    NodeView definition = targets.findKeyDefinition(source, keyName);
+    Targets.Target target = targets.findByUri(source, keyName, uriName);
+    if ((definition != null && !layout.isAddressable(definition))
+        || (target != null && !layout.isAddressable(target.node()))) {
+      return false;
+    }
+    String key = source.attributes().getOrDefault(keyName, "");
+    if (target == null || (definition != null && !key.contains("/"))) {
+      return true; // The URI in the definition of a key is rewritten there.
+    }
+    String uri = source.attributes().getOrDefault(uriName, "");
+    String xmlId =
+        definition != null ? key.substring(key.indexOf('/') + 1) : DitaReferences.getTargetId(uri);
+    boolean hasLeftItsTopic =
+        uri.startsWith("#./") && layout.isDisplaced(source.holder(), targets.findScope(source));
+    if (xmlId.isEmpty()) {
+      redirectUri(element, uriName, layout.findScope(target.node()));
+    } else if (hasLeftItsTopic || layout.hasOtherUri(target.node(), xmlId)) {
+      element.setAttribute(keyName, null);
+      element.setAttribute(
+          uriName,
+          layout.createDitaUri(
+              element.scope,
+              target.node(),
+              layout.getExportedId(target.node(), xmlId),
+              target.mark() != null));
+      return !source.attributes().containsKey("conrefend");
+    }
+    return true;
+  }
+}

@@ -1,0 +1,286 @@
+package keel.formats;
+
+import static keel.formats.SourceFixture.addSources;
+import static keel.formats.SourceFixture.formatBook;
+import static keel.formats.SourceFixture.formatKey;
+import static keel.formats.SourceFixture.formatMap;
+import static keel.formats.SourceFixture.formatPublication;
+import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.SourceFixture.importSources;
+import static keel.formats.SourceFixture.listIds;
+import static keel.formats.SourceFixture.printText;
+import static keel.formats.SourceFixture.reimportArchive;
+import static keel.formats.SourceFixture.writeSources;
+import static keel.formats.XmlFixture.applyEdit;
+import static keel.formats.XmlFixture.exportFiles;
+import static keel.formats.XmlFixture.exportText;
+import static keel.formats.XmlFixture.findNode;
+import static keel.formats.XmlFixture.formatModule;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.document.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An id, key or path names the same element after a move, a further import and an export. */
+class SourceScopeTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedStepKeepsItsWarningAndItsReferences(boolean isFurtherImport) throws IOException {
+    String content =
+        "<warningsAndCautions><warning id='w'><warningAndCautionPara>%1$s hazard</warningAndCautionPara></warning></warningsAndCautions><procedure><mainProcedure>"
+            + "<proceduralStep id='s' warningRefs='w'><para>%1$s step</para></proceduralStep><proceduralStep><para>%1$s needs <internalRef internalRefId='s'/>.</para></proceduralStep></mainProcedure></procedure>";
+    String deck = formatModule("720", "001", content.formatted("Deck"));
+    Document document =
+        importSources(
+            directory,
+            "pm.xml",
+            isFurtherImport ? formatPublication("520") : formatPublication("520", "720"),
+            "panel.xml",
+            formatModule("520", "001", content.formatted("Panel")),
+            "deck.xml",
+            deck);
+    if (isFurtherImport) {
+      addSources(document, directory, "deck.xml", deck);
+    }
+    applyEdit(
+        document,
+        new Operation.Move(
+            findNode(document, "Panel step").parent(),
+            listIds(document, "mainProcedure").getLast(),
+            Position.FIRST));
+
+    for (Document manual : List.of(document, reimportArchive(document, directory, "pm.xml"))) {
+      assertThat(printText(manual))
+          .contains(
+              "Panel hazard Panel step",
+              "Deck hazard Deck step",
+              "Panel needs Step 1",
+              "Deck needs Step 2.");
+    }
+    assertThat(exportFiles(document).get("panel.xml"))
+        .contains("Step 1 in Section")
+        .doesNotContain("internalRef");
+  }
+
+  @Test
+  void publicationListsItsModulesAsTheManualDoes() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "pm.xml",
+            formatPublication("100", "200", "300"),
+            "a.xml",
+            formatModule("100", "001", "<para>Open</para>"),
+            "b.xml",
+            formatModule("200", "001", "<para>Isolate</para>"),
+            "c.xml",
+            formatModule("300", "001", "<para>Close</para>"));
+    List<Id> modules = listIds(document, "dmodule");
+    applyEdit(
+        document,
+        new Operation.Move(
+            modules.get(1), listIds(document, "pmEntry").getFirst(), Position.FIRST));
+    applyEdit(document, new Operation.Delete(modules.get(2)));
+    assertThat(printText(reimportArchive(document, directory, "pm.xml")))
+        .containsSubsequence("Isolate", "Open")
+        .doesNotContain("Close");
+  }
+
+  @Test
+  void movedEntryAndParagraphKeepTheirFiles() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref href='a.dita'/><mapref href='fuel/a.ditamap'/>"),
+            "a.dita",
+            formatTopic("ship", "<p id='v'>Ship value</p><p conref='b.dita#b/p'/>"),
+            "b.dita",
+            formatTopic("b", "<p id='p'>Ship limit</p>"),
+            "fuel/a.ditamap",
+            formatMap("<topicref href='a.dita'/>"),
+            "fuel/a.dita",
+            formatTopic(
+                "fuel",
+                "<p conref='#fuel/v'/><lq><p id='v'>Fuel value</p><p conref='b.dita#b/p'/></lq>"),
+            "fuel/b.dita",
+            formatTopic("b", "<p id='p'>Fuel limit</p>"));
+    applyEdit(
+        document,
+        new Operation.Move(
+            findNode(document, "fuel").parent(), document.getRootId(), Position.LAST));
+    applyEdit(
+        document,
+        new Operation.Move(
+            listIds(document, "lq").getFirst(),
+            listIds(document, "body").getFirst(),
+            Position.FIRST));
+
+    assertThat(printText(document))
+        .contains("1 ship Fuel value Fuel limit Ship value Ship limit", "2 fuel Fuel value")
+        .isEqualTo(printText(reimportArchive(document, directory, "a.ditamap")));
+  }
+
+  @Test
+  void eachImportHasTheKeysOfItsOutermostMap() throws IOException {
+    String topic = formatTopic("a", "<p>Torque <keyword keyref='k'/></p>");
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(
+                "<mapref href='b.ditamap'/>" + formatKey("k", "50") + "<topicref href='a.dita'/>"),
+            "b.ditamap",
+            formatMap(formatKey("k", "10")),
+            "a.dita",
+            topic);
+    addSources(
+        document,
+        directory,
+        "a.ditamap",
+        formatMap(formatKey("k", "80") + "<topicref href='a.dita'/>"),
+        "a.dita",
+        topic);
+
+    assertThat(printText(document)).containsSubsequence("Torque 50", "Torque 80");
+    assertThat(String.join("", exportFiles(document).values())).containsOnlyOnce("keyref=\"k\"");
+    assertThat(printText(reimportArchive(document, directory, "a.ditamap")))
+        .containsSubsequence("Torque 50", "Torque 80")
+        .doesNotContain("missing");
+  }
+
+  @Test
+  void equalIdsOfTwoImportsStayApart() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            formatBook("<chapter xml:id='general'><title>General</title></chapter>"));
+    for (String name : List.of("Deck", "Boiler")) {
+      addSources(
+          document,
+          directory,
+          "a.xml",
+          "<chapter><title>%1$s</title><para><xref linkend='s'/>; <xref linkend='general'/></para><section id='s'><title>%1$s safety</title></section></chapter>"
+              .formatted(name));
+    }
+    assertThat(printText(reimportArchive(document, directory, "manual.xml")))
+        .contains("“Deck safety”; Chapter 1", "“Boiler safety”; Chapter 1");
+
+    applyEdit(document, new Operation.Delete(findNode(document, "Boiler safety").id()));
+    for (Document manual : List.of(document, reimportArchive(document, directory, "manual.xml"))) {
+      assertThat(printText(manual)).contains("Boiler [missing: s]");
+    }
+  }
+
+  @Test
+  void archiveHasTheOrderOfMovedEntries() throws IOException {
+    for (boolean isInTopic : List.of(true, false)) {
+      Document document =
+          importSources(
+              directory,
+              "a.ditamap",
+              formatMap("<topicref href='a.dita'/><topicref href='b.dita'/>"),
+              "a.dita",
+              formatTopic("a", "<p>Stop</p><p>Open</p>"),
+              "b.dita",
+              formatTopic("b", "<p>Isolate</p>"));
+      List<Id> entries = listIds(document, "topicref");
+      NodeView stop = findNode(document, "Stop");
+      applyEdit(
+          document,
+          new Operation.Move(
+              entries.getLast(),
+              isInTopic ? stop.parent() : entries.getFirst(),
+              isInTopic ? new Position.After(stop.id()) : Position.FIRST));
+      assertThat(printText(reimportArchive(document, directory, "a.ditamap")))
+          .containsSubsequence("Isolate", "Open");
+      assertThat(exportFiles(document).get("a.ditamap")).containsOnlyOnce("a.dita");
+    }
+  }
+
+  @Test
+  void mapReachesBothPartsOfASplitTopic() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref href='a.dita'/>"),
+            "a.dita",
+            "<topic id='a'><title>A</title><body><p>See <xref href='#b'/></p></body><topic id='b'><title>Assembly</title></topic></topic>");
+    NodeView nested = findNode(document, "Assembly");
+    applyEdit(document, new Operation.Split(nested.parent(), nested.id(), "New"));
+    assertThat(printText(reimportArchive(document, directory, "a.ditamap")))
+        .isEqualTo(printText(document))
+        .doesNotContain("missing");
+  }
+
+  @Test
+  void jsonLinesKeepCrossReferences() throws IOException {
+    Document document =
+        importSources(
+            directory, "a.xml", formatBook("<chapter><title>Isolation</title></chapter>"));
+    Id chapter = findNode(document, "Isolation").id();
+    addReference(document, chapter, chapter);
+    Document copy = importSources(directory, "a.jsonl", exportText(document, ExportFormat.JSONL));
+    addSources(
+        copy,
+        directory,
+        "a.jsonl",
+        XmlFixture.exportSubtree(copy, ExportFormat.JSONL, findNode(copy, "Isolation").id()));
+    for (Document manual : List.of(copy, reimportArchive(copy, directory, "manual.xml"))) {
+      assertThat(printText(manual))
+          .endsWith("1 Isolation Chapter 1, “Isolation” 2 Isolation Chapter 2, “Isolation”");
+    }
+  }
+
+  @Test
+  void referenceToADeletedNodeIsMarkedInEveryVocabulary() throws IOException {
+    for (String source :
+        List.of(formatTopic("a", "<p>Lock</p>"), formatModule("520", "001", "<para>Lock</para>"))) {
+      Document document = importSources(directory, "a.xml", source);
+      NodeView target = findNode(document, "Lock");
+      addReference(document, target.parent(), target.id());
+      applyEdit(document, new Operation.Delete(target.id()));
+      assertThat(exportText(document, ExportFormat.XML)).contains("[missing: " + target.id() + "]");
+    }
+  }
+
+  @Test
+  void missingSubmapAndModuleAreMarked() throws IOException {
+    for (String source :
+        List.of(formatMap("<mapref href='b.ditamap'/>"), formatPublication("520"))) {
+      NodeContent root =
+          Formats.importFile(
+                  writeSources(directory, "a.xml", source),
+                  new ImportOptions(null, _ -> {}, _ -> {}))
+              .root();
+      assertThat(printText(XmlFixture.createDocument(root))).contains("[missing");
+    }
+  }
+
+  private static void addReference(Document document, Id parent, Id target) {
+    Mark mark = new Mark(0, 1, "xref", Map.of("keel-object", "", "keel-target", target.toString()));
+    applyEdit(
+        document,
+        new Operation.Insert(
+            parent,
+            Position.LAST,
+            new NodeContent("para", "", "\uFFFC", Map.of(), List.of(mark), List.of())));
+  }
+}
