@@ -28,7 +28,7 @@ import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./conte
 
 /** A copied table states its layout anew, because it may have only some of the columns. */
 const LAYOUT_ATTRIBUTE =
-  /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-)?column|keel-(position|deleted)-.*)$/;
+  /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-column|columns?|span)|keel-(position|deleted|spans|spanned-by|merged|copy)-.*)$/;
 
 /** Returns undefined after a refusal. */
 export function copySelection(draft: Draft): CopiedNode[] | undefined {

@@ -1,9 +1,9 @@
 /** Inserting, moving and deleting whole blocks. */
 import type { NewNode, NodeId } from "../../api/types";
 import { createTextPosition, type Position } from "../model/anchors";
+import { readGrid } from "../model/grid";
 import {
   findCommonAncestor,
-  getParent,
   getSibling,
   getSiblingId,
   isInside,
@@ -75,8 +75,11 @@ export function moveBlocks(draft: Draft, direction: -1 | 1): void {
   const edge = blocks.at(direction < 0 ? 0 : -1);
   const neighbour = edge && getSibling(draft.model, edge, direction);
   if (!neighbour || neighbour.isSection || ["rows", "hidden"].includes(getRole(neighbour))) return;
-  const siblings = listChildren(draft.model, getParent(draft.model, edge)!);
-  if (siblings.some((row) => row.cells?.some((cell) => cell.rowSpan > 1))) {
+  const table = listPath(draft.model, edge.id).find((node) => getRole(node) === "table");
+  const grid = table && getRole(edge) === "row" ? readGrid(draft.model, table) : undefined;
+  if (
+    grid?.cells.some((cell) => cell.rowSpan > 1 && grid.rows[cell.rowIndex]!.parent === edge.parent)
+  ) {
     draft.refusal = "Split the cells that span several rows before you move a row.";
   } else if (draft.requireLive(blocks)) {
     draft.moveNodes(

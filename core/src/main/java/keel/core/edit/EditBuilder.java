@@ -105,6 +105,10 @@ public final class EditBuilder {
       for (Operation pin : pinner.listPins(operation)) {
         edit.runWithoutInverses(() -> applyOperation(author, pin));
       }
+      for (Operation change :
+          new MergedCells(edit, workspace.view()).listImpliedChanges(operation)) {
+        applyOperation(author, change);
+      }
       applyOperation(author, operation);
     }
   }

@@ -12,6 +12,7 @@ import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.table.ColumnPins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
 
@@ -68,7 +69,8 @@ public final class Reversion {
     names.addAll(earlier.attributes().keySet());
     for (String name : names) {
       String value = earlier.attributes().get(name);
-      if (!Objects.equals(value, view.attributes().get(name))) {
+      if (!Objects.equals(value, view.attributes().get(name))
+          && !ColumnPins.isPin(name, earlier.attributes().keySet(), view.attributes().keySet())) {
         operations.add(new Operation.SetAttribute(view.id(), name, value));
       }
     }

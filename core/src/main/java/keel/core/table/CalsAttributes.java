@@ -69,7 +69,8 @@ public final class CalsAttributes {
     return "c" + (columnIndex + 1);
   }
 
-  private static Map<String, String> copyAttributes(Map<String, String> source) {
+  /** Returns {@code source} without the attributes of the layout. */
+  static Map<String, String> copyAttributes(Map<String, String> source) {
     Map<String, String> attributes = new TreeMap<>(source);
     attributes
         .keySet()

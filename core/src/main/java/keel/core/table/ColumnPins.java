@@ -3,14 +3,17 @@ package keel.core.table;
 import java.util.Set;
 
 /**
- * Recognizes pins: the attributes that only name the columns in which an entry already is. A pin
- * changes nothing that is shown, and later commands rely on it, so it is never reverted.
+ * Recognizes pins: the attributes that only name the rows and columns in which an entry already is.
+ * A pin changes nothing that is shown, and later commands rely on it, so it is never reverted.
  */
 public final class ColumnPins {
   private ColumnPins() {}
 
   /** Returns whether {@code name} is a pin of a node that had and has the given attributes. */
   public static boolean isPin(String name, Set<String> oldNames, Set<String> newNames) {
+    if (name.equals(SpanIds.SPAN) || name.startsWith(SpanIds.SPANNED_BY)) {
+      return true;
+    }
     return (name.equals(TableAttributes.COLUMN) || name.equals(TableAttributes.LAST_COLUMN))
         && !oldNames.contains(TableAttributes.COLUMN)
         && newNames.contains(TableAttributes.COLUMN);

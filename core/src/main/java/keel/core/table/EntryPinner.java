@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -54,7 +55,9 @@ public final class EntryPinner {
       return List.of();
     }
     if (TableSource.isEntry(node.type())) {
-      return !isPinned(node) || hasDependentEntry(parent, node) ? pinRow(parent) : List.of();
+      return !isPinned(node) || TableSource.getMoreRows(node) > 0 || hasDependentEntry(parent, node)
+          ? pinRow(parent)
+          : List.of();
     }
     return switch (node.type()) {
       case "row" -> mayBeInRowSpan(id, parent) ? pinRow(id) : List.of();
@@ -107,22 +110,17 @@ public final class EntryPinner {
         .anyMatch(later -> !isPinned(later));
   }
 
-  /** A row in a span has an entry that starts one, or fewer columns than the first of its group. */
+  /** A row in a span has an entry that starts one, or lacks an entry in some column. */
   private boolean mayBeInRowSpan(Id row, Id group) {
     List<NodeView> entries = listEntries(document.getChildren(row));
-    if (entries.stream().allMatch(EntryPinner::isPinned)) {
-      return false;
-    }
-    Id firstRow =
-        document.getChildren(group).stream()
-            .filter(id -> document.getNode(id).type().equals("row"))
-            .findFirst()
-            .orElse(row);
-    int columnCount =
-        Math.max(
-            listEntries(document.getChildren(firstRow)).size(),
-            TableAttributes.parseNumber(findTable(group).attributes().get("cols")));
-    return entries.size() < columnCount
+    Map<String, String> attributes = findTable(group).attributes();
+    int originalCount = TableAttributes.parseNumber(attributes.get("cols"));
+    long insertedCount =
+        attributes.keySet().stream()
+            .filter(name -> name.startsWith(TableAttributes.POSITION + "n"))
+            .count();
+    return (originalCount == 0 && !entries.isEmpty())
+        || entries.size() != originalCount + insertedCount
         || entries.stream().anyMatch(entry -> TableSource.getMoreRows(entry) > 0);
   }
 
@@ -140,7 +138,11 @@ public final class EntryPinner {
     int rowIndex = pins.findRow(id);
     List<Operation> operations =
         new ArrayList<>(rowIndex < 0 ? List.of() : pins.pinRows(rowIndex, rowIndex + 1));
-    operations.removeIf(pin -> isPinned(document.getNode(((Operation.SetAttribute) pin).node())));
+    operations.removeIf(
+        pin ->
+            pin instanceof Operation.SetAttribute set
+                && Objects.equals(
+                    set.value(), document.getNode(set.node()).attributes().get(set.name())));
     return operations;
   }
 
@@ -155,13 +157,8 @@ public final class EntryPinner {
     return tables.computeIfAbsent(table, _ -> new TablePins(new TableSource(document, table)));
   }
 
-  /** Returns {@code id}, or its parent if it is a row group. */
   private NodeView findTable(Id id) {
-    NodeView node = document.getNode(id);
-    Id parent = node.parent();
-    return parent != null && TableSource.GROUP_TYPES.contains(node.type())
-        ? document.getNode(parent)
-        : node;
+    return TableSource.findTable(document, id);
   }
 
   /** Returns no children of a deleted {@code parent}, which may be archived. */

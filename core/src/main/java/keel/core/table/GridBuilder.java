@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import keel.core.table.TableSource.SourceEntry;
 import keel.core.table.TableSource.SourceRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the columns and lays the entries out. Every entry gets the slot in its own column first; a
@@ -19,12 +20,21 @@ final class GridBuilder {
   private static final Comparator<Grid.Column> COLUMN_ORDER =
       Comparator.comparing(Grid.Column::position).thenComparing(Grid.Column::id);
 
+  /** An original column with a higher number is shown only if a node or a command names it. */
+  private static final int MAX_UNUSED_COLUMN_NUMBER = 100;
+
+  /** The deleted columns that {@link #build} has omitted. */
+  final List<Grid.Column> hiddenColumns = new ArrayList<>();
+
   private final TableSource source;
   private final List<Grid.Column> columns = new ArrayList<>();
   private final Map<String, Integer> indexes = new HashMap<>();
 
   /** For each column, shown or not, the index of the last shown column up to it. */
   private final Map<String, Integer> endIndexes = new HashMap<>();
+
+  /** By column id, the parsed {@link SpanIds#SPANS}. */
+  private final Map<String, Set<String>> spanIds = new HashMap<>();
 
   /** For each row, the entries by the index of their first column. */
   private final List<Map<Integer, List<SourceEntry>>> anchors = new ArrayList<>();
@@ -64,7 +74,10 @@ final class GridBuilder {
     Set<String> ids = new HashSet<>();
     Set<String> idsWithContent = new HashSet<>();
     for (int number = 1; number <= source.getOriginalColumnCount(); number++) {
-      ids.add(Integer.toString(number));
+      String id = Integer.toString(number);
+      if (number <= MAX_UNUSED_COLUMN_NUMBER || source.getColspec(id) != null) {
+        ids.add(id);
+      }
     }
     for (String name : attributes.keySet()) {
       String id =
@@ -77,6 +90,9 @@ final class GridBuilder {
     }
     for (SourceRow row : source.rows) {
       for (SourceEntry entry : row.entries()) {
+        ids.add(entry.column());
+        ids.add(entry.lastColumn());
+        entry.getNamedColumns().stream().filter(TableAttributes::isColumnId).forEach(ids::add);
         if (!entry.isEmpty()) {
           idsWithContent.add(entry.column());
         }
@@ -101,6 +117,8 @@ final class GridBuilder {
       if (!column.isRetained() || idsWithContent.contains(column.id())) {
         indexes.put(column.id(), columns.size());
         columns.add(column);
+      } else {
+        hiddenColumns.add(column);
       }
       endIndexes.put(column.id(), columns.size() - 1);
     }
@@ -112,8 +130,13 @@ final class GridBuilder {
     int rowEnd = rowIndex + 1;
     if (!entries.isEmpty()) {
       SourceEntry entry = entries.getFirst();
-      int lastIndex = endIndexes.getOrDefault(entry.lastColumn(), columnIndex);
+      Set<String> named = entry.getNamedColumns();
+      int lastIndex = columnIndex;
+      for (String id : named.isEmpty() ? Set.of(entry.lastColumn()) : named) {
+        lastIndex = Math.max(lastIndex, endIndexes.getOrDefault(id, columnIndex));
+      }
       while (columnEnd <= lastIndex
+          && coversColumn(entry, named, columns.get(columnEnd).id())
           && firstFreeRows[columnEnd] <= rowIndex
           && !anchors.get(rowIndex).containsKey(columnEnd)) {
         columnEnd++;
@@ -131,6 +154,35 @@ final class GridBuilder {
         columnEnd - columnIndex,
         rowEnd - rowIndex,
         entries.stream().map(SourceEntry::node).toList());
+  }
+
+  /** Returns whether an author saw {@code entry} in {@code column}, which is within its range. */
+  private boolean coversColumn(SourceEntry entry, Set<String> namedColumns, String column) {
+    if (namedColumns.contains(column)
+        || (namedColumns.isEmpty() && column.equals(entry.lastColumn()))) {
+      return true;
+    }
+    String spans = findSpans(column);
+    if (spans != null
+        && spanIds
+            .computeIfAbsent(column, _ -> SpanIds.parseIds(spans))
+            .contains(SpanIds.getSpanId(entry.node()))) {
+      return true;
+    }
+    int number = TableSource.getNumber(column);
+    boolean isInOriginalRange =
+        TableSource.getNumber(entry.column()) < number
+            && number < TableSource.getNumber(entry.lastColumn());
+    // The commands of format 2 did not list the spans of a column.
+    return namedColumns.isEmpty()
+        && (isInOriginalRange
+            || (spans == null
+                && findSpans(entry.column()) == null
+                && findSpans(entry.lastColumn()) == null));
+  }
+
+  private @Nullable String findSpans(String column) {
+    return source.table.attributes().get(SpanIds.SPANS + column);
   }
 
   private boolean canExtendSpan(int rowIndex, int columnIndex, int columnEnd) {

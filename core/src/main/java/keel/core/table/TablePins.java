@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import keel.core.Id;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.table.TableSource.SourceEntry;
 import keel.core.table.TableSource.SourceRow;
@@ -58,8 +59,10 @@ final class TablePins {
       to++;
     }
     List<Operation> operations = new ArrayList<>();
-    for (SourceRow row : source.rows.subList(from, to).reversed()) {
-      row.entries().reversed().forEach(entry -> pinEntry(entry, operations));
+    for (int index = to - 1; index >= from; index--) {
+      for (SourceEntry entry : source.rows.get(index).entries().reversed()) {
+        pinEntry(entry, index, operations);
+      }
     }
     return operations;
   }
@@ -72,7 +75,7 @@ final class TablePins {
       boolean hasSpan = isSpanned[index] || entries.stream().anyMatch(SourceEntry::hasSpan);
       for (SourceEntry entry :
           (hasSpan ? entries : selectNeighbors(entries, changedEntries)).reversed()) {
-        pinEntry(entry, operations);
+        pinEntry(entry, index, operations);
       }
     }
     return operations;
@@ -99,7 +102,7 @@ final class TablePins {
     return selected;
   }
 
-  private static void pinEntry(SourceEntry entry, List<Operation> operations) {
+  private void pinEntry(SourceEntry entry, int rowIndex, List<Operation> operations) {
     if (!entry.isPinned()) {
       Id id = entry.node().id();
       if (!entry.lastColumn().equals(entry.column())) {
@@ -108,5 +111,19 @@ final class TablePins {
       }
       operations.add(new Operation.SetAttribute(id, TableAttributes.COLUMN, entry.column()));
     }
+    if (entry.hasSpan() && !SpanIds.hasSpanId(entry.node())) {
+      String name = SpanIds.SPANNED_BY + SpanIds.getSpanId(entry.node());
+      for (int index = rowIndex + 1;
+          index <= rowIndex + entry.moreRows() && isSpanned[index] && index < source.rows.size();
+          index++) {
+        operations.add(
+            new Operation.SetAttribute(source.rows.get(index).node().id(), name, "true"));
+      }
+      operations.add(pinSpanId(entry.node()));
+    }
+  }
+
+  static Operation pinSpanId(NodeView entry) {
+    return new Operation.SetAttribute(entry.id(), SpanIds.SPAN, SpanIds.getSpanId(entry));
   }
 }

@@ -1,8 +1,13 @@
 package keel.core.table;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import keel.core.DocumentView;
+import keel.core.Id;
 import keel.core.Operation;
+import keel.core.document.CachingView;
 
 /**
  * The operations of one table command.
@@ -20,5 +25,42 @@ public record TablePlan(List<Operation> pins, List<Operation> changes) {
   /** Returns the plan as one edit, for a caller that never undoes it. */
   public List<Operation> listOperations() {
     return Stream.concat(pins.stream(), changes.stream()).toList();
+  }
+
+  /**
+   * Returns {@code changes}, with the version of {@code planned} as their base if they delete
+   * content that differs in {@code current}. Other deletions do without, as it lengthens each
+   * marker.
+   */
+  public static List<Operation> addBaseVersion(
+      List<Operation> changes, DocumentView planned, DocumentView current) {
+    DocumentView before = new CachingView(planned);
+    DocumentView after = new CachingView(current);
+    if (changes.stream()
+        .noneMatch(
+            change ->
+                change instanceof Operation.Delete(Id node)
+                    && !listContent(before, node).equals(listContent(after, node)))) {
+      return changes;
+    }
+    List<Id> version = new ArrayList<>();
+    planned.getVersion().forEachSite((site, counter) -> version.add(new Id(site, counter)));
+    return Stream.concat(changes.stream(), Stream.of(new Operation.Base(version, Map.of())))
+        .toList();
+  }
+
+  private static List<Object> listContent(DocumentView document, Id root) {
+    List<Object> content = new ArrayList<>();
+    document.walkSubtree(
+        root,
+        (node, _) ->
+            content.add(
+                List.of(
+                    node.id(),
+                    node.label(),
+                    node.text(),
+                    node.marks(),
+                    CalsAttributes.copyAttributes(node.attributes()))));
+    return content;
   }
 }

@@ -4,12 +4,15 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -33,6 +36,7 @@ public final class TablePlanner {
 
   private final TableSource source;
   private final Grid grid;
+  private final List<Grid.Column> hiddenColumns;
   private final RandomGenerator random;
 
   private final TablePins tablePins;
@@ -40,7 +44,9 @@ public final class TablePlanner {
   /** Reads the plain table or CALS {@code tgroup} with the id {@code table}. */
   public TablePlanner(DocumentView document, Id table, RandomGenerator random) {
     source = new TableSource(document, table);
-    grid = new GridBuilder(source).build();
+    GridBuilder builder = new GridBuilder(source);
+    grid = builder.build();
+    hiddenColumns = builder.hiddenColumns;
     this.random = random;
     tablePins = new TablePins(source);
   }
@@ -53,8 +59,32 @@ public final class TablePlanner {
   public TablePlan planInsertColumn(int columnIndex) {
     checkRange("columnIndex", columnIndex, 0, grid.columns().size());
     BigDecimal position = insertPosition(listPositions(grid.columns()), columnIndex);
-    return TablePlan.createUnpinned(
-        setPosition(TableAttributes.createColumnId(position), position));
+    String id = TableAttributes.createColumnId(position);
+    Set<Operation> pins = new LinkedHashSet<>();
+    Operation spans =
+        setColumnSpans(
+            id,
+            cell ->
+                cell.columnIndex() < columnIndex
+                    && columnIndex < cell.columnIndex() + cell.columnSpan(),
+            pins);
+    return new TablePlan(List.copyOf(pins), List.of(setPosition(id, position), spans));
+  }
+
+  /** Lists the merged cells that cover {@code column}, and adds their pins to {@code pins}. */
+  private Operation setColumnSpans(
+      String column, Predicate<Grid.Cell> coversColumn, Set<Operation> pins) {
+    List<String> spanIds = new ArrayList<>();
+    for (int rowIndex = grid.rows().size() - 1; rowIndex >= 0; rowIndex--) {
+      for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
+        if (cell.columnSpan() > 1 && coversColumn.test(cell)) {
+          pins.addAll(tablePins.pinRows(rowIndex, rowIndex + 1));
+          spanIds.add(SpanIds.getSpanId(cell.entries().getFirst()));
+        }
+      }
+    }
+    return new Operation.SetAttribute(
+        grid.table().id(), SpanIds.SPANS + column, SpanIds.formatIds(spanIds));
   }
 
   /**
@@ -72,18 +102,26 @@ public final class TablePlanner {
     for (int index = move.index(); index < move.index() + count; index++) {
       operations.add(setPosition(move.order().get(index).id(), insertPosition(positions, index)));
     }
+    List<Grid.Column> moved = grid.columns().subList(columnIndex, columnIndex + count);
     Set<Operation> pins = new LinkedHashSet<>();
     for (int rowIndex = grid.rows().size() - 1; rowIndex >= 0; rowIndex--) {
       for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
-        List<Grid.Column> before = ColumnMove.listColumns(grid, cell);
-        List<Grid.Column> after = before.size() > 1 ? move.sortColumns(before) : before;
-        if (!after.getLast().equals(before.getLast())) {
+        List<Grid.Column> columns = ColumnMove.listColumns(grid, cell);
+        if (cell.entries().isEmpty() || Collections.disjoint(columns, moved)) {
+          continue;
+        }
+        SourceEntry entry = findEntry(rowIndex, cell);
+        Set<String> ids = new HashSet<>(entry.getNamedColumns());
+        if (entry.hasColumnSpan() && ids.addAll(listIds(columns))) {
           pins.addAll(tablePins.pinRows(rowIndex, rowIndex + 1));
-          Id entry = cell.entries().getFirst().id();
-          operations.add(
-              new Operation.SetAttribute(entry, TableAttributes.LAST_COLUMN, after.getLast().id()));
+          operations.add(setColumns(entry.node(), ids));
         }
       }
+    }
+    for (Grid.Column column : moved) {
+      operations.add(
+          setColumnSpans(
+              column.id(), cell -> ColumnMove.listColumns(grid, cell).contains(column), pins));
     }
     return new TablePlan(List.copyOf(pins), operations);
   }
@@ -123,11 +161,12 @@ public final class TablePlanner {
     List<Grid.Row> rows = grid.rows();
     checkRange("rowIndex", rowIndex, 0, rows.size());
     List<Operation> operations = new ArrayList<>();
+    Map<String, String> attributes = new TreeMap<>();
     boolean[] isCovered = new boolean[grid.columns().size()];
     for (int index = 0; index < rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
         if (index + cell.rowSpan() > rowIndex) {
-          operations.add(setMoreRows(cell.entries().getFirst().id(), cell.rowSpan()));
+          attributes.put(SpanIds.MERGED + SpanIds.getSpanId(cell.entries().getFirst()), "true");
           Arrays.fill(isCovered, cell.columnIndex(), cell.columnIndex() + cell.columnSpan(), true);
         }
       }
@@ -148,7 +187,7 @@ public final class TablePlanner {
             : source.getPositionBefore(rows.get(rowIndex).node());
     operations.add(
         new Operation.Insert(
-            group, position, new NodeContent("row", "", "", Map.of(), List.of(), entries)));
+            group, position, new NodeContent("row", "", "", attributes, List.of(), entries)));
     return new TablePlan(
         tablePins.isSpanned(rowIndex) ? tablePins.pinRows(rowIndex, rowIndex + 1) : List.of(),
         operations);
@@ -162,20 +201,16 @@ public final class TablePlanner {
     List<Grid.Row> rows = grid.rows();
     checkRange("rowIndex", rowIndex, 0, rows.size() - 1);
     List<Operation> operations = new ArrayList<>();
-    for (int index = 0; index <= rowIndex; index++) {
-      for (Grid.Cell cell : rows.get(index).cells()) {
-        if (index < rowIndex && index + cell.rowSpan() > rowIndex) {
-          operations.add(setMoreRows(cell.entries().getFirst().id(), cell.rowSpan() - 2));
-        } else if (index == rowIndex && cell.rowSpan() > 1) {
-          for (NodeView entry : cell.entries()) {
-            operations.add(
-                copyEntry(
-                    entry,
-                    rows.get(index + 1),
-                    cell.columnIndex(),
-                    cell.rowSpan() - 1,
-                    cell.columnSpan()));
-          }
+    for (Grid.Cell cell : rows.get(rowIndex).cells()) {
+      if (cell.rowSpan() > 1) {
+        for (NodeView entry : cell.entries()) {
+          operations.add(
+              copyEntry(
+                  entry,
+                  rows.get(rowIndex + 1),
+                  cell.columnIndex(),
+                  cell.rowSpan() - 1,
+                  cell.columnSpan()));
         }
       }
     }
@@ -225,14 +260,24 @@ public final class TablePlanner {
         }
       }
     }
-    Id entry = anchor.entries().getFirst().id();
+    NodeView entry = anchor.entries().getFirst();
+
     operations.add(
-        new Operation.SetAttribute(
-            entry,
-            TableAttributes.LAST_COLUMN,
-            columnSpan == 1 ? null : getColumn(columnIndex + columnSpan - 1).id()));
-    operations.add(setMoreRows(entry, rowSpan - 1));
-    return new TablePlan(tablePins.pinRows(rowIndex, rowIndex + rowSpan), operations);
+        setColumns(entry, listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
+    operations.addAll(SpanIds.setRowSpan(source, entry, rowIndex, rowSpan));
+    Set<Operation> pins = new LinkedHashSet<>(tablePins.pinRows(rowIndex, rowIndex + rowSpan));
+    if (!SpanIds.hasSpanId(entry)) {
+      pins.add(TablePins.pinSpanId(entry));
+    }
+    return new TablePlan(List.copyOf(pins), operations);
+  }
+
+  private SourceEntry findEntry(int rowIndex, Grid.Cell cell) {
+    Id id = cell.entries().getFirst().id();
+    return source.rows.get(rowIndex).entries().stream()
+        .filter(entry -> entry.node().id().equals(id))
+        .findFirst()
+        .orElseThrow();
   }
 
   /**
@@ -242,15 +287,16 @@ public final class TablePlanner {
   private Operation copyEntry(
       NodeView entry, Grid.Row row, int columnIndex, int rowSpan, int columnSpan) {
     Map<String, String> attributes = new TreeMap<>(entry.attributes());
-    attributes.put(TableAttributes.COPY_OF, entry.id().toString());
+
     attributes.put(TableAttributes.COLUMN, getColumn(columnIndex).id());
-    attributes.compute(
-        TableAttributes.LAST_COLUMN,
-        (_, _) -> columnSpan == 1 ? null : getColumn(columnIndex + columnSpan - 1).id());
+    attributes.remove(TableAttributes.LAST_COLUMN);
+    attributes.put(
+        SpanIds.COLUMNS,
+        SpanIds.formatIds(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     attributes.compute(
         TableAttributes.MORE_ROWS, (_, _) -> rowSpan == 1 ? null : Integer.toString(rowSpan - 1));
     return new Operation.Insert(
-        row.node().id(), Position.LAST, source.readContent(entry, attributes));
+        row.node().id(), Position.LAST, source.copies.createCopy(entry, attributes));
   }
 
   private void deleteEmptyCell(int rowIndex, Grid.Cell cell, List<Operation> operations) {
@@ -273,7 +319,7 @@ public final class TablePlanner {
 
   /**
    * Returns a random point in the middle half of the gap at {@code index}, and adds that point to
-   * {@code positions}.
+   * {@code positions}. The gap starts after the deleted columns there, at which a span may end.
    */
   private BigDecimal insertPosition(List<BigDecimal> positions, int index) {
     BigDecimal upper = index < positions.size() ? positions.get(index) : null;
@@ -281,6 +327,11 @@ public final class TablePlanner {
         index > 0
             ? positions.get(index - 1)
             : upper == null ? BigDecimal.ZERO : upper.subtract(BigDecimal.ONE);
+    for (Grid.Column hidden : hiddenColumns) {
+      if (upper == null || hidden.position().compareTo(upper) < 0) {
+        lower = lower.max(hidden.position());
+      }
+    }
     BigDecimal gap = upper == null ? BigDecimal.ONE : upper.subtract(lower);
     BigDecimal step = gap.multiply(BigDecimal.valueOf(random.nextDouble(0.25, 0.75)));
     int scale = Math.max(0, gap.scale() - gap.precision()) + POSITION_DIGIT_COUNT;
@@ -293,9 +344,12 @@ public final class TablePlanner {
         grid.table().id(), TableAttributes.POSITION + column, position.toPlainString());
   }
 
-  private static Operation setMoreRows(Id entry, int count) {
-    return new Operation.SetAttribute(
-        entry, TableAttributes.MORE_ROWS, count == 0 ? null : Integer.toString(count));
+  private static List<String> listIds(List<Grid.Column> columns) {
+    return columns.stream().map(Grid.Column::id).toList();
+  }
+
+  private static Operation setColumns(NodeView entry, Collection<String> ids) {
+    return new Operation.SetAttribute(entry.id(), SpanIds.COLUMNS, SpanIds.formatIds(ids));
   }
 
   private NodeContent createEntry(int columnIndex, String text) {

@@ -59,8 +59,8 @@ public final class TableSlicer {
   }
 
   /**
-   * Returns a view with the slices that decide a column's move: the first, that of {@code row}, and
-   * each in which a cell spans columns.
+   * Returns a view with the slices that decide a column's insertion or move: the first, that of
+   * {@code row}, and each in which a cell spans columns.
    */
   public DocumentView selectColumnSpans(@Nullable Id row) {
     List<Part> selected = new ArrayList<>();
@@ -74,7 +74,7 @@ public final class TableSlicer {
     return new TableSource(slice, table)
         .rows.stream()
             .flatMap(row -> row.entries().stream())
-            .anyMatch(entry -> !entry.lastColumn().equals(entry.column()));
+            .anyMatch(TableSource.SourceEntry::hasColumnSpan);
   }
 
   private Stream<Slice> streamSlices() {
@@ -115,11 +115,13 @@ public final class TableSlicer {
     int start = rowIndex;
     for (int index = rowIndex; index >= 0; index--) {
       List<NodeView> entries = readEntries(snapshot, index);
-      if (index + getMoreRows(entries) >= start) {
+      if (index + getMoreRows(entries) >= start || namesAnySpan(start)) {
         start = index;
       }
       // No span passes a row that has an entry in every column.
-      if (entries.stream().filter(TableSlicer::isInOriginalColumn).count() >= originalColumnCount) {
+      if (!namesAnySpan(start)
+          && entries.stream().filter(TableSlicer::isInOriginalColumn).count()
+              >= originalColumnCount) {
         break;
       }
     }
@@ -132,8 +134,16 @@ public final class TableSlicer {
     int end = minEnd;
     for (int index = from; index < Math.min(end, rows.size()); index++) {
       end = Math.max(end, index + 1 + getMoreRows(readEntries(cache, index)));
+      if (end == index + 1 && namesAnySpan(end)) {
+        end++;
+      }
     }
     return new Slice(cache, from, end);
+  }
+
+  private boolean namesAnySpan(int rowIndex) {
+    return rowIndex < rows.size()
+        && SpanIds.namesAnySpan(snapshot.getNode(rows.get(rowIndex).id()));
   }
 
   private List<NodeView> readEntries(DocumentView view, int rowIndex) {

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
-import keel.core.NodeContent;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Position;
@@ -30,7 +29,16 @@ final class TableSource {
       boolean isPinned,
       boolean isEmpty) {
     boolean hasSpan() {
-      return moreRows > 0 || !lastColumn.equals(column);
+      return moreRows > 0 || hasColumnSpan();
+    }
+
+    boolean hasColumnSpan() {
+      return !lastColumn.equals(column) || getNamedColumns().size() > 1;
+    }
+
+    /** Returns no ids if the entry covers all up to {@link #lastColumn}. */
+    Set<String> getNamedColumns() {
+      return SpanIds.parseIds(node.attributes().get(SpanIds.COLUMNS));
     }
   }
 
@@ -39,6 +47,7 @@ final class TableSource {
   static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
 
   final NodeView table;
+  final EntryCopies copies;
   final List<SourceRow> rows = new ArrayList<>();
 
   /** By column number. */
@@ -57,6 +66,7 @@ final class TableSource {
   TableSource(DocumentView document, Id id) {
     this.document = document;
     table = document.getNode(id);
+    copies = new EntryCopies(document, table);
     originalColumnCount = TableAttributes.parseNumber(table.attributes().get("cols"));
     List<NodeView> children = readLayout(table);
     colspecs.putAll(readColspecs(children, numbersByName));
@@ -74,6 +84,27 @@ final class TableSource {
         readRow(child, table, numbersByName, coveredUntil);
       }
     }
+    for (int index = 0; index < rows.size(); index++) {
+      int rowIndex = index;
+      rows.get(index).entries().replaceAll(entry -> countNamedRows(entry, rowIndex));
+    }
+  }
+
+  private SourceEntry countNamedRows(SourceEntry entry, int rowIndex) {
+    if (!SpanIds.hasSpanId(entry.node)) {
+      return entry;
+    }
+    int end = rowIndex + 1;
+    while (end < rows.size() && SpanIds.coversRow(entry.node, rows.get(end).node)) {
+      end++;
+    }
+    return new SourceEntry(
+        entry.node,
+        entry.column,
+        entry.lastColumn,
+        end - rowIndex - 1,
+        entry.isPinned,
+        entry.isEmpty);
   }
 
   int getOriginalColumnCount() {
@@ -133,13 +164,10 @@ final class TableSource {
       Map<Integer, Integer> coveredUntil) {
     int rowIndex = readRowCount++;
     List<NodeView> nodes = readLayout(row);
-    Set<NodeContent> copies = new HashSet<>();
-    // Two authors who delete the same row or column of a merged cell make equal copies of it.
-    nodes.removeIf(
-        node ->
-            !isEntry(node.type())
-                || (node.attributes().containsKey(TableAttributes.COPY_OF)
-                    && !copies.add(readContent(node, node.attributes()))));
+    nodes.removeIf(node -> !isEntry(node.type()));
+    nodes.removeAll(
+        copies.listRedundantCopies(
+            nodes.stream().filter(node -> !hiddenNodes.contains(node.id())).toList()));
     // A row with an entry for every column was written without knowledge of a span above it.
     boolean isComplete =
         nodes.stream()
@@ -205,20 +233,22 @@ final class TableSource {
     return new ArrayList<>(children.stream().map(document::getNode).toList());
   }
 
-  /** Returns a copy of the subtree of {@code node} whose root has {@code attributes}. */
-  NodeContent readContent(NodeView node, Map<String, String> attributes) {
-    List<NodeContent> children =
-        readChildren(node).stream().map(child -> readContent(child, child.attributes())).toList();
-    return new NodeContent(
-        node.type(), node.label(), node.text(), attributes, node.marks(), children);
+  /** Returns {@code id}, or its parent if it is a row group. */
+  static NodeView findTable(DocumentView document, Id id) {
+    NodeView node = document.getNode(id);
+    Id parent = node.parent();
+    return parent != null && GROUP_TYPES.contains(node.type()) ? document.getNode(parent) : node;
   }
 
   static boolean isEntry(String type) {
     return type.equals("entry") || type.equals("entrytbl");
   }
 
+  /** Returns 0 if the rows name the span of {@code entry} instead. */
   static int getMoreRows(NodeView entry) {
-    return TableAttributes.parseNumber(entry.attributes().get(TableAttributes.MORE_ROWS));
+    return SpanIds.hasSpanId(entry)
+        ? 0
+        : TableAttributes.parseNumber(entry.attributes().get(TableAttributes.MORE_ROWS));
   }
 
   /** Returns the number of an original column, or 0 for an inserted one. */

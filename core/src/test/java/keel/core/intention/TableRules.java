@@ -1,11 +1,13 @@
 package keel.core.intention;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -25,8 +27,8 @@ final class TableRules {
   }
 
   void checkAll() {
-    checkNoDuplicates();
     checkSlots();
+    checkSpans();
     for (View view : history.listEarlierViews(merged)) {
       view.words.stream().filter(word -> !merged.showsWord(word)).forEach(this::checkHiddenValue);
       checkOrder("changed row order", listRows(view), listRows(merged));
@@ -37,10 +39,9 @@ final class TableRules {
     }
   }
 
-  private void checkNoDuplicates() {
+  static void checkNoDuplicates(Stream<Grid.Cell> cells) {
     List<String> values =
-        merged.grid.rows().stream()
-            .flatMap(row -> row.cells().stream())
+        cells
             .flatMap(cell -> cell.entries().stream())
             .flatMap(entry -> View.splitWords(entry.text()).stream())
             .toList();
@@ -60,12 +61,72 @@ final class TableRules {
     addSlots(merged.grid, shown);
     for (String value : merged.words) {
       if (!shown.containsKey(value)) {
+        if (isReplacedInOtherCopy(value)) {
+          continue;
+        }
         throw new Violation("value outside the grid", value);
       }
       if (Collections.disjoint(shown.get(value), authored.getOrDefault(value, Set.of()))) {
         throw new Violation("value in another row or column", value);
       }
     }
+  }
+
+  /** A merged cell and its copies cover only the rows and columns in which an author saw them. */
+  private void checkSpans() {
+    Set<List<Object>> authored = listCoverage(history.getInitialView());
+    for (Action action : history.listActions(merged)) {
+      if (action.kind() != Kind.UNDO) {
+        Set<List<Object>> added = listCoverage(action.after());
+        added.removeAll(listCoverage(action.before()));
+        authored.addAll(added);
+      }
+    }
+    for (List<Object> pair : listCoverage(merged)) {
+      if (!authored.contains(pair)) {
+        throw new Violation("span over another row or column", pair.toString());
+      }
+    }
+  }
+
+  /** Returns a pair of the original entry and the id of each row and column that a cell covers. */
+  private static Set<List<Object>> listCoverage(View view) {
+    Set<List<Object>> pairs = new HashSet<>();
+    List<Id> rows = listRows(view);
+    List<String> columns = listColumns(view);
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      for (Grid.Cell cell : view.grid.rows().get(rowIndex).cells()) {
+        List<Object> ids = new ArrayList<>(rows.subList(rowIndex, rowIndex + cell.rowSpan()));
+        ids.addAll(columns.subList(cell.columnIndex(), cell.columnIndex() + cell.columnSpan()));
+        if (!cell.entries().isEmpty()) {
+          Id original = findOriginal(view, cell.entries().getFirst().id());
+          ids.forEach(id -> pairs.add(List.of(original, id)));
+        }
+      }
+    }
+    return pairs;
+  }
+
+  private static Id findOriginal(View view, Id entry) {
+    NodeView node = view.nodes.getOrDefault(entry, view.deletedNodes.get(entry));
+    String source =
+        node == null
+            ? null
+            : node.attributes().getOrDefault("keel-span", node.attributes().get("keel-copy-of"));
+    return source == null || source.equals(entry.toString())
+        ? entry
+        : findOriginal(view, Id.parse(source));
+  }
+
+  /** Two deleters have each copied a merged cell, and one of them has replaced its value. */
+  private boolean isReplacedInOtherCopy(String value) {
+    return merged
+            .nodes
+            .get(merged.getWordPath(value).getFirst())
+            .attributes()
+            .containsKey("keel-copy-of")
+        && history.hasAction(
+            merged, action -> action.kind() == Kind.TYPE && action.hidesWord(value));
   }
 
   private void checkHiddenValue(String value) {

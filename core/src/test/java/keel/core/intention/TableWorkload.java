@@ -17,7 +17,7 @@ import keel.core.table.TablePlan;
 import keel.core.table.TablePlanner;
 
 /** Table commands, and typing of unique values in cells. */
-final class TableWorkload extends Workload {
+class TableWorkload extends Workload {
   /** Renders a cell as {@code columnIndex:text[rowSpan x columnSpan]}. */
   static String renderGrid(Grid grid, Function<Id, String> names) {
     StringBuilder text = new StringBuilder();
@@ -94,7 +94,12 @@ final class TableWorkload extends Workload {
   @Override
   void checkView(View view) {
     TextRules.checkWordsAreAuthored(history, view);
+    checkDuplicates(view.grid.rows().stream().flatMap(row -> row.cells().stream()));
     new TableRules(history, view).checkAll();
+  }
+
+  void checkDuplicates(Stream<Grid.Cell> cells) {
+    TableRules.checkNoDuplicates(cells);
   }
 
   private void typeValue(Author author, TablePlanner planner, int row, RandomGenerator random) {

@@ -478,7 +478,7 @@ class TableTest {
         createNode("table", Map.of(), createRow("M10", "50", ""), createRow("M20", "", "dry")));
   }
 
-  private static void typeInCell(Peer peer, int rowIndex, int columnIndex, String value) {
+  static void typeInCell(Peer peer, int rowIndex, int columnIndex, String value) {
     NodeView entry =
         readGrid(peer).rows().get(rowIndex).cells().get(columnIndex).entries().getFirst();
     peer.apply(new Operation.Splice(entry.id(), 0, entry.text().length(), value, null));
@@ -607,7 +607,7 @@ class TableTest {
                             getRow(peer, 2),
                             readGrid(peer).rows().get(2).group().id(),
                             Position.FIRST))),
-        "A B C|_ b2 c2|a[2x1] b[1x2]|_ c3");
+        "A B C|_ b2 c2|a b[1x2]|_ _ c3");
   }
 
   @Test
@@ -636,27 +636,27 @@ class TableTest {
             });
   }
 
-  private static Id getRow(Peer peer, int rowIndex) {
+  static Id getRow(Peer peer, int rowIndex) {
     return readGrid(peer).rows().get(rowIndex).node().id();
   }
 
-  private static Id getEntry(Peer peer, int rowIndex, int cellIndex) {
+  static Id getEntry(Peer peer, int rowIndex, int cellIndex) {
     return readGrid(peer).rows().get(rowIndex).cells().get(cellIndex).entries().getFirst().id();
   }
 
-  private static Scenario assertGrid(Scenario scenario, String expected) {
+  static Scenario assertGrid(Scenario scenario, String expected) {
     return scenario
         .assertConflicts()
         .forEachOutcome(
             peers -> peers.forEach(peer -> assertThat(renderGrid(peer)).isEqualTo(expected)));
   }
 
-  private static void insertColumn(Peer peer, int index, String heading) {
+  static void insertColumn(Peer peer, int index, String heading) {
     applyPlan(peer, planner -> planner.planInsertColumn(index));
     applyPlan(peer, planner -> planner.planFillCell(0, index, heading));
   }
 
-  private static Id applyPlan(Peer peer, Function<TablePlanner, TablePlan> plan) {
+  static Id applyPlan(Peer peer, Function<TablePlanner, TablePlan> plan) {
     return commitPlan(
         peer, plan.apply(new TablePlanner(peer.document, peer.document.getRootId(), peer.random)));
   }
@@ -669,11 +669,11 @@ class TableTest {
     return peer.commitEdit(plan.changes()).getEdit().getId();
   }
 
-  private static Grid readGrid(Peer peer) {
+  static Grid readGrid(Peer peer) {
     return Grid.read(peer.document, peer.document.getRootId());
   }
 
-  private static String renderGrid(Peer peer) {
+  static String renderGrid(Peer peer) {
     return readGrid(peer).rows().stream()
         .map(
             row ->
@@ -692,23 +692,37 @@ class TableTest {
     return cell.entries().stream().map(NodeView::text).collect(Collectors.joining("+"));
   }
 
-  private static void insertRoot(Peer peer, NodeContent table) {
+  static void insertRoot(Peer peer, NodeContent table) {
     peer.apply(new Operation.Insert(null, Position.LAST, table));
   }
 
-  private static NodeContent createRow(String... texts) {
+  static NodeContent createRow(String... texts) {
     return createNode(
         "row",
         Map.of(),
         Arrays.stream(texts).map(text -> createEntry(text, Map.of())).toArray(NodeContent[]::new));
   }
 
-  private static NodeContent createEntry(String text, Map<String, String> attributes) {
+  static NodeContent createEntry(String text, Map<String, String> attributes) {
     return new NodeContent("entry", "", text, attributes, List.of(), List.of());
   }
 
-  private static NodeContent createNode(
+  static NodeContent createNode(
       String type, Map<String, String> attributes, NodeContent... children) {
     return new NodeContent(type, "", "", attributes, List.of(), List.of(children));
+  }
+
+  @Test
+  void valueSavedWhileItsColumnIsBeingDeletedIsAConflict() {
+    Peer peer = new Peer(Map.of(), 0);
+    insertTorqueTable(peer);
+    DocumentView snapshot = peer.document.createSnapshot();
+    TablePlan plan =
+        new TablePlanner(snapshot, snapshot.getRootId(), peer.random).planDeleteColumn(1);
+    peer.commitEdit(plan.pins());
+    typeInCell(peer, 1, 1, "25");
+    peer.commitEdit(TablePlan.addBaseVersion(plan.changes(), snapshot, peer.document));
+    assertThat(renderGrid(peer)).isEqualTo("M10 _|M20 dry");
+    assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:_");
   }
 }

@@ -66,7 +66,8 @@ final class TableCommand {
     TableSlicer slicer = new TableSlicer(snapshot, table);
     return switch (name) {
       case "deleteColumn" -> slicer.iterateSlices();
-      case "moveColumn" -> List.of(slicer.selectColumnSpans(Id.parse(row))).iterator();
+      case "insertColumn", "moveColumn" ->
+          List.of(slicer.selectColumnSpans(Id.parse(row))).iterator();
       default ->
           List.of(slicer.sliceAround(Id.parse(row), Math.max(Math.abs((long) offset), rowSpan)))
               .iterator();

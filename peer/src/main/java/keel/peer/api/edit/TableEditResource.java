@@ -167,12 +167,20 @@ public final class TableEditResource implements Handler {
             saved.thenComposeAsync(
                 _ ->
                     isUndoable
-                        ? saveEdit(request, isLast ? key : getNextPartKey())
+                        ? saveEdit(addBaseVersion(request), isLast ? key : getNextPartKey())
                             .thenAccept(receipts::add)
                         : saveEdit(request, null).thenAccept(_ -> {}),
                 eventLoop);
       }
       return saved;
+    }
+
+    /** A value that was saved after the snapshot is concurrent with its deletion. */
+    private EditRequest addBaseVersion(EditRequest request) {
+      return new EditRequest(
+          request.author(),
+          TablePlan.addBaseVersion(
+              request.operations(), snapshot, context.replica().getDocument()));
     }
 
     private CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String editKey) {

@@ -1,0 +1,109 @@
+package keel.core.table;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import keel.core.DocumentView;
+import keel.core.Mark;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+
+/**
+ * The copies that replace a merged entry whose first row or column is deleted. Concurrent deleters
+ * each make one. A copy that nobody has changed is redundant beside any other copy of that content.
+ */
+record EntryCopies(DocumentView document, NodeView table) {
+  /** On a copy: the hash of the content with which it was created. */
+  private static final String COPY_HASH = TableAttributes.PREFIX + "copy-hash";
+
+  NodeContent createCopy(NodeView entry, Map<String, String> layout) {
+    Map<String, String> attributes = new TreeMap<>(layout);
+    attributes.put(TableAttributes.COPY_OF, entry.id().toString());
+    attributes.put(SpanIds.SPAN, SpanIds.getSpanId(entry));
+    attributes.put(COPY_HASH, hashContent(entry));
+    return readContent(entry, attributes);
+  }
+
+  static boolean isCopy(NodeView entry) {
+    return entry.attributes().containsKey(TableAttributes.COPY_OF);
+  }
+
+  /** Returns those of the {@code entries} of one row that the grid omits. */
+  List<NodeView> listRedundantCopies(List<NodeView> entries) {
+    List<NodeView> copies = entries.stream().filter(EntryCopies::isCopy).toList();
+    if (copies.size() < 2) {
+      return List.of();
+    }
+    List<NodeView> redundant = new ArrayList<>();
+    for (List<NodeView> group :
+        copies.stream().collect(Collectors.groupingBy(this::describeOrigin)).values()) {
+      List<NodeView> unchanged =
+          group.stream()
+              .filter(copy -> getInitialHash(copy).equals(hashContent(copy)))
+              .sorted(Comparator.comparing(this::isInDeletedColumn))
+              .toList();
+      redundant.addAll(
+          unchanged.subList(unchanged.size() == group.size() ? 1 : 0, unchanged.size()));
+    }
+    return redundant;
+  }
+
+  private boolean isInDeletedColumn(NodeView copy) {
+    return table
+        .attributes()
+        .containsKey(TableAttributes.DELETED + copy.attributes().get(TableAttributes.COLUMN));
+  }
+
+  private List<Object> describeOrigin(NodeView copy) {
+    return List.of(
+        copy.attributes().containsKey(COPY_HASH)
+            ? SpanIds.getSpanId(copy)
+            : List.of(
+                copy.attributes().get(TableAttributes.COPY_OF),
+                copy.attributes().getOrDefault(TableAttributes.COLUMN, "")),
+        getInitialHash(copy));
+  }
+
+  /** A copy of format 2 has no hash, and counts as unchanged. */
+  private String getInitialHash(NodeView copy) {
+    String hash = copy.attributes().get(COPY_HASH);
+    return hash != null ? hash : hashContent(copy);
+  }
+
+  private String hashContent(NodeView entry) {
+    String description =
+        describeContent(readContent(entry, CalsAttributes.copyAttributes(entry.attributes())));
+    return UUID.nameUUIDFromBytes(description.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  private static String describeContent(NodeContent content) {
+    List<Object> fields =
+        new ArrayList<>(
+            List.of(
+                content.type(),
+                content.label(),
+                content.text(),
+                new TreeMap<>(content.attributes())));
+    for (Mark mark : content.marks()) {
+      fields.add(List.of(mark.from(), mark.to(), mark.type(), new TreeMap<>(mark.attributes())));
+    }
+    content.children().forEach(child -> fields.add(describeContent(child)));
+    return fields.toString();
+  }
+
+  /** Returns the subtree of {@code node}, with {@code attributes} on its root. */
+  private NodeContent readContent(NodeView node, Map<String, String> attributes) {
+    List<NodeContent> children =
+        document.getChildren(node.id()).stream()
+            .map(document::getNode)
+            .map(child -> readContent(child, child.attributes()))
+            .toList();
+    return new NodeContent(
+        node.type(), node.label(), node.text(), attributes, node.marks(), children);
+  }
+}

@@ -1,0 +1,54 @@
+package keel.core.table;
+
+import java.util.List;
+import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.core.Operation;
+
+/** The changes that an operation in a merged cell needs beside itself. Its undo reverts them. */
+public final class ImpliedChanges {
+  private ImpliedChanges() {}
+
+  /** Returns whether an entry with the attribute {@code name} can need such changes. */
+  public static boolean isMergeAttribute(String name) {
+    return name.equals(SpanIds.SPAN) || name.equals(TableAttributes.COPY_OF);
+  }
+
+  /** Returns what must precede {@code operation}, which changes the subtree of {@code entryId}. */
+  public static List<Operation> listChanges(
+      DocumentView document, Id entryId, Operation operation) {
+    NodeView entry = document.getNode(entryId);
+    Id row = entry.parent();
+    Id group = row == null ? null : document.getNode(row).parent();
+    if (row == null || group == null) {
+      return List.of();
+    }
+    if (operation instanceof Operation.SetAttribute set
+        && set.node().equals(entryId)
+        && set.name().equals(TableAttributes.MORE_ROWS)
+        && SpanIds.hasSpanId(entry)) {
+      TableSource source = new TableSource(document, TableSource.findTable(document, group).id());
+      int rowIndex = new TablePins(source).findRow(row);
+      return rowIndex < 0
+          ? List.of()
+          : SpanIds.setRowSpan(
+              source, entry, rowIndex, TableAttributes.parseNumber(set.value()) + 1);
+    }
+    List<NodeView> copies =
+        EntryCopies.isCopy(entry)
+            ? document.getChildren(row).stream()
+                .map(document::getNode)
+                .filter(EntryCopies::isCopy)
+                .toList()
+            : List.of();
+    // Search and JSON Lines would keep the former value of a copy that only the grid omits.
+    return copies.size() < 2
+        ? List.of()
+        : new EntryCopies(document, TableSource.findTable(document, group))
+            .listRedundantCopies(copies).stream()
+                .filter(copy -> !copy.id().equals(entryId))
+                .<Operation>map(copy -> new Operation.Delete(copy.id()))
+                .toList();
+  }
+}

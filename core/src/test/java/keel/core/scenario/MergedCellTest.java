@@ -1,0 +1,168 @@
+package keel.core.scenario;
+
+import static keel.core.scenario.TableTest.applyPlan;
+import static keel.core.scenario.TableTest.assertGrid;
+import static keel.core.scenario.TableTest.createEntry;
+import static keel.core.scenario.TableTest.createNode;
+import static keel.core.scenario.TableTest.createRow;
+import static keel.core.scenario.TableTest.getEntry;
+import static keel.core.scenario.TableTest.getRow;
+import static keel.core.scenario.TableTest.insertRoot;
+import static keel.core.scenario.TableTest.readGrid;
+import static keel.core.scenario.TableTest.renderGrid;
+import static keel.core.scenario.TableTest.typeInCell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.history.NodeHistory;
+import keel.core.history.NodeVersion;
+import keel.core.history.Reversion;
+import org.junit.jupiter.api.Test;
+
+/** A merged cell keeps its rows and columns. See {@link TableTest} for the notation. */
+class MergedCellTest {
+  /** The row "pin" has a missing cell, which does not end a span. */
+  private static void insertTable(Peer peer) {
+    insertRoot(
+        peer,
+        createNode(
+            "table",
+            Map.of(),
+            createRow("title"),
+            createNode(
+                "row",
+                Map.of(),
+                createEntry("bolt", Map.of()),
+                createEntry("50", Map.of("morerows", "2")),
+                createEntry("x", Map.of())),
+            createRow("nut", "y"),
+            createRow("stud", "z"),
+            createRow("pin")));
+  }
+
+  private static Peer createPeer() {
+    Peer peer = new Peer(Map.of(), 0);
+    insertTable(peer);
+    return peer;
+  }
+
+  private static Consumer<Peer> deleteRow(int rowIndex) {
+    return peer -> applyPlan(peer, planner -> planner.planDeleteRow(rowIndex));
+  }
+
+  private static Scenario assertMerge(
+      Consumer<Peer> first, Consumer<Peer> second, String expected) {
+    return assertGrid(
+        new Scenario(MergedCellTest::insertTable).editOffline(first).editOffline(second), expected);
+  }
+
+  @Test
+  void concurrentRowCommandsKeepEachRowsValue() {
+    assertMerge(deleteRow(2), deleteRow(3), "title _ _|bolt 50 x|pin _ _");
+    Consumer<Peer> insertRow = peer -> applyPlan(peer, planner -> planner.planInsertRow(3));
+    assertMerge(
+        insertRow,
+        peer -> applyPlan(peer, planner -> planner.planInsertRow(2)),
+        "title _ _|bolt 50[5x1] x|_ _|nut y|_ _|stud z|pin _ _");
+    assertMerge(insertRow, deleteRow(1), "title _ _|nut 50[3x1] y|_ _|stud z|pin _ _");
+    assertMerge(
+        deleteRow(2),
+        peer -> applyPlan(peer, planner -> planner.planSetSpans(1, 1, 2, 1)),
+        "title _ _|bolt 50 x|stud _ z|pin _ _");
+  }
+
+  @Test
+  void plainDeleteOrMoveOfARowKeepsEachRowsValues() {
+    assertMerge(
+        peer -> peer.apply(new Operation.Delete(getRow(peer, 2))),
+        _ -> {},
+        "title _ _|bolt 50[2x1] x|stud z|pin _ _");
+    assertMerge(
+        peer ->
+            peer.apply(
+                new Operation.Move(getRow(peer, 3), peer.document.getRootId(), Position.LAST)),
+        _ -> {},
+        "title _ _|bolt 50[2x1] x|nut y|pin _ _|stud _ z");
+  }
+
+  @Test
+  void plainChangeOfMoreRowsAppliesToAPinnedSpan() {
+    Peer peer = createPeer();
+    deleteRow(2).accept(peer);
+    Id edit = peer.apply(new Operation.SetAttribute(getEntry(peer, 1, 1), "morerows", null));
+    assertThat(renderGrid(peer)).isEqualTo("title _ _|bolt 50 x|stud _ z|pin _ _");
+    peer.undoEdit(edit);
+    assertThat(renderGrid(peer)).isEqualTo("title _ _|bolt 50[2x1] x|stud z|pin _ _");
+  }
+
+  @Test
+  void spanOverADeletedColumnDoesNotCoverANewOne() {
+    Peer peer = createPeer();
+    applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 3));
+    applyPlan(peer, planner -> planner.planDeleteColumn(2));
+    applyPlan(peer, planner -> planner.planInsertColumn(2));
+    assertThat(renderGrid(peer)).startsWith("title[1x2] _|");
+  }
+
+  @Test
+  void newSpanDoesNotCoverAConcurrentlyMovedColumn() {
+    assertMerge(
+        peer -> applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 2)),
+        peer -> applyPlan(peer, planner -> planner.planMoveColumns(2, 1, 1)),
+        "title _ _|bolt x 50[3x1]|nut y|stud z|pin _ _");
+  }
+
+  @Test
+  void valueOfACellThatTwoDeletersCopiedIsReplacedOnce() {
+    String expected = "title _ _|nut 55[2x1] y|stud z|pin _ _";
+    assertMerge(deleteRow(1), deleteRow(1).andThen(peer -> typeInCell(peer, 1, 1, "55")), expected);
+    assertMerge(deleteRow(1), deleteRow(1), expected.replace("55", "50"))
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              typeInCell(peer, 1, 1, "55");
+              assertThat(renderGrid(peer)).isEqualTo(expected);
+              assertThat(peer.renderTree()).doesNotContain("50");
+            })
+        .forEachOutcome(
+            peers -> {
+              applyPlan(peers.getFirst(), planner -> planner.planDeleteColumn(1));
+              assertThat(renderGrid(peers.getFirst())).isEqualTo("title _|nut y|stud z|pin _");
+            });
+  }
+
+  @Test
+  void wrongColumnCountAddsFewColumns() {
+    Peer peer = createPeer();
+    peer.apply(
+        new Operation.SetAttribute(peer.document.getRootId(), "cols", "9999"),
+        new Operation.SetAttribute(getEntry(peer, 4, 0), "keel-column", "9000"));
+    assertThat(readGrid(peer).columns()).hasSize(101);
+    assertThat(renderGrid(peer)).endsWith("_ pin");
+  }
+
+  @Test
+  void restoredVersionOfACellKeepsItsPins() {
+    Peer peer = createPeer();
+    Id entry = getEntry(peer, 1, 1);
+    typeInCell(peer, 1, 1, "55");
+    deleteRow(2).accept(peer);
+    applyPlan(peer, planner -> planner.planDeleteColumn(0));
+    NodeHistory history = peer.document.createSnapshot().startHistory(entry);
+    List<NodeVersion> versions =
+        peer.log.stream().map(history::applyEdit).filter(Objects::nonNull).toList();
+    peer.commitEdit(
+        history
+            .createReversion(versions.getFirst())
+            .planOperations(
+                EnumSet.allOf(Reversion.Field.class), peer.document.getRevision(entry)));
+    assertThat(renderGrid(peer)).isEqualTo("_ _|50[2x1] x|z|_ _");
+  }
+}
