@@ -384,6 +384,15 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/RenderedSection" } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/import:
+    get:
+      operationId: checkImportTarget
+      summary: Fail as an import at this position would, and change nothing
+      parameters:
+        - { name: parent, in: query, schema: { type: string, default: root } }
+        - { name: after, in: query, schema: { type: string } }
+      responses:
+        "200": { description: The position is valid, content: { application/json: { schema: { type: object } } } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: importSubtrees
       summary: Insert, as one edit, the subtrees that `keel import` has staged in the data directory
@@ -1482,7 +1491,7 @@ components:
       properties:
         id: { type: string }
         name: { type: string }
-        status: { enum: [self, linked, member, revoked] }
+        status: { enum: [self, linked, member, excluded, revoked] }
         firstSeen: { type: string }
         lastSeen: { type: string }
     Holder:

@@ -1,9 +1,12 @@
 package keel.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import keel.peer.Manuals;
+import keel.peer.access.StoredAccess;
 import keel.storage.VerificationReport;
+import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -32,7 +35,7 @@ final class BackupCommands {
     Path backupDirectory;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       return copyManual(data.directory, backupDirectory);
     }
@@ -57,18 +60,21 @@ final class BackupCommands {
     Path backupDirectory;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       return copyManual(backupDirectory, data.directory);
     }
   }
 
-  private static int copyManual(Path source, Path target) {
+  private static int copyManual(Path source, Path target) throws IOException {
     VerificationReport report = Manuals.copyManual(source, target);
     System.out.printf(
         "Copied %s to %s and verified it (edits: %d, visible nodes: %d)%n",
         source, target, report.editCount(), report.nodeCount());
     VerifyCommand.printPictures(target, report);
+    for (String problem : StoredAccess.verifyFiles(new DataDirectory(target))) {
+      System.err.println("warning: in " + source + " and its copy, " + problem);
+    }
     return ExitCode.OK;
   }
 }

@@ -11,6 +11,7 @@ import keel.formats.StagedImport;
 import keel.formats.importer.PictureImporter;
 import keel.peer.ImportTarget;
 import keel.peer.Manuals;
+import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -68,6 +69,9 @@ final class ImportCommand implements Callable<Integer> {
       }
       manuals.add(manual);
     }
+    if (!parent.equals("root") || after != null) {
+      checkTarget();
+    }
     sources.reportSaving();
     manuals.forEach(manual -> Manuals.storePictures(data.directory, manual));
     List<NodeContent> subtrees = manuals.stream().map(ImportedManual::root).toList();
@@ -92,6 +96,20 @@ final class ImportCommand implements Callable<Integer> {
                         data.directory, author.name, new ImportTarget(parent, after), subtrees)
                     .toString()));
     return ExitCode.OK;
+  }
+
+  /** Comes before the pictures are stored, because nothing removes a picture. */
+  private void checkTarget() throws IOException, InterruptedException {
+    PeerQuery.runQuery(
+        data.directory,
+        "/import?"
+            + PeerQuery.formatParameter("parent", parent)
+            + PeerQuery.formatParameter("after", after),
+        _ -> {},
+        () ->
+            new ImportTarget(parent, after)
+                .createOperations(
+                    new DataDirectory(data.directory).openReadOnly().document(), List.of()));
   }
 
   private static int countNodes(List<NodeContent> subtrees) {

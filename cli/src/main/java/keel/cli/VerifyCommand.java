@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import keel.peer.access.StoredAccess;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
@@ -29,6 +30,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     List<String> problems = new ArrayList<>(report.problems());
     problems.addAll(new BlobStore(data.directory).verifyBlobs());
+    problems.addAll(StoredAccess.verifyFiles(new DataDirectory(data.directory)));
     if (!problems.isEmpty()) {
       problems.forEach(System.err::println);
       throw new IOException(data.directory + " failed verification");

@@ -140,6 +140,7 @@ class OpenApiTest {
       client.callApi("GET /export?format=" + format + "&node=" + ids.get(0), "", null);
     }
     assertThat(client.sendRequest("GET /metrics", "", null).status()).isEqualTo(200);
+    client.callApi("GET /import", "", null);
     client.sendRequest("GET /identity?challenge=1", "", null);
     client.sendRequest("GET /", "", null);
     client.sendRequest("GET /assets/{id}", "absent.js", null);

@@ -42,7 +42,10 @@ class RepeatedRequestTest {
       String node =
           peer.insertNode("root", "{'type':'section','children':[" + paragraphs + "]}").get(1);
       JsonNode replacement =
-          peer.sendPost("/replacements", "{'find':'SAE 30','replace':'ISO 46'}").getJson();
+          peer.sendPost(
+                  "/replacements",
+                  "{'find':'SAE 30','replace':'ISO 46 hydraulic oil, as the lubrication chart of the yard specifies it,'}")
+              .getJson();
       peer.applyEdit("{'op':'text','node':'%s','offset':8,'delete':2,'insert':'68'}", node);
       request = "{'edits':['" + replacement.get("edit").asText() + "']}";
       first = peer.sendPost("/reverts", request).getJson();

@@ -12,6 +12,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import java.io.IOException;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.AclEntry;
@@ -137,22 +138,30 @@ class WindowsTest {
   void scannerThatHoldsNewFilesDelaysNoDirectorySync(NameCommit nameCommit) throws IOException {
     disk.emulateWindows(nameCommit);
     AtomicLong sleptNanos = new AtomicLong();
-    Disk windows = new WindowsDisk(disk, sleptNanos::addAndGet);
+    List<String> heldNames = new ArrayList<>();
+    Disk scanned =
+        new ForwardingDisk(disk) {
+          @Override
+          public DiskFile openFile(String name, boolean isWritable) throws IOException {
+            if (isWritable && heldNames.contains(name)) {
+              throw new FileSystemException(name, null, "ERROR_SHARING_VIOLATION");
+            }
+            return super.openFile(name, isWritable);
+          }
+        };
+    Disk windows = new WindowsDisk(scanned, sleptNanos::addAndGet);
     try (DiskFile file = windows.createFile("synced")) {
       file.sync();
     }
     windows.createFile("unsynced").close();
     windows.createFile("temporary").close();
     windows.renameFile("temporary", "renamed");
-    List<String> names = windows.listFiles();
-    for (String name : names) {
-      disk.holdFile(name, Integer.MAX_VALUE);
-    }
+    heldNames.addAll(windows.listFiles());
 
     windows.syncDirectory();
 
     assertThat(sleptNanos).hasValue(0);
-    assertThat(discardUnsyncedNames().listFiles()).hasSize(3).isEqualTo(names);
+    assertThat(discardUnsyncedNames().listFiles()).hasSize(3).isEqualTo(heldNames);
   }
 
   @Test

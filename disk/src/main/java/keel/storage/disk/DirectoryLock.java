@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The operating system's lock on the file {@code lock} of a {@link LocalDisk}. Thread-safe. */
@@ -24,6 +26,9 @@ final class DirectoryLock implements Closeable {
 
   /** Closing any descriptor of a file drops its POSIX lock, so a process opens it only once. */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  private static final Duration READER_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
 
   private final LocalDisk disk;
   private final Path path;
@@ -35,7 +40,10 @@ final class DirectoryLock implements Closeable {
     this.path = path;
   }
 
-  /** Returns null if a conflicting lock is held. */
+  /**
+   * Returns null if a conflicting lock is held. An exclusive lock first waits for readers in other
+   * processes.
+   */
   static @Nullable DirectoryLock tryAcquire(LocalDisk disk, Path directory, boolean isShared)
       throws IOException {
     DirectoryLock lock = new DirectoryLock(disk, directory.toRealPath().resolve(FILE_NAME));
@@ -43,7 +51,14 @@ final class DirectoryLock implements Closeable {
       return null;
     }
     try {
-      return lock.lockFile(isShared) ? lock : null;
+      long deadlineNanos = System.nanoTime() + READER_TIMEOUT.toNanos();
+      while (!lock.lockFile(isShared)) {
+        if (isShared || lock.hasExclusiveHolder() || System.nanoTime() - deadlineNanos > 0) {
+          return null;
+        }
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+      return lock;
     } finally {
       if (lock.channel == null) {
         LOCKED_PATHS.remove(lock.path);
@@ -57,9 +72,9 @@ final class DirectoryLock implements Closeable {
       return lockFileAgain();
     }
     try {
-      return channel == null || Objects.equals(fileKey, readFileKey()) || lockFile(false);
+      return channel == null || Objects.equals(fileKey, readFileKey()) || lockReplacedFile();
     } catch (NoSuchFileException e) {
-      return lockFile(false);
+      return lockReplacedFile();
     }
   }
 
@@ -81,11 +96,22 @@ final class DirectoryLock implements Closeable {
    */
   private boolean lockFileAgain() throws IOException {
     try {
-      return lockFile(false);
+      return lockReplacedFile();
     } catch (OverlappingFileLockException e) {
       return true;
     } catch (FileSystemException e) {
       return true; // The program that replaces the file keeps other peers from opening it too.
+    }
+  }
+
+  /** If only readers hold the new file, the next renewal locks it. */
+  private boolean lockReplacedFile() throws IOException {
+    return lockFile(false) || !hasExclusiveHolder();
+  }
+
+  private boolean hasExclusiveHolder() throws IOException {
+    try (FileChannel probe = FileChannel.open(path, READ)) {
+      return probe.tryLock(0, Long.MAX_VALUE, true) == null;
     }
   }
 

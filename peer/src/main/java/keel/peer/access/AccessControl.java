@@ -60,12 +60,8 @@ public final class AccessControl {
     this.worker = worker;
     files = new AccessFiles(directory, manualId);
     state = files.readState(secret, invitationSecret);
-    roster = files.readRoster();
+    roster = files.readRoster(state);
     policy = state.createPolicy(invitationSecret);
-    if (state.hasRevocations()) {
-      // A crash may have separated the writes of the two files.
-      roster.applyPolicy(policy);
-    }
   }
 
   public AccessPolicy getPolicy() {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -94,14 +95,30 @@ final class AccessFiles {
     return new AccessState(manualId, manifestSecret, storedIds);
   }
 
-  Roster readRoster() throws AccessException {
+  Roster readRoster(AccessState state) throws AccessException {
     try {
       ByteReader reader = openFile(ROSTER_FILE_NAME);
-      return reader == null ? new Roster() : Roster.decode(reader);
+      Roster roster = reader == null ? new Roster() : Roster.decode(reader);
+      if (state.hasRevocations()) {
+        roster.applyPolicy(state.createPolicy(null)); // The file does not say who is excluded.
+      }
+      return roster;
     } catch (MalformedDataException e) {
       logWarning("the file \"devices\" is damaged; other peers will supply the list of devices");
       return new Roster();
     }
+  }
+
+  List<String> listDamagedNames() throws AccessException {
+    List<String> damagedNames = new ArrayList<>();
+    for (String name : new TreeSet<>(StoredAccess.listFileNames(directory))) {
+      try {
+        openFile(name);
+      } catch (MalformedDataException | StorageException e) {
+        damagedNames.add(name);
+      }
+    }
+    return damagedNames;
   }
 
   /** Makes the next {@link #writePending} store {@code state}, unless it has no revocation. */

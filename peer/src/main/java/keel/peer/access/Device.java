@@ -31,6 +31,8 @@ public record Device(DeviceId id, String name, Instant firstSeen, Instant lastSe
     SELF,
     LINKED,
     MEMBER,
+    /** Not retained by a revocation, and not invited again since. */
+    EXCLUDED,
     REVOKED
   }
 }

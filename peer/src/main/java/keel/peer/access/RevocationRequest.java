@@ -12,7 +12,7 @@ import keel.peer.link.DeviceId;
  *
  * @param lostSince a device that was first seen from then on is <em>recent</em>: it may have been
  *     enrolled with the lost device's secret
- * @param keptDevices recent devices that stay members
+ * @param keptDevices recent or excluded devices that are to be members
  * @param excludesRecent whether the other recent devices are excluded; if not, any is an error
  */
 public record RevocationRequest(
@@ -43,7 +43,8 @@ public record RevocationRequest(
               device.id() + " is this peer or a clone of it; revoke it on another peer");
         }
         outcome.revoked.add(device);
-      } else if (device.status() != Device.Status.REVOKED) {
+      } else if (device.status() != Device.Status.REVOKED
+          && (isKept || device.status() != Device.Status.EXCLUDED)) {
         boolean isRetained = isSelf || isKept || device.firstSeen().isBefore(lostSince);
         (isRetained ? outcome.retained : outcome.excluded).add(device);
       }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The known devices. Owned by one thread.
  *
- * <p>It holds only devices that the policy admits or has revoked. A key that was enrolled under a
- * retired secret therefore never becomes a candidate for a later revocation's retained set.
+ * <p>Only devices that the policy admits or has revoked are added, gossiped and in the digest. One
+ * that a later policy excludes is still listed, as {@link Device.Status#EXCLUDED}.
  */
 final class Roster {
   static final int MAX_DEVICE_COUNT = 10_000;
@@ -52,6 +52,7 @@ final class Roster {
   }
 
   private final Map<DeviceId, Entry> entries = new HashMap<>();
+  private final Map<DeviceId, Entry> excludedEntries = new HashMap<>();
   private long digest;
 
   /** Returns {@code name} within the length limit and without characters that control terminals. */
@@ -79,6 +80,7 @@ final class Roster {
       return null;
     }
     Enrollment enrollment = new Enrollment(received.id, sanitizeName(received.name), received.tag);
+    excludedEntries.remove(received.id);
     putEntry(new Entry(enrollment, nowMillis, lastSeenMillis));
     return enrollment;
   }
@@ -96,14 +98,17 @@ final class Roster {
     return entry == null ? 0 : entry.lastSeenMillis;
   }
 
-  /** Removes the devices that {@code policy} neither admits nor has revoked. */
+  /** Excludes the devices that {@code policy} neither admits nor has revoked. */
   void applyPolicy(AccessPolicy policy) {
-    Collection<Entry> previous = List.copyOf(entries.values());
+    Collection<Entry> previous = listAllEntries();
+    excludedEntries.clear();
     entries.clear();
     digest = 0;
     for (Entry entry : previous) {
       if (isAcceptable(entry.enrollment, policy)) {
         putEntry(entry);
+      } else if (excludedEntries.size() < MAX_DEVICE_COUNT) {
+        excludedEntries.put(entry.enrollment.id, entry);
       }
     }
   }
@@ -115,22 +120,24 @@ final class Roster {
   /** Returns the devices in the order of their names. */
   List<Device> listDevices(AccessPolicy policy, @Nullable DeviceId self, Set<DeviceId> linked) {
     List<Device> devices = new ArrayList<>();
-    entries.forEach(
-        (id, entry) -> {
-          Device.Status status = linked.contains(id) ? Device.Status.LINKED : Device.Status.MEMBER;
-          if (policy.isRevoked(id)) {
-            status = Device.Status.REVOKED;
-          } else if (id.equals(self)) {
-            status = Device.Status.SELF;
-          }
-          devices.add(
-              new Device(
-                  id,
-                  entry.enrollment.name,
-                  Instant.ofEpochMilli(entry.firstSeenMillis),
-                  Instant.ofEpochMilli(entry.lastSeenMillis),
-                  status));
-        });
+    for (Entry entry : listAllEntries()) {
+      DeviceId id = entry.enrollment.id;
+      Device.Status status = linked.contains(id) ? Device.Status.LINKED : Device.Status.MEMBER;
+      if (policy.isRevoked(id)) {
+        status = Device.Status.REVOKED;
+      } else if (id.equals(self)) {
+        status = Device.Status.SELF;
+      } else if (excludedEntries.containsKey(id)) {
+        status = Device.Status.EXCLUDED;
+      }
+      devices.add(
+          new Device(
+              id,
+              entry.enrollment.name,
+              Instant.ofEpochMilli(entry.firstSeenMillis),
+              Instant.ofEpochMilli(entry.lastSeenMillis),
+              status));
+    }
     devices.sort(Comparator.comparing(Device::name).thenComparing(Device::firstSeen));
     return devices;
   }
@@ -138,8 +145,9 @@ final class Roster {
   /** Layout on disk: set of (enrollment, first seen, last seen), in epoch milliseconds. */
   byte[] encode() {
     ByteWriter writer = new ByteWriter(64 * entries.size() + 8);
-    writer.writeVarint(entries.size());
-    for (Entry entry : entries.values()) {
+    List<Entry> allEntries = listAllEntries();
+    writer.writeVarint(allEntries.size());
+    for (Entry entry : allEntries) {
       Enrollment.write(writer, entry.enrollment);
       writer.writeLong(entry.firstSeenMillis);
       writer.writeLong(entry.lastSeenMillis);
@@ -154,6 +162,12 @@ final class Roster {
       roster.putEntry(new Entry(Enrollment.read(reader), reader.readLong(), reader.readLong()));
     }
     return roster;
+  }
+
+  private List<Entry> listAllEntries() {
+    List<Entry> allEntries = new ArrayList<>(entries.values());
+    allEntries.addAll(excludedEntries.values());
+    return allEntries;
   }
 
   private static boolean isAcceptable(Enrollment enrollment, AccessPolicy policy) {

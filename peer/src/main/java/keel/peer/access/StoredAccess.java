@@ -2,7 +2,9 @@ package keel.peer.access;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import keel.peer.link.AccessPolicy;
 import keel.peer.link.DeviceId;
 import keel.storage.Manifest;
@@ -21,6 +23,15 @@ public final class StoredAccess {
     return names;
   }
 
+  /** Returns one message for each damaged file. The peer may be running. */
+  public static List<String> verifyFiles(DataDirectory directory) throws AccessException {
+    UUID manualId = Objects.requireNonNull(directory.readManifest()).manualId();
+    return new AccessFiles(directory, manualId)
+        .listDamagedNames().stream()
+            .map(name -> name + " is corrupt: both halves are damaged")
+            .toList();
+  }
+
   public static byte[] readCurrentSecret(DataDirectory directory, Manifest manifest)
       throws AccessException {
     AccessFiles files = new AccessFiles(directory, manifest.manualId());
@@ -30,7 +41,7 @@ public final class StoredAccess {
   public static List<Device> readDevices(
       DataDirectory directory, Manifest manifest, @Nullable DeviceId self) throws AccessException {
     AccessFiles files = new AccessFiles(directory, manifest.manualId());
-    AccessPolicy policy = files.readState(manifest.secret(), null).createPolicy(null);
-    return files.readRoster().listDevices(policy, self, Set.of());
+    AccessState state = files.readState(manifest.secret(), null);
+    return files.readRoster(state).listDevices(state.createPolicy(null), self, Set.of());
   }
 }

@@ -49,7 +49,9 @@ public final class Api {
     ExportResource exports = new ExportResource(context);
     router.addRoute(GET, "/export", withRetry.apply(exports::sendExport));
     router.addRoute(GET, "/export/digest", withRetry.apply(exports::sendDigest));
-    router.addRoute(POST, "/import", withRetry.apply(new ImportResource(context, dataDirectory)));
+    ImportResource imports = new ImportResource(context, dataDirectory);
+    router.addRoute(POST, "/import", withRetry.apply(imports));
+    router.addRoute(GET, "/import", withRetry.apply(imports::checkTarget));
     router.addRoute(GET, "/status", new StatusResource(context));
     RecoveryResource recovery = new RecoveryResource(context);
     router.addRoute(GET, "/memory", withRetry.apply(recovery::listMemoryArea));

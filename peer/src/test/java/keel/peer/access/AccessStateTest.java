@@ -3,8 +3,10 @@ package keel.peer.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import keel.core.ByteReader;
@@ -87,6 +89,25 @@ class AccessStateTest {
     assertThat(roster.listEnrollments()).isEmpty();
     Enrollment current = new Enrollment(SPARE, "a", after.computeEnrollmentTag(SPARE));
     assertThat(roster.addDevice(current, after, 3, 3)).isEqualTo(current);
+  }
+
+  @Test
+  void laterRevocationRetainsAnExcludedDeviceOnlyIfItIsKept() throws Exception {
+    AccessPolicy before = INITIAL.createPolicy(null);
+    AccessPolicy after = INITIAL.revokeDevices(KEY, Set.of(LOST), Set.of()).createPolicy(null);
+    Roster roster = new Roster();
+    roster.addDevice(
+        new Enrollment(SPARE, "spare", before.computeEnrollmentTag(SPARE)), before, 1, 1);
+    roster.applyPolicy(after);
+    List<Device> devices = roster.listDevices(after, null, Set.of());
+
+    assertThat(devices).extracting(Device::status).containsExactly(Device.Status.EXCLUDED);
+    for (List<String> kept : List.of(List.<String>of(), List.of("spare"))) {
+      RevocationRequest request = new RevocationRequest(KEY, List.of(), Instant.MAX, kept, false);
+      assertThat(request.classifyDevices(devices, Instant.MAX).retained())
+          .extracting(Device::name)
+          .isEqualTo(kept);
+    }
   }
 
   @Test

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,6 +101,33 @@ class CommandTargetTest extends ProcessFixture {
     FutureTask<CommandResult> command = startImportWithFailingSync(workspace.startPeer(data));
 
     assertFailure(command.get(), 1, "may or may not have taken effect");
+  }
+
+  @Test
+  void importAtAnInvalidPositionStoresNoPicture() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("pump.svg"), "<svg xmlns=\"http://www.w3.org/2000/svg\"/>");
+    Object[] command = {"import", "--data", data, "--after", "root", file};
+
+    assertFailure(KEEL.runCommand(command), 1, "not a visible child");
+    PeerProcess peer = workspace.startPeer(data);
+    assertFailure(KEEL.runCommand(command), 1, "not a visible child");
+
+    peer.stop();
+    assertThat(queryPeer("verify", data)).doesNotContain("pictures");
+  }
+
+  @Test
+  void startingPeerWaitsForACommandThatReadsTheDirectory() throws Exception {
+    try (FileChannel channel = FileChannel.open(data.resolve("lock"));
+        FileLock lock = channel.lock(0, Long.MAX_VALUE, true);
+        PeerProcess peer = PeerProcess.launch(KEEL, data)) {
+      Thread.sleep(5_000); // A peer that does not wait has usually exited by now.
+      lock.release();
+
+      assertThat(peer.createClient().getExport("all")).contains("50 Nm");
+    }
   }
 
   /** Returns once {@code peer} has logged the import and exited. */

@@ -69,9 +69,12 @@ class RevocationTest {
         .containsPattern("revoked .* lost")
         .containsPattern("excluded .* spare");
     office.kill();
-    assertThat(queryPeer("devices", officeData)).containsPattern("revoked .* lost");
+    assertThat(queryPeer("devices", officeData))
+        .containsPattern("revoked .* lost")
+        .containsPattern("excluded .* spare");
     String newInvitation = queryPeer("invite", officeData).strip();
     office.restart();
+    assertThat(getStatuses(office)).containsEntry("spare", "excluded");
 
     insertText(office, "confidential edit");
     for (PeerProcess refused : List.of(lost, spare)) {
@@ -198,6 +201,8 @@ class RevocationTest {
       Files.write(file, new byte[content.length]);
       Path backup = directory.resolve("backup-" + file.getFileName());
       KEEL.runCommand("backup", "--data", officeData, "--to", backup).requireSuccess();
+      assertFailure(
+          KEEL.runCommand("verify", "--data", backup), 1, file.getFileName() + " is corrupt");
       assertThat(queryPeer("devices", backup)).containsPattern("revoked .* lost");
 
       office = startPeer("office", "--join", oldInvitation);

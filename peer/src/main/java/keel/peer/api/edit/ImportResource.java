@@ -45,9 +45,7 @@ public final class ImportResource implements Handler {
               + JsonReader.quoteValue(String.valueOf(fileName))
               + ", expected import-NUMBER.jsonl");
     }
-    String parent = exchange.getQueryParameter("parent");
-    ImportTarget target =
-        new ImportTarget(parent == null ? "root" : parent, exchange.getQueryParameter("after"));
+    ImportTarget target = parseTarget(exchange);
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
@@ -55,6 +53,17 @@ public final class ImportResource implements Handler {
           context.blobs().addStoredBlobs().join();
           exchange.runStepOn(exchange.getEventLoop(), _ -> submitEdit(exchange, target, subtrees));
         });
+  }
+
+  /** {@code GET /import}: fails as an import at that position would. */
+  public void checkTarget(Exchange exchange) {
+    parseTarget(exchange).createOperations(context.replica().getDocument(), List.of());
+    exchange.sendJson(_ -> {});
+  }
+
+  private static ImportTarget parseTarget(Exchange exchange) {
+    String parent = exchange.getQueryParameter("parent");
+    return new ImportTarget(parent == null ? "root" : parent, exchange.getQueryParameter("after"));
   }
 
   private List<NodeContent> readSubtrees(String fileName) throws IOException {
