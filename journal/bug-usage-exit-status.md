@@ -4,4 +4,4 @@
 - **Symptom:** `--limit 0`, `--after` without `--parent`, and an invalid time did not give the documented 2.
 - **Cause:** They were reported as I/O errors.
 - **Fix:** They are usage errors.
-- **Test:** `ArgumentsTest.invalidValuesHaveTheUsageStatus`.
+- **Test:** `ArgumentsTest.invalidValuesHaveTheUsageStatus`. `ReleaseCommandsTest` had asserted the wrong status.

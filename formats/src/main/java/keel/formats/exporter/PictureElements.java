@@ -29,7 +29,10 @@ final class PictureElements {
   private final ManualIndex index;
   private final BlobSource blobs;
   private final boolean isArchive;
-  private final Map<String, String> hashesByPath = new TreeMap<>();
+
+  /** Windows and macOS extract paths that differ only in case to one file. */
+  private final TreeMap<String, String> hashesByPath = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
   private final Map<String, String> defaultUris = new HashMap<>();
 
   PictureElements(ManualIndex index, BlobSource blobs, boolean isArchive) {
@@ -160,7 +163,7 @@ final class PictureElements {
     while (!hashesByPath.computeIfAbsent(path, _ -> hash).equals(hash)) {
       path = path.replaceFirst("[^/]*$", "copy-$0");
     }
-    return DitaReferences.createUri(filePath, path);
+    return DitaReferences.createUri(filePath, Objects.requireNonNull(hashesByPath.floorKey(path)));
   }
 
   private String embedContent(String hash, String uri) {

@@ -242,6 +242,12 @@ public final class XmlImporter {
       boolean isLocal =
           DitaReferences.isLocalTopic(attributes)
               && (attributes.containsKey("scope") || inheritsLocalScope(ancestors));
+      if (isLocal) {
+        useRealPath(element, "href");
+      }
+      useRealPath(element, "conref");
+      useRealPath(element, "conrefend");
+      attributes = element.attributes;
       String uri = attributes.getOrDefault("href", "");
       if (DitaReferences.TOPIC_REFERENCES.contains(element.name)
           || attributes.getOrDefault("class", "").contains(" map/topicref ")) {
@@ -295,6 +301,29 @@ public final class XmlImporter {
                         identity.issue(),
                         identity.language())),
             () -> findModule(identity));
+      }
+    }
+
+    /**
+     * A file is stored under its real path, which a reference may spell in another case or by a
+     * link.
+     */
+    private void useRealPath(XmlNode element, String attributeName) {
+      String uri = element.attributes.getOrDefault(attributeName, "");
+      if (DitaReferences.getPath(uri).isEmpty()) {
+        return;
+      }
+      try {
+        String basePath = sources.getRelativePath(reader.getCurrentFile());
+        String realPath =
+            sources.getRelativePath(sources.resolveFile(reader.getCurrentFile(), uri));
+        if (!realPath.equals(DitaReferences.resolvePath(basePath, uri))) {
+          String fragment = uri.replaceFirst("^[^#]*", "");
+          element.setAttribute(
+              attributeName, DitaReferences.createUri(basePath, realPath) + fragment);
+        }
+      } catch (IOException ignored) {
+        // A file that the import needs is reported when it is read.
       }
     }
 

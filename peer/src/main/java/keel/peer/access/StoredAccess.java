@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import keel.peer.link.AccessPolicy;
 import keel.peer.link.DeviceId;
 import keel.storage.Manifest;
 import keel.storage.directory.DataDirectory;

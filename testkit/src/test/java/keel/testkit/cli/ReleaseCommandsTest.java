@@ -35,7 +35,7 @@ class ReleaseCommandsTest extends ProcessFixture {
     peer.kill();
     assertThat(queryRelease(data)).isEqualTo(outputs);
     assertFailure(KEEL.runCommand("export", "--data", data, "--release", "C"), 1, "no release");
-    assertFailure(KEEL.runCommand("export", "--data", data, "--as-of", "noon"), 1, "expected now");
+    assertFailure(KEEL.runCommand("export", "--data", data, "--as-of", "noon"), 2, "expected now");
 
     // A backup has no cached state, and reading it writes none.
     Path backup = directory.resolve("backup");
