@@ -75,6 +75,8 @@ export interface PageHost {
   getAuthor(): string;
   /** Opens the section that holds `node`, as a click on a link does. */
   navigateTo(node: NodeId): void;
+  /** Counts `command`, which will make an edit, as unsaved until it ends. */
+  trackCommand<Value>(command: Promise<Value>): Promise<Value>;
   reportSaveState(state: SaveState): void;
   /** May be called for every selection change; the shell limits the rate. */
   reportCursor(cursor: Cursor | null): void;

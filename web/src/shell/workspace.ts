@@ -225,6 +225,10 @@ export class Workspace {
       device: this.status.value,
       getAuthor: () => preferences.name.value,
       navigateTo: (node) => this.navigation.navigateTo(node),
+      trackCommand: (command) => {
+        this.waitingCommandCount.value++;
+        return command.finally(() => this.waitingCommandCount.value--);
+      },
       reportSaveState: (state) => (this.pageSaveState.value = state),
       reportCursor: (cursor) => {
         if (cursor && cursor.node !== this.presence.cursor.value?.node)

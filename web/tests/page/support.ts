@@ -41,7 +41,11 @@ export async function selectRange(page: Page, from: Position, to: Position): Pro
     (editor, ends) => {
       const [anchor, head] = ends.map(({ node, field, offset }): [Node, number] => {
         const element = editor.querySelector(`[data-${field}="${node}"]`)!;
-        const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+        const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT, (text) =>
+          text.parentElement!.closest(".ProseMirror-widget")
+            ? NodeFilter.FILTER_SKIP
+            : NodeFilter.FILTER_ACCEPT,
+        );
         for (let text; (text = walker.nextNode() as Text | null); offset -= text.length) {
           if (offset <= text.length) return [text, offset];
         }

@@ -1,6 +1,6 @@
 /** What the clipboard holds, as nodes. */
 import type { NewNode, NodeId } from "../../api/types";
-import { createEmptyNode } from "../model/page-model";
+import { createEmptyNode, omitIds } from "../model/page-model";
 import { getRole, type Role } from "../model/vocabulary";
 
 export interface CopiedNode extends NewNode {
@@ -11,6 +11,10 @@ export interface CopiedNode extends NewNode {
   isFragment?: boolean;
   /** Present on a section: its depth in the manual, or Infinity if it is from another program. */
   sectionDepth?: number;
+  /** For each of `marks`, the node that it refers to. */
+  targets?: (NodeId | null)[];
+  /** What a cell shows of content that is written elsewhere. */
+  reusedText?: string;
   /** The content of a picture from another program, until it is stored. */
   file?: File;
 }
@@ -26,19 +30,49 @@ export interface ClipboardContent {
 /** XML cannot hold the control characters, and U+FFFC needs a mark to mean anything. */
 // eslint-disable-next-line no-control-regex
 const INVALID_CHARACTERS = /[\u0000-\u0008\u000B\u000C\u000E-\u001F\uFFFC\uFFFE\uFFFF]/g;
-/** A field and its terminator. A spreadsheet quotes a field that has a tab or a line break. */
-const FIELD = /(?:"((?:[^"\t\n]|"")*[\t\n](?:[^"]|"")*)"|([^\t\n]*))([\t\n])/gy;
+/**
+ * A field and its terminator. A spreadsheet quotes a field that has a tab or a line break. A quote
+ * that is alone in its field is a ditto mark.
+ */
+const FIELD = /(?:"(?! *[\t\n])((?:[^"\t\n]|"")*[\t\n](?:[^"]|"")*)"|([^\t\n]*))([\t\n])/gy;
 
 export function cleanText(text: string): string {
-  return text.toWellFormed().replace(/\r\n?/g, "\n").replace(INVALID_CHARACTERS, "");
+  return text
+    .toWellFormed()
+    .replace(/\r\n?|[\v\f\u2028\u2029]/g, "\n")
+    .replace(INVALID_CHARACTERS, "");
 }
 
 /** `nodes` are from the page or from HTML. Without any, `plainText` is read. */
 export function createContent(nodes: CopiedNode[], plainText: string): ClipboardContent {
   const text = cleanText(plainText);
   if (nodes.length === 0) return parsePlainText(text);
+  if (nodes.length === 1 && isPlainText(nodes[0]!) && nodes[0]!.isFragment === undefined) {
+    return { nodes: [restoreOuterSpaces(nodes[0]!, text)], text };
+  }
   const isTable = nodes.length === 1 && getCopiedRole(nodes[0]!) === "table";
   return { nodes, text, rows: isTable ? listRows(nodes[0]!) : undefined };
+}
+
+/** HTML does not say whether the spaces around a few copied words were selected, but `text` does. */
+function restoreOuterSpaces(node: CopiedNode, text: string): CopiedNode {
+  const isMissing = (space: RegExp) => space.test(text) && !space.test(node.text ?? "");
+  const [before, after] = [/^[ \u00A0]/, /[ \u00A0]$/].map((space) =>
+    isMissing(space) ? " " : "",
+  );
+  const shift = before!.length;
+  const marks = node.marks?.map((mark) => ({
+    ...mark,
+    from: mark.from + shift,
+    to: mark.to + shift,
+  }));
+  return { ...node, text: before + (node.text ?? "") + after, marks };
+}
+
+/** Returns `node` for a paste that leaves the original, whose phrases keep their XML ids. */
+export function omitMarkIds(node: CopiedNode): CopiedNode {
+  const marks = node.marks?.map((mark) => ({ ...mark, attributes: omitIds(mark.attributes) }));
+  return { ...node, marks, children: node.children?.map(omitMarkIds) };
 }
 
 export function getCopiedRole({ type, attributes = {}, sectionDepth }: CopiedNode): Role {
@@ -67,7 +101,8 @@ export function toNewNode({ type, label, text, marks, attributes, children }: Co
 
 /** Returns the label and text of `node` as paragraphs, and then its children. */
 export function unwrapNode(node: CopiedNode): CopiedNode[] {
-  const { label, text, marks, isFragment, children = [] } = node;
+  const { label, marks, isFragment, children = [] } = node;
+  const text = node.text || node.reusedText;
   const lines = [
     { type: "para", text: label },
     { type: "para", text, marks, isFragment },

@@ -21,10 +21,12 @@ import {
   omitIds,
   type PageNode,
 } from "../model/page-model";
+import { findMarkPresentation, type HtmlNode } from "../model/presentation";
 import { isGridPart, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
 import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
+import { formatScript } from "./scripts";
 
 /** A copied table states its layout anew, because it may have only some of the columns. */
 const LAYOUT_ATTRIBUTE =
@@ -33,6 +35,17 @@ const LAYOUT_ATTRIBUTE =
 /** Returns undefined after a refusal. */
 export function copySelection(draft: Draft): CopiedNode[] | undefined {
   const extent = draft.getExtent();
+  const isAll =
+    extent.ranges.length >= draft.fields.length - 1 &&
+    draft.indexOf(draft.to) > 0 &&
+    draft.from.offset === 0;
+  if (
+    extent.skipsSubsection ||
+    (isAll && [...draft.model.nodes.values()].some((node) => node.isCollapsed))
+  ) {
+    draft.refusal =
+      "The subsections that are shown as links were not copied. Open each to copy it.";
+  }
   if (extent.listCrossedWindows().length === 0) return new Copier(draft, extent).copySelection();
   draft.refusal =
     "Nothing was copied: the selection holds a table or list that is too long. Move it in the outline.";
@@ -123,6 +136,7 @@ class Copier {
 
   private copyNode(node: PageNode): CopiedNode[] {
     const { model } = this.draft;
+    if (this.isTitleMarkup(node)) return [copySubtree(node, [...model.nodes.values()])];
     if (!this.extent.touchesNode(node.id)) return [];
     const role = getRole(node);
     const label = this.copyField(node, "label").text;
@@ -147,10 +161,24 @@ class Copier {
     return isKept ? [copy] : unwrapNode(copy);
   }
 
+  /** Whether `node` holds the markup of a title that is copied with all of its block. */
+  private isTitleMarkup(node: PageNode): boolean {
+    const { model } = this.draft;
+    const holdsTitle = (other: PageNode): boolean =>
+      "keel-label" in other.attributes || listChildren(model, other).some(holdsTitle);
+    return getRole(node) === "hidden" && this.extent.coversNode(node.parent!) && holdsTitle(node);
+  }
+
   private copyField(node: PageNode, field: "label" | "text") {
     const { from = 0, to = 0 } = this.extent.findRange(node.id, field) ?? {};
     const marks = field === "text" ? sliceMarks(node.marks, from, to) : [];
-    return { text: node[field].slice(from, to), marks, isFragment: to - from < node[field].length };
+    const targets = marks.map((mark) => findMarkPresentation(mark)?.link?.node ?? null);
+    return {
+      text: node[field].slice(from, to),
+      marks,
+      targets,
+      isFragment: to - from < node[field].length,
+    };
   }
 
   /** Adds the rectangle around the selected cells. Its other slots become empty fragments. */
@@ -200,6 +228,7 @@ class Copier {
     );
     return {
       ...first,
+      reusedText: entries[0]!.presentation?.reused?.map(formatReused).join("").trim(),
       isFragment: !this.extent.coversNode(entries[0]!.id),
       attributes: {
         ...copyAttributes(entries[0]!),
@@ -224,6 +253,15 @@ class Copier {
       return { type: "colspec", attributes };
     });
   }
+}
+
+function formatReused(node: HtmlNode): string {
+  if (typeof node === "string") return node;
+  const [tag, , ...children] = node;
+  const text = children.map(formatReused).join("");
+  if (tag === "sup" || tag === "sub")
+    return formatScript(text, tag === "sup" ? "superscript" : "subscript");
+  return ["p", "div", "li"].includes(tag) ? `${text} ` : text;
 }
 
 function copyAttributes({ attributes }: PageNode): Attributes {

@@ -3,20 +3,22 @@
  * are taken: nothing of it is ever attached to the page.
  */
 import { parseDataUrl } from "../pictures/upload";
-import type { Mark, NewNode } from "../../api/types";
+import type { NewNode } from "../../api/types";
 import { computeBounds, createSpanAttributes, getColumnName, layOutEntries } from "../model/grid";
-import { FORMATS, type Markup } from "../model/vocabulary";
 import { cleanText, createTable, toNewNode, type CopiedNode } from "./content";
+import { IGNORED_TAGS, parseInline } from "./html-inline";
 import { parseStyledHtml } from "./html-styles";
+import { flattenScripts } from "./scripts";
 
 const ROMAN_NUMERALS = "i ii iii iv v vi vii viii ix x xi xii".split(" ");
-const IGNORED_TAGS = /^(script|style|head|title|meta|template|noscript|svg|object|iframe|xml)$/;
-const BLOCK_TAGS = "p,div,h1,h2,h3,h4,h5,h6,ul,ol,li,table,pre,blockquote,section,article,dl,dt,dd";
+const BLOCK_TAGS =
+  "p,div,h1,h2,h3,h4,h5,h6,ul,ol,li,table,pre,blockquote,section,article,dl,dt,dd,hr,details," +
+  "summary,figure,figcaption,header,footer,main,nav,aside,address,center,fieldset,legend,[data-block]";
 
 /** A block, with the outline level of a heading or the level of a word processor's list item. */
 interface Block extends CopiedNode {
   headingLevel?: number;
-  listItem?: { level: number; number: number | undefined };
+  listItem?: { level: number; number: number | undefined; hasDigits: boolean };
 }
 
 export function parseHtml(html: string): CopiedNode[] {
@@ -27,6 +29,11 @@ export function parseHtml(html: string): CopiedNode[] {
   const blocks = parseBlocks(body);
   const only = blocks.length === 1 ? blocks[0] : undefined;
   return only?.headingLevel ? [toNewNode(only)] : nestSections(blocks);
+}
+
+/** Whether `html` has text that is struck out or hidden, which its plain text shows as valid. */
+export function hasRemovedText(html: string): boolean {
+  return parseStyledHtml(html).querySelector("[data-removed]") !== null;
 }
 
 function parseBlocks(parent: Element): Block[] {
@@ -55,23 +62,38 @@ function parseBlocks(parent: Element): Block[] {
 function parseBlock(element: Element): Block[] {
   const tag = element.localName;
   if (element instanceof HTMLTableElement) return element.rows.length ? [parseTable(element)] : [];
-  if (tag === "ul" || tag === "ol") return [parseList(element)];
-  if (tag === "pre") return [{ type: "programlisting", text: cleanText(element.textContent) }];
+  if (tag === "ul" || tag === "ol") return parseLists(element);
+  if (tag === "pre") return [{ type: "programlisting", text: readListing(element) }];
   if (/^h[1-6]$/.test(tag)) {
     const content = parseInline([element]);
     return content.text ? [{ type: "para", ...content, headingLevel: Number(tag[1]) }] : [];
   }
   // Word writes a list as paragraphs, each with its level in a style and its marker as text.
-  const level = /mso-list:\s*l\d+ level(\d+)/.exec(element.getAttribute("style") ?? "")?.[1];
+  const level = /mso-list:\s*l\d+ level(\d+)/.exec(
+    element.getAttribute("data-word-list") ?? "",
+  )?.[1];
   if (level) {
-    const marker = element.querySelector("[style*='mso-list']");
+    const marker = element.querySelector("[data-word-list]");
     const number = parseMarker(marker?.textContent.trim() ?? "");
+    const hasDigits = /\d/.test(marker?.textContent ?? "");
     marker?.remove();
     const content = parseInline([element]);
-    return content.text ? [{ type: "para", ...content, listItem: { level: +level, number } }] : [];
+    return content.text
+      ? [{ type: "para", ...content, listItem: { level: +level, number, hasDigits } }]
+      : [];
   }
   if (element.querySelector(BLOCK_TAGS)) return parseBlocks(element);
   return parseParagraph([element]);
+}
+
+function readListing(listing: Element): string {
+  for (const lineBreak of listing.querySelectorAll("br")) lineBreak.replaceWith("\n");
+  for (const block of listing.querySelectorAll(BLOCK_TAGS)) {
+    if (/[^\n]$/.test(block.previousSibling?.textContent ?? "")) block.before("\n");
+    const continuesLine = /^[^\n]/.test(block.nextSibling?.textContent ?? "");
+    if (continuesLine && !block.textContent.endsWith("\n")) block.after("\n");
+  }
+  return cleanText(listing.textContent);
 }
 
 /** Returns the text of `nodes`, and then the pictures whose content the HTML holds. */
@@ -134,18 +156,28 @@ function appendToItem(item: NewNode, block: NewNode): void {
   item.children!.push(...(isSubsteps ? block.children! : [block]));
 }
 
-function parseList(element: Element): NewNode {
-  const list = createList(
-    element instanceof HTMLOListElement
-      ? element.querySelector("li")?.value || element.start
-      : undefined,
-  );
-  for (const child of element.children) {
-    const previous = list.children!.at(-1);
-    if (previous && child.matches("ul,ol")) appendToItem(previous, parseList(child));
-    else list.children!.push(parseContainer(getItemType(list), child));
+/** Each jump in the numbering starts a list. Text outside the items becomes paragraphs. */
+function parseLists(element: Element): NewNode[] {
+  const blocks: NewNode[] = [];
+  const ordered = element instanceof HTMLOListElement ? element : undefined;
+  const countsDown = ordered?.reversed && !ordered.hasAttribute("start");
+  let number = countsDown ? element.childElementCount : ordered?.start;
+  let list: NewNode | undefined;
+  for (const child of element.childNodes) {
+    const previous = list?.children!.at(-1);
+    if (!(child instanceof Element)) {
+      (previous?.children ?? blocks).push(...parseParagraph([child]));
+    } else if (previous && child.matches("ul,ol")) {
+      for (const block of parseLists(child)) appendToItem(previous, block);
+    } else {
+      const value =
+        ordered && child.hasAttribute("value") ? (child as HTMLLIElement).value : number;
+      if (!list || value !== number || ordered?.reversed) blocks.push((list = createList(value)));
+      list.children!.push(parseContainer(getItemType(list), child));
+      number = value === undefined ? undefined : value + (ordered!.reversed ? -1 : 1);
+    }
   }
-  return list;
+  return blocks;
 }
 
 function nestListItems(blocks: Block[]): Block[] {
@@ -170,6 +202,12 @@ function nestListItems(blocks: Block[]): Block[] {
         appendToItem(previous, readList(true));
       } else if (listItem.level < level || typeof listItem.number !== typeof number) {
         break;
+      } else if (
+        listItem.hasDigits &&
+        previous &&
+        listItem.number !== number! + list.children!.length
+      ) {
+        break; // The numbering starts again.
       } else {
         list.children!.push({ type: getItemType(list), text, marks, children: [] });
         index++;
@@ -192,7 +230,9 @@ function nestSections(blocks: Block[]): CopiedNode[] {
     const siblings = open.at(-1)?.children ?? root;
     const children: NewNode[] = [];
     siblings.push(
-      level ? { type: "section", label: block.text, children, sectionDepth: Infinity } : block,
+      level
+        ? { type: "section", label: flattenScripts(block), children, sectionDepth: Infinity }
+        : block,
     );
     if (level) open.push({ level, children });
   }
@@ -202,7 +242,14 @@ function nestSections(blocks: Block[]): CopiedNode[] {
 /** Spans become the attributes of a CALS table: `morerows`, and columns named by `colspec` nodes. */
 function parseTable(table: HTMLTableElement): NewNode {
   const readEntry = (cell: HTMLTableCellElement) => {
-    return { cell, attributes: { rowspan: String(cell.rowSpan), colspan: String(cell.colSpan) } };
+    // A span ends with its group of rows, and 0 means up to there.
+    const row = cell.parentElement as HTMLTableRowElement;
+    const maxSpan =
+      cell.rowSpan === 1
+        ? 1
+        : (row.parentElement as HTMLTableSectionElement).rows.length - row.sectionRowIndex;
+    const rowSpan = Math.min(cell.rowSpan || maxSpan, maxSpan);
+    return { cell, attributes: { rowspan: String(rowSpan), colspan: String(cell.colSpan) } };
   };
   const cells = layOutEntries(Array.from(table.rows, (row) => Array.from(row.cells, readEntry)));
   const rows = Array.from(table.rows, (): NewNode => ({ type: "row", children: [] }));
@@ -221,52 +268,6 @@ function parseTable(table: HTMLTableElement): NewNode {
   });
   const heading = rows.splice(0, table.tHead?.rows.length ?? 0);
   const head = heading.length > 0 ? [{ type: "thead", children: heading }] : [];
-  const label = table.caption ? parseInline([table.caption]).text : "";
+  const label = table.caption ? flattenScripts(parseInline([table.caption])) : "";
   return { type: "table", label, children: [...columns, ...head, ...rows] };
-}
-
-function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] } {
-  let text = "";
-  const marks: Mark[] = [];
-  const addNode = (node: ChildNode, inherited: Markup[]) => {
-    if (node instanceof Element) {
-      if (IGNORED_TAGS.test(node.localName)) return;
-      if (node.localName === "br" && !/(^| )$/.test(text)) text += " ";
-      const markup = listMarkup(node, inherited);
-      for (const child of node.childNodes) addNode(child, markup);
-    } else if (node instanceof Text) {
-      const from = text.length;
-      const value = cleanText(node.data).replace(/[ \t\n]+/g, " ");
-      text += from === 0 || text.endsWith(" ") ? value.replace(/^ /, "") : value;
-      for (const { type, attributes } of inherited) {
-        const open = marks.findLast((mark) => mark.attributes === attributes && mark.to === from);
-        if (open) open.to = text.length;
-        else marks.push({ from, to: text.length, type, attributes });
-      }
-    }
-  };
-  for (const node of nodes) addNode(node, []);
-  text = text.trimEnd();
-  for (const mark of marks) mark.to = Math.min(mark.to, text.length);
-  return { text, marks: marks.filter((mark) => mark.from < mark.to) };
-}
-
-/** A style overrides the tag: Google Docs wraps everything in a `b` of normal weight. */
-function listMarkup(element: Element, inherited: Markup[]): Markup[] {
-  const tag = element.localName;
-  const { fontWeight = "", fontStyle = "", verticalAlign } = (element as HTMLElement).style ?? {};
-  const markup = new Set(inherited);
-  const setFormat = (format: Markup, isOn: boolean) => markup[isOn ? "add" : "delete"](format);
-  if (fontWeight) setFormat(FORMATS.bold, fontWeight.startsWith("bold") || +fontWeight >= 600);
-  else if (tag === "b" || tag === "strong") markup.add(FORMATS.bold);
-  if (fontStyle) setFormat(FORMATS.italic, fontStyle !== "normal");
-  else if (tag === "i" || tag === "em") markup.add(FORMATS.italic);
-  if (tag === "code" || tag === "tt" || tag === "kbd") markup.add(FORMATS.code);
-  if (tag === "sub" || verticalAlign === "sub") markup.add(FORMATS.subscript);
-  if (tag === "sup" || verticalAlign === "super") markup.add(FORMATS.superscript);
-  const href = tag === "a" ? (element.getAttribute("href") ?? "") : "";
-  if (/^(https?|mailto):/i.test(href)) {
-    markup.add({ type: "link", attributes: { "xlink:href": cleanText(href) } });
-  }
-  return [...markup];
 }

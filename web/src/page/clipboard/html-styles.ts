@@ -1,5 +1,6 @@
 /** Parses pasted HTML into an inert document whose text is what its source program showed as valid. */
 import { parseDocument } from "../html-document";
+import { formatMath } from "./mathml";
 
 /** Spreadsheets and word processors set these through classes too. */
 const INLINED_PROPERTIES = [
@@ -8,6 +9,9 @@ const INLINED_PROPERTIES = [
   "font-style",
   "text-decoration-line",
   "display",
+  "vertical-align",
+  "position",
+  "top",
 ];
 
 /** The characters that the Symbol font draws for the codes from 0x20 and from 0xA0. */
@@ -18,13 +22,25 @@ const SYMBOL_RANGES = [
   ],
   [0xa0, "\u00A0ϒ′≤⁄∞ƒ♣♦♥♠↔←↑→↓°±″≥×∝∂•÷≠≡≈…⏐⎯↵ℵℑℜ℘⊗⊕∅∩∪⊃⊇⊄⊂⊆∈∉∠∇®©™∏√⋅¬∧∨⇔⇐⇑⇒⇓◊〈®©™∑"],
 ] as const;
+/** The Wingdings characters that word processors insert for arrows, ticks and bullets. */
+const WINGDINGS_CODES = "ßàáâçèéêóûüýþo¨nl§ØJL";
+const WINGDINGS_CHARACTERS = "←→↑↓⬅➔⬆⬇⇔✗✓☒☑□◻■●▪➢☺☹";
 /** Word also writes a Symbol character as its code plus this. */
 const PRIVATE_USE_OFFSET = 0xf000;
 
 export function parseStyledHtml(html: string): HTMLElement {
   const { body, sheet } = parseDocument(html);
+  // A change of a style drops the properties that only Word knows.
+  for (const element of body.querySelectorAll("[style*='mso-list']")) {
+    element.setAttribute("data-word-list", element.getAttribute("style")!);
+  }
+  for (const math of body.querySelectorAll("math")) {
+    const isAfterDigit = /\d$/.test(math.previousSibling?.textContent ?? "");
+    math.replaceWith((isAfterDigit ? " " : "") + formatMath(math));
+  }
   inlineStyles(body, sheet);
-  normalizeText(body, false);
+  removeHiddenCells(body);
+  normalizeText(body, "");
   return body;
 }
 
@@ -41,24 +57,55 @@ function inlineStyles(body: HTMLElement, sheet: CSSStyleSheet): void {
   }
 }
 
+function isHidden(element: HTMLElement): boolean {
+  return element.hasAttribute("hidden") || element.style.display === "none";
+}
+
+/** They have no slot. A spreadsheet, which gives them the height 0, counts hidden rows in a span. */
+function removeHiddenCells(body: HTMLElement): void {
+  for (const element of body.querySelectorAll<HTMLElement>("thead, tbody, tfoot, tr, td, th, li")) {
+    if (!isHidden(element)) continue;
+    if (element instanceof HTMLTableRowElement && element.getAttribute("height") === "0") {
+      let distance = 1;
+      for (let row = element.previousElementSibling; row; row = row.previousElementSibling) {
+        for (const cell of row.querySelectorAll<HTMLTableCellElement>(":scope > [rowspan]")) {
+          if (cell.rowSpan > distance) cell.rowSpan--;
+        }
+        distance++;
+      }
+    }
+    element.remove();
+  }
+}
+
 /** Elements stay, so that a struck-out cell keeps its slot. */
-function normalizeText(
-  element: HTMLElement,
-  inheritsSymbol: boolean,
-  inheritsRemoval = false,
-): void {
-  const font = element.style.fontFamily || element.getAttribute("face");
-  const isSymbol = font ? /^["']?symbol["']?\s*(,|$)/i.test(font) : inheritsSymbol;
+function normalizeText(element: HTMLElement, inheritedFont: string, inheritsRemoval = false): void {
+  const font = element.style.fontFamily || element.getAttribute("face") || inheritedFont;
+  const isLaidOut = /flex|grid/.test(element.parentElement?.style.display ?? "");
+  if (isLaidOut || /^(block|flex|grid|list-item|table)/.test(element.style.display)) {
+    element.dataset.block = "";
+  }
   const isRemoved =
     inheritsRemoval ||
-    element.matches("s, strike, del, .msoDel, [hidden]") ||
+    element.matches("s, strike, del, .msoDel") ||
     element.style.textDecorationLine.includes("line-through") ||
-    element.style.display === "none";
+    isHidden(element);
+  if (isRemoved && element.textContent.trim()) element.dataset.removed = "";
   for (const child of element.childNodes) {
-    if (child instanceof HTMLElement) normalizeText(child, isSymbol, isRemoved);
-    if (child instanceof Text)
-      child.data = isRemoved ? "" : isSymbol ? decodeSymbols(child.data) : child.data;
+    if (child instanceof HTMLElement) normalizeText(child, font, isRemoved);
+    if (child instanceof Text) child.data = isRemoved ? "" : decodeFont(child.data, font);
   }
+}
+
+function decodeFont(text: string, font: string): string {
+  const name = font.split(",")[0]!.replace(/["']/g, "").trim().toLowerCase();
+  if (name === "symbol") return decodeSymbols(text);
+  if (!/^(wing|web)dings/.test(name)) return text;
+  return text.replace(/[!-\u009F\u00A1-\u00FF\uF021-\uF0FF]/g, (character) => {
+    const code = String.fromCharCode(character.charCodeAt(0) % PRIVATE_USE_OFFSET);
+    const index = name === "wingdings" ? WINGDINGS_CODES.indexOf(code) : -1;
+    return WINGDINGS_CHARACTERS[index] ?? "\uFFFD";
+  });
 }
 
 function decodeSymbols(text: string): string {

@@ -1,16 +1,16 @@
 /** Connects the browser's clipboard to the commands, and remembers the latest cut. */
 import { createRandomKey } from "../../api/client";
 import type { EditEvent, NodeId } from "../../api/types";
-import { layOutEntries } from "../model/grid";
 import { isOnPage, type PageModel, type PageNode } from "../model/page-model";
 import { embedPictures } from "../pictures/element";
 import type { PagePictures } from "../pictures/page-pictures";
 import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
 import type { Editor } from "../view/editor";
-import { cleanText, countFiles, createContent, type CopiedNode } from "./content";
+import { countFiles, createContent, omitMarkIds, type CopiedNode } from "./content";
 import { copySelection, copySubtree, cutSelection } from "./copy";
-import { parseHtml } from "./html-parser";
+import { hasRemovedText, parseHtml } from "./html-parser";
 import { pasteContent } from "./paste";
+import { serializeCells, serializeSelection } from "./serialize";
 
 const NODES_MEDIA_TYPE = "application/x-keel-nodes+json";
 const CUT_MEDIA_TYPE = "application/x-keel-cut";
@@ -80,12 +80,17 @@ export class PageClipboard {
     const data = event.clipboardData!;
     const json = data.getData(NODES_MEDIA_TYPE);
     const html = data.getData("text/html");
-    const nodes = json ? (JSON.parse(json) as CopiedNode[]) : parseHtml(html);
+    const nodes = json ? (JSON.parse(json) as CopiedNode[]).map(omitMarkIds) : parseHtml(html);
     const [text, cutKey] = [data.getData("text/plain"), data.getData(CUT_MEDIA_TYPE)];
     event.preventDefault();
     event.stopPropagation(); // ProseMirror would parse the HTML once more.
     this.editor.flushInput();
     this.editor.leaveSelectedStub();
+    if (!json && nodes.length === 0 && hasRemovedText(html)) {
+      return this.pictures.showWarning(
+        "Nothing was pasted: all of that text is struck out or hidden.",
+      );
+    }
     if (!json && this.pastePictures(nodes, html, text, [...data.files])) return;
     this.editor.runCommand((draft) => {
       const cut = this.cut?.key === cutKey ? this.cut : null;
@@ -133,15 +138,13 @@ export class PageClipboard {
       if (draft.isCollapsed) return false;
       event.preventDefault();
       event.stopPropagation();
-      const isRectangle = draft.getExtent().rectangle !== undefined;
+      const { rectangle } = draft.getExtent();
+      const { dom, text } = rectangle
+        ? serializeCells(this.editor, draft.model, rectangle.cells)
+        : serializeSelection(this.editor, draft.model);
       const cut = event.type === "cut" ? cutSelection(draft) : undefined;
       const nodes = event.type === "cut" ? cut?.nodes : copySelection(draft);
       if (!nodes) return;
-      const { view } = this.editor;
-      const rows = isRectangle && createContent(nodes, "").rows;
-      const { dom, text } = rows
-        ? serializeCells(rows)
-        : view.serializeForClipboard(view.state.selection.content());
       this.writeData(data, dom, text, nodes, cut?.deleted ?? []);
     });
   }
@@ -170,26 +173,4 @@ export class PageClipboard {
       localStorage.removeItem(this.storageKey); // The storage is full, so only this tab has the cut.
     }
   }
-}
-
-/** Returns a rectangle of cells as HTML and as tab-separated text, for other programs. */
-function serializeCells(rows: CopiedNode[][]): { dom: HTMLElement; text: string } {
-  const getText = ({ text = "", children = [] }: CopiedNode): string =>
-    [cleanText(text), ...children.map(getText)]
-      .join(" ")
-      .replace(/[\t\n ]+/g, " ")
-      .trim();
-  const dom = document.createElement("div");
-  const table = dom.appendChild(document.createElement("table"));
-  const lines = rows.map(() => ({ element: table.insertRow(), values: [] as string[] }));
-  for (const { entry, rowIndex, columnIndex, rowSpan, columnSpan } of layOutEntries(rows)) {
-    const { element, values } = lines[rowIndex]!;
-    values[columnIndex] = getText(entry);
-    Object.assign(element.insertCell(), {
-      textContent: getText(entry),
-      rowSpan,
-      colSpan: columnSpan,
-    });
-  }
-  return { dom, text: lines.map(({ values }) => values.join("\t")).join("\n") };
 }

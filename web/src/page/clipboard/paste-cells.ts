@@ -11,6 +11,12 @@ import { isPlainText, toNewNode, unwrapNode, type CopiedNode } from "./content";
 
 /** A whole number or code with an optional unit: 25, 1 500, M16 or 2.5 bar, but not "25–" or "M16x". */
 const VALUE = /^\S*\p{N}(\s\d{3})*(?!\s?x$)(\s?[\p{L}°%"″]\S*)?$/u;
+/** What follows the first number of "20 ±2", "1 1/2", "20 +1/-2" or "20 – 25". */
+const NUMBER_SUFFIX = /(?<=\p{N})(\s?[±+−–-]\s?[\d.,]+(\/[−-][\d.,]+)?|\s\d+\/\d+|\s\p{No})+/gu;
+/** DITA's content references. */
+const REUSE_ATTRIBUTES = ["conref", "conkeyref", "conrefend"];
+
+const isValue = (text = "") => VALUE.test(text.replace(NUMBER_SUFFIX, ""));
 
 /** Whether `nodes` are one value, as a spreadsheet copies a cell, and the caret's cell has another. */
 export function wouldFuseCellValues(draft: Draft, nodes: CopiedNode[]): boolean {
@@ -20,8 +26,10 @@ export function wouldFuseCellValues(draft: Draft, nodes: CopiedNode[]): boolean 
     draft.isCollapsed &&
     nodes.length === 1 &&
     isPlainText(nodes[0]!) &&
-    VALUE.test(nodes[0]!.text ?? "") &&
-    VALUE.test(draft.node.text) &&
+    isValue(draft.from.offset === 0 ? nodes[0]!.text?.trimStart() : nodes[0]!.text?.trimEnd()) &&
+    isValue(
+      draft.from.offset < draft.node.text.length ? draft.node.text.trimEnd() : draft.node.text,
+    ) &&
     draft.fields.filter(({ node }) => isInside(draft.model, node, entry)).length === 1
   );
 }
@@ -102,6 +110,11 @@ function setCellContent(draft: Draft, { entries }: GridCell, blocks: CopiedNode[
       ? children.shift()!
       : entry!;
   for (const { id } of [...children, ...others]) draft.applyOperation({ op: "delete", node: id });
+  for (const { id, attributes } of new Set([entry!, host])) {
+    for (const name of REUSE_ATTRIBUTES.filter((name) => name in attributes)) {
+      draft.applyOperation({ op: "setAttribute", node: id, name, value: null });
+    }
+  }
   const line = blocks[0] && isPlainText(blocks[0]) ? blocks[0] : undefined;
   const range = { node: host.id, field: "text" as const, from: 0, to: host.text.length };
   draft.setCaret(draft.replaceText(range, line?.text ?? "", line?.marks));

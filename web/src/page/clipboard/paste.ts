@@ -3,19 +3,21 @@ import type { NodeId } from "../../api/types";
 import { findBody, isContainer } from "../commands/block-commands";
 import { deleteSelection } from "../commands/delete-selection";
 import type { Draft, Gap } from "../commands/draft";
+import { listFormats, setFormats } from "../commands/format-commands";
 import { isEmpty } from "../commands/joins";
 import { isItem, isList } from "../commands/list-commands";
 import { insertSections } from "../commands/section-commands";
-import { insertText } from "../commands/text-commands";
+import { insertText, moveTailToParagraph } from "../commands/text-commands";
 import { createTextPosition, isSameField, type Position } from "../model/anchors";
 import { findGridCell } from "../model/grid";
 import { getParent, getSiblingId, isInside, listPath, type PageNode } from "../model/page-model";
 import { listShownChildren } from "../model/selection";
-import { getRole, holdsText, isAdmonition } from "../model/vocabulary";
-import { sliceMarks } from "../sync/preview";
+import { getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary";
+import type { LocalNode } from "../sync/intents";
 import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
 import type { ClipboardContent, CopiedNode } from "./content";
 import { pasteCells, wouldFuseCellValues } from "./paste-cells";
+import { flattenScripts } from "./scripts";
 
 /** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
 export function pasteContent(
@@ -38,12 +40,36 @@ export function pasteContent(
     nodes.every((node) => isPlainText(node) && !node.original) &&
     (isLabel || nodes.length === 1)
   ) {
-    return insertText(draft, nodes.map((node) => node.text).join(" "), nodes[0]!.marks);
+    return isLabel ? insertText(draft, formatLabel(nodes, text)) : pasteLine(draft, nodes[0]!);
   }
   if (deleteSelection(draft, "replace")) new BlockPaster(draft, cutNodes).pasteNodes(nodes);
 }
 
+/** A label has no marks. The `plainText` from a page has the words that its markup generates. */
+function formatLabel(nodes: CopiedNode[], plainText: string): string {
+  const hasMarkup = nodes.some(
+    ({ marks, targets }) => targets && marks?.some((mark) => !getFormat(mark)),
+  );
+  return hasMarkup && plainText
+    ? plainText.replace(/[\t\n]+/g, " ")
+    : nodes.map(flattenScripts).join(" ");
+}
+
+/** Plain text takes the formats of the text that it replaces, as typing does. */
+function pasteLine(draft: Draft, { text = "", marks }: CopiedNode): void {
+  const { node, from, to } = draft;
+  const inheritsFormats = !marks?.length && !draft.isCollapsed && isSameField(from, to);
+  const formats = [...listFormats(node, from, false)].filter(
+    (format) => inheritsFormats && listFormats(node, to, true).has(format),
+  );
+  insertText(draft, text, marks);
+  const range = { ...draft.from, from: from.offset, to: draft.from.offset };
+  if (formats.length > 0) setFormats(draft, range, new Set(formats));
+}
+
 class BlockPaster {
+  /** The inserted nodes, with what each is a copy of. */
+  private readonly copies = new Map<NodeId, CopiedNode>();
   private readonly cutNodes: Map<NodeId, PageNode>;
 
   constructor(
@@ -73,6 +99,7 @@ class BlockPaster {
         return this.insertBlocks(sectionGap, sections.map(convertType)).after!;
       });
     }
+    this.redirectReferences();
     // The pasted blocks replace an empty line.
     const node = draft.getNode(id);
     if (
@@ -152,11 +179,13 @@ class BlockPaster {
     );
     const parent = item?.parent ?? (holder ?? path.at(-1)!).id;
     if (parent === node.id) {
-      const tail = !hasTail
-        ? undefined
-        : isItem(node)
-          ? draft.splitText(from)
-          : this.moveTailToParagraph();
+      // A cell cannot be split, and a copy of its text would miss concurrent corrections.
+      const tail =
+        !hasTail || getRole(node) === "entry"
+          ? undefined
+          : isItem(node)
+            ? draft.splitText(from)
+            : moveTailToParagraph(draft);
       return { gap: { parent, after: null }, tail };
     }
     const block = path.find((other) => other.parent === parent)!;
@@ -169,17 +198,6 @@ class BlockPaster {
     }
     const canSplit = hasTail && isDirect && isLine(node) && node.state === "live";
     return { gap: { parent, after: block.id }, tail: canSplit ? draft.splitText(from) : undefined };
-  }
-
-  /** A split would give the rest of a warning's or cell's own text to a second warning or cell. */
-  private moveTailToParagraph(): NodeId {
-    const { node, from } = this.draft;
-    const content = {
-      text: node.text.slice(from.offset),
-      marks: sliceMarks(node.marks, from.offset),
-    };
-    this.draft.replaceText({ ...from, from: from.offset, to: node.text.length }, "");
-    return this.draft.insertNode(node.id, null, { type: "para", ...content }).id;
   }
 
   /** Puts the caret at the end of `blocks`, and returns the gap after them. */
@@ -200,13 +218,42 @@ class BlockPaster {
     }
     const movesChildren =
       !block.original && this.holdsCutNode(block) && getCopiedRole(block) !== "table";
-    const { id } = this.draft.insertNode(
+    const inserted = this.draft.insertNode(
       parent,
       after,
       toNewNode(movesChildren ? { ...block, children: [] } : block),
     );
+    const { id } = inserted;
+    this.recordCopies(inserted, block);
     if (movesChildren) this.insertBlocks({ parent: id, after: null }, block.children!);
     return id;
+  }
+
+  private recordCopies({ id, children }: LocalNode, block: CopiedNode): void {
+    this.copies.set(id, block);
+    children.forEach((child, index) => this.recordCopies(child, block.children![index]!));
+  }
+
+  /** A cross-reference to a node that was copied with it leads to the copy of that node. */
+  private redirectReferences(): void {
+    const copyIds = new Map([...this.copies].map(([id, { original }]) => [original?.node, id]));
+    for (const [id, { marks = [], targets = [] }] of this.copies) {
+      marks.forEach(({ from, to, type, attributes }, index) => {
+        const target = copyIds.get(targets[index] ?? "");
+        if (
+          target === undefined ||
+          attributes["keel-object"] !== "" ||
+          !/^(xref|internalRef)$/.test(type)
+        )
+          return;
+        this.draft.removeMarks(id, from, to, type);
+        const reference = {
+          type: "xref",
+          attributes: { "keel-object": "", "keel-target": target },
+        };
+        this.draft.addMark(id, from, to, reference);
+      });
+    }
   }
 
   private findCutNode({ original, type }: CopiedNode): PageNode | undefined {

@@ -13,6 +13,7 @@ import { listShownChildren, type FieldRange, type SelectionExtent } from "../mod
 import { getRole } from "../model/vocabulary";
 import type { Draft } from "./draft";
 import { canJoin, joinText } from "./joins";
+import { replaceWithinValue } from "./value-marks";
 
 type Purpose = "replace" | "delete" | "cut";
 
@@ -44,7 +45,7 @@ export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
   const keepsEnd = ranges.includes(end);
   if (!startBlock) draft.setCaret(start);
   else leaveBlock(draft, startBlock, ranges[0]);
-  for (const range of ranges) draft.replaceText(range, "");
+  for (const range of ranges) replaceWithinValue(draft, range, "");
   for (const { id } of blocks) draft.applyOperation({ op: "delete", node: id });
   if (!startBlock && keepsEnd && ranges.length > 1 && canJoin(draft, start, end))
     joinText(draft, start, end);

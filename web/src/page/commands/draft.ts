@@ -10,6 +10,7 @@ import type { Markup } from "../model/vocabulary";
 import { assignLocalIds, createLocalId } from "../sync/intents";
 import type { Change, Intent, LocalNode, NodeOperation, SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
+import type { EditedValue } from "./value-marks";
 
 /** Returns false if it does not apply, so that the key keeps its default meaning. */
 export type Command = (draft: Draft) => boolean | void;
@@ -37,6 +38,8 @@ export class Draft {
   /** Set by a command that changed nothing, because the next row is outside the window. */
   needsLaterRows = false;
   keepsScrollPosition = false;
+  /** The value that the previous input changed; afterwards, the one that this input changed. */
+  editedValue: EditedValue | undefined;
   private group: string | undefined;
 
   /**
@@ -170,14 +173,20 @@ export class Draft {
 
   /** Gives the text from `position` on, and the children, to a new sibling. Returns its id. */
   splitText(position: Position): NodeId {
-    const id = createLocalId();
-    const anchor = createAnchor(this.model, position);
-    this.addChange({ kind: "splitText", anchor, id, seen: this.copyText(position.node) });
+    const id = this.splitOwnText(position);
     const children = listChildren(this.model, this.getNode(position.node));
     this.moveNodes(
       children.filter(({ state }) => state === "live"),
       id,
     );
+    return id;
+  }
+
+  /** As `splitText`, but the children stay. */
+  splitOwnText(position: Position): NodeId {
+    const id = createLocalId();
+    const anchor = createAnchor(this.model, position);
+    this.addChange({ kind: "splitText", anchor, id, seen: this.copyText(position.node) });
     return id;
   }
 

@@ -1,6 +1,6 @@
 /** Joining the text of two neighbouring nodes. */
 import { createAnchor, type Field } from "../model/anchors";
-import { getSiblingId, type PageNode } from "../model/page-model";
+import { getSiblingId, omitIds, type PageNode } from "../model/page-model";
 import { getRole } from "../model/vocabulary";
 import type { Draft } from "./draft";
 
@@ -24,6 +24,9 @@ export function joinText(draft: Draft, first: Field, second: Field): void {
   const end = draft.getEnd(first);
   if (isEmpty(draft, source)) {
     draft.applyOperation({ op: "delete", node: source.id });
+  } else if (hasOtherConditions(target, source)) {
+    draft.refusal = "These texts were not joined, because they have different conditions or flags.";
+    return;
   } else if (source.state === "live" && target.state === "live") {
     draft.addChange({ kind: "joinText", anchor: createAnchor(draft.model, end), node: source.id });
   } else {
@@ -33,6 +36,21 @@ export function joinText(draft: Draft, first: Field, second: Field): void {
   draft.setCaret(end);
 }
 
+/** Whether words such as "[deleted: …]" or "[audience: crew]" would come to cover other text. */
+function hasOtherConditions(target: PageNode, source: PageNode): boolean {
+  const hasWords = ({ presentation }: PageNode) => !!(presentation?.before || presentation?.after);
+  const formatAttributes = ({ attributes }: PageNode) =>
+    JSON.stringify(
+      Object.entries(omitIds(attributes))
+        .filter(([name]) => !name.startsWith("keel-"))
+        .sort(),
+    );
+  if ([target, source].some(({ presentation }) => presentation?.reused)) return true;
+  if (source.presentation?.notices?.length) return true;
+  if (source.parent === target.id) return hasWords(source);
+  return [target, source].some(hasWords) && formatAttributes(target) !== formatAttributes(source);
+}
+
 export function isEmpty(draft: Draft, node: PageNode): boolean {
   return node.children.length === 0 && hasNoContent(draft, node);
 }
@@ -40,6 +58,7 @@ export function isEmpty(draft: Draft, node: PageNode): boolean {
 export function hasNoContent(draft: Draft, node: PageNode): boolean {
   const role = getRole(node);
   if (node.text || node.label || node.window || node.isCollapsed) return false;
+  if (node.presentation?.reused || node.presentation?.notices?.length) return false;
   if (role === "other" || role === "picture") return false;
   return node.children.every((id) => hasNoContent(draft, draft.getNode(id)));
 }

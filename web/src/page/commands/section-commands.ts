@@ -6,6 +6,7 @@ import {
   listChildren,
   listChildrenAfter,
   listPath,
+  omitIds,
 } from "../model/page-model";
 import type { PageNode } from "../model/page-model";
 import { getRole } from "../model/vocabulary";
@@ -77,7 +78,9 @@ function leaveBlocks(draft: Draft, gap: Gap): { parent: PageNode; after: NodeId 
   if (lastKept === null) return { parent, after: getSiblingId(draft.model, block, -1) };
   const rest = listChildrenAfter(draft.model, block, lastKept);
   if (rest.length > 0) {
-    const attributes = getRole(block) === "steps" ? { continuation: "continues" } : undefined;
+    const attributes = omitIds(block.attributes);
+    delete attributes.startingnumber;
+    if (getRole(block) === "steps") attributes.continuation = "continues";
     draft.moveNodesForward(
       rest,
       draft.insertNode(parent.id, block.id, { type: block.type, attributes }).id,

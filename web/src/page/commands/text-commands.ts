@@ -1,9 +1,10 @@
 /** Typing, deleting, splitting and joining text. */
-import type { Mark } from "../../api/types";
-import { createTextPosition, isSameField } from "../model/anchors";
+import type { Mark, NodeId } from "../../api/types";
+import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import {
   getParent,
   getSiblingId,
+  hasXmlId,
   isInside,
   listChildren,
   listPath,
@@ -27,9 +28,21 @@ export function insertText(draft: Draft, text: string, marks: readonly Mark[] = 
     draft.setCaret(draft.from);
   }
   const range = draft.getExtent().ranges[0]!;
-  replaceWithinValue(draft, range, text, () =>
-    draft.setCaret(draft.replaceText(range, text, marks)),
-  );
+  draft.setCaret(replaceWithinValue(draft, range, text, marks));
+}
+
+/**
+ * Makes the text after the caret the first paragraph of its warning, and returns that. The
+ * characters keep their identities, so concurrent changes of them still apply.
+ */
+export function moveTailToParagraph(draft: Draft): NodeId {
+  const { node, from } = draft;
+  const tail = draft.splitOwnText(from);
+  const { id } = draft.insertNode(node.id, null, PARAGRAPH);
+  draft.moveNodes([draft.getNode(tail)], node.id, id);
+  const anchor = createAnchor(draft.model, createTextPosition(id, 0));
+  draft.addChange({ kind: "joinText", anchor, node: tail });
+  return id;
 }
 
 /** Backspace. Within a field the browser deletes, because it knows the grapheme clusters. */
@@ -93,6 +106,10 @@ export const splitBlock: Command = (draft) => {
   if (!isAtEnd && [node, ...listChildren(model, node)].some(({ state }) => state !== "live")) {
     draft.refusal = "Restore this text before you split it.";
     return;
+  }
+  // A second warning would be missing wherever this one is reused.
+  if (isAdmonition(role) && hasXmlId(node)) {
+    return draft.setCaret(createTextPosition(moveTailToParagraph(draft), 0));
   }
   // Nodes that were split from one node share its key space, which grows with each split.
   const next = isAtEnd

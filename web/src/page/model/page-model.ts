@@ -116,8 +116,12 @@ export function createEmptyNode(
 /** Returns the attributes for a copy of a node. An XML id names one element. */
 export function omitIds(attributes: Attributes): Attributes {
   return Object.fromEntries(
-    Object.entries(attributes).filter(([name]) => !/^(xml:)?id$/.test(name)),
+    Object.entries(attributes).filter(([name]) => !/^((xml:)?id|keel-alias)$/.test(name)),
   );
+}
+
+export function hasXmlId({ attributes }: { attributes: Attributes }): boolean {
+  return "id" in attributes || "xml:id" in attributes;
 }
 
 /** A placeholder stands for a table cell without an entry. The first edit in it creates one. */

@@ -26,6 +26,8 @@ export class SelectionExtent {
   /** The selected part of each field, in the order of the page. */
   readonly ranges: FieldRange[];
   readonly rectangle: { grid: Grid; cells: GridCell[] } | undefined;
+  /** Whether it surrounds a subsection that the page shows only as a link. */
+  skipsSubsection = false;
   /** The nodes whose content is selected in part or whole, if the selection has several fields. */
   private readonly coverage = new Map<NodeId, "part" | "whole">();
   /** The node with the page's title: its section, or the topic in an entry of a DITA map. */
@@ -111,6 +113,7 @@ export class SelectionExtent {
     /** Returns, for each part of `node` that the page shows, whether it is wholly selected. */
     const visitNode = (node: PageNode): boolean[] => {
       if (getRole(node) === "hidden") return [];
+      if (node.isCollapsed && isBetween) this.skipsSubsection = true;
       if (node.isCollapsed) return [false];
       if (entries.has(node.id)) isBetween = true;
       const parts: boolean[] = [];

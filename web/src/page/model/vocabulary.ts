@@ -66,6 +66,8 @@ export const FORMATS = {
 export type Format = keyof typeof FORMATS;
 
 export function getFormat(mark: Markup): Format | undefined {
+  // The mark of an object holds its content, whatever style that has.
+  if ("keel-object" in mark.attributes) return undefined;
   const formats = Object.entries(FORMATS) as [Format, Markup][];
   const presentation = findMarkPresentation(mark);
   return formats.find(([format, { type, attributes }]) =>

@@ -4,6 +4,7 @@ import type { NodeId } from "../../api/types";
 import type { PageHost } from "../../page-contract";
 import { createContent, type CopiedNode } from "../clipboard/content";
 import { pasteContent } from "../clipboard/paste";
+import type { Command } from "../commands/draft";
 import { isInside, listPath, type PageNode } from "../model/page-model";
 import type { PageSession } from "../sync/session";
 import type { Editor } from "../view/editor";
@@ -49,22 +50,13 @@ export class PagePictures {
 
   /** Stores the files that `nodes` hold, and then pastes the nodes, less the refused pictures. */
   async insertNodes(nodes: CopiedNode[], text: string): Promise<void> {
-    const { editor, session } = this;
-    editor.leaveSelectedStub();
-    const { section } = session.model;
-    const range = JSON.stringify(editor.getRange());
-    const stored = await this.storeFiles(nodes);
-    if (stored.length === 0) return;
-    editor.flushInput();
-    if (session.model.section !== section || !editor.caret) {
-      return this.showWarning(
-        "The picture was not added. Click where it belongs, and add it again.",
-      );
+    this.editor.leaveSelectedStub();
+    const command = this.storeFiles(nodes).then((stored): Command | undefined =>
+      stored.length === 0 ? undefined : (draft) => pasteContent(draft, createContent(stored, text)),
+    );
+    if (!(await this.host.trackCommand(this.editor.runPendingCommand(command)))) {
+      this.showWarning("The picture was not added. Click where it belongs, and add it again.");
     }
-    // What the user has selected since then is not to be replaced.
-    if (JSON.stringify(editor.getRange()) !== range) editor.setCaret(editor.caret);
-    editor.view.focus();
-    editor.runCommand((draft) => pasteContent(draft, createContent(stored, text)));
   }
 
   /** Returns the node of the selected picture, or its outermost wrapper. */
@@ -115,7 +107,7 @@ export class PagePictures {
   }
 
   private async replacePicture(node: NodeId, file: File): Promise<void> {
-    const value = await this.storeFile(file);
+    const value = await this.host.trackCommand(this.storeFile(file));
     if (!value) return;
     const operation = { op: "setAttribute", node, name: "blob", value } as const;
     this.session.addIntent({ kind: "operation", operation, group: this.editor.beginStep() });

@@ -148,7 +148,10 @@ function visitIds(value: unknown, visit: IdVisitor, valueKey = ""): void {
     const member = owner[key];
     if (typeof member === "string") {
       if (ID_KEYS.has(Array.isArray(value) ? valueKey : key)) visit(owner, key, member);
-    } else if (key !== "attributes" && key !== "content" && key !== "batch") {
+    } else if (key === "attributes") {
+      const attributes = (member ?? {}) as Attributes;
+      if (attributes["keel-target"]) visit(attributes, "keel-target", attributes["keel-target"]);
+    } else if (key !== "content" && key !== "batch") {
       visitIds(member, visit, key);
     }
   }

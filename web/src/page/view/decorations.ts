@@ -59,7 +59,7 @@ function decorateCells({ doc }: FieldIndex, cells: readonly GridCell[]): Decorat
   const entries = new Set<string | undefined>(cells.map((cell) => cell.entries[0]));
   const decorations: Decoration[] = [];
   doc.descendants((node, position) => {
-    const entry = node.type === schema.nodes.cell ? node.firstChild! : node;
+    const entry = node.type === schema.nodes.cell ? (node.firstChild ?? node) : node;
     if (!entries.has((entry.attrs.dom as DomAttributes)["data-node"])) return !node.isTextblock;
     decorations.push(
       Decoration.node(position, position + node.nodeSize, { class: "page-selected-cell" }),

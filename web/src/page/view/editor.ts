@@ -13,6 +13,7 @@ import { deleteSelection } from "../commands/delete-selection";
 import { Draft, type Command } from "../commands/draft";
 import { listFormats, setFormats, toggleFormat } from "../commands/format-commands";
 import { insertText } from "../commands/text-commands";
+import type { EditedValue } from "../commands/value-marks";
 import { createAnchor, isSameField, resolveAnchor } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
@@ -58,6 +59,9 @@ export class Editor {
   private chosenFormats: Set<Format> | null = null;
   /** The fields that the selection covered when the user last set it or acted on it. */
   private chosenFields: Field[] = [];
+  private editedValue: EditedValue | undefined;
+  /** Earlier selections on which a command will still run. */
+  private readonly heldSelections = new Set<AnchoredSelection | null>();
   private typing: { group: string; timeMillis: number } | null = null;
   private composition: { start: Position; end?: Position; formats: Set<Format> } | null = null;
   private readonly cache = new RenderCache<Node[]>();
@@ -169,7 +173,7 @@ export class Editor {
   }
 
   applyAliases(aliases: Aliases): void {
-    applyAliases([this.selection, this.chosenFields], aliases);
+    applyAliases([this.selection, this.chosenFields, ...this.heldSelections], aliases);
     this.history.applyAliases(aliases);
   }
 
@@ -216,6 +220,31 @@ export class Editor {
     this.finishDraft(draft);
     this.retryAfterConfirmation(draft, () => this.runCommandOnShownText(command));
     return true;
+  }
+
+  /** Runs the command that `pending` gives on the present selection, wherever the user goes meanwhile. */
+  async runPendingCommand(pending: Promise<Command | undefined>): Promise<boolean> {
+    const held = structuredClone(this.selection);
+    const { section } = this.session.model;
+    this.heldSelections.add(held);
+    const command = await pending.finally(() => this.heldSelections.delete(held));
+    if (!command) return true;
+    this.flushInput();
+    this.deferredInput.runAll();
+    const { selection, chosenFields } = this;
+    const range = JSON.stringify(this.getRange());
+    this.selection = held;
+    const hasMoved = JSON.stringify(this.getRange()) !== range;
+    const isShown = this.session.model.section === section && !!this.caret && !this.isCaretHidden;
+    if (hasMoved) this.chosenFields = [];
+    if (isShown) this.runCommandOnShownText(command);
+    if (hasMoved) {
+      [this.selection, this.chosenFields] = [selection, chosenFields];
+      this.render(true);
+    } else if (isShown) {
+      this.view.focus();
+    }
+    return isShown;
   }
 
   toggleFormat(format: Format): boolean {
@@ -394,11 +423,13 @@ export class Editor {
       return group;
     });
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
+    draft.editedValue = this.editedValue;
     draft.isDeletionConfirmed = this.deletionPrompt.isConfirmed;
     return draft;
   }
 
   private finishDraft(draft: Draft, base?: Transaction): void {
+    this.editedValue = draft.editedValue;
     if (draft.caret) {
       this.setCaret(draft.from);
       if (!draft.isCollapsed) this.extendSelection(draft.caret);

@@ -8,6 +8,13 @@ import type { DomAttributes } from "./schema";
 /** The order of the words at one position. The caret is at 0, where typing puts its text. */
 const SIDES = { nodeStart: -2, markStart: -1, markEnd: 1, nextMarkStart: 2, nodeEnd: 3 };
 
+/** The specification of each decoration. A prefix belongs to the text after it. */
+export interface GeneratedWords {
+  text: string;
+  side: number;
+  isPrefix: boolean;
+}
+
 export function decorateGeneratedText(node: PageNode, index: FieldIndex): Decoration[] {
   const { presentation } = node;
   if (!presentation) return [];
@@ -22,8 +29,13 @@ export function decorateGeneratedText(node: PageNode, index: FieldIndex): Decora
     const position = text && index.toDocumentPosition({ node: node.id, field, offset });
     if (!position) return;
     const key = JSON.stringify([text, side, link]);
+    const words: GeneratedWords = {
+      text,
+      side,
+      isPrefix: side < 0 || side === SIDES.nextMarkStart,
+    };
     decorations.push(
-      Decoration.widget(position, () => createElement(text, link), { key, side, marks: [] }),
+      Decoration.widget(position, () => createElement(text, link), { ...words, key, marks: [] }),
     );
   };
   for (const { offset, text } of presentation.labelInsertions ?? []) {

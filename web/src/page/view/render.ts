@@ -158,13 +158,22 @@ export class PageRenderer {
       this.renderChildren(
         group,
         (child) => {
+          hasSpans ||= child.presentation?.reused !== undefined;
           if (child.cells) {
             others = trailing;
             // A span in either direction leaves some row with fewer cells than columns.
             hasSpans ||= child.cells.length !== table.columns!.length;
+            if (child.presentation?.reused) return renderReusedRows(child, wrapStub);
             return this.renderRow(table, child, group.type === "thead", level);
           }
-          if (getRole(child) === "rows") return renderRows(child);
+          if (getRole(child) === "rows") {
+            const { before = "", after = "", reused } = child.presentation ?? {};
+            return [
+              ...[...renderNotices(child), ...renderWords(before, undefined)].map(wrapStub),
+              ...(reused ? renderReusedRows(child, wrapStub) : renderRows(child)),
+              ...renderWords(after, undefined).map(wrapStub),
+            ];
+          }
           others.push(...this.renderNode(child, level));
           return [];
         },
@@ -177,11 +186,14 @@ export class PageRenderer {
 
   private renderRow(table: PageNode, row: PageNode, isHeader: boolean, level: number): Node[] {
     const inputs: unknown[] = [isHeader, row.state];
+    const { before = "", after = "" } = row.presentation ?? {};
     const cells = row.cells!.map((cell, index) => {
       const content = cell.entries.flatMap((id) =>
         this.renderNode(this.model.nodes.get(id)!, level),
       );
-      if (index === row.cells!.length - 1) content.push(...renderMissing(row, () => true));
+      if (index === 0) content.unshift(...renderNotices(row), ...renderWords(before, undefined));
+      if (index === row.cells!.length - 1)
+        content.push(...renderWords(after, undefined), ...renderMissing(row, () => true));
       const warning = describeCellConflict(table, cell);
       inputs.push(cell.columnSpan, cell.rowSpan, warning, ...content);
       return { cell, content, warning };
@@ -196,7 +208,11 @@ export class PageRenderer {
         };
         return schema.nodes.cell.create({ tag: isHeader ? "th" : "td", dom }, content);
       });
-      const dom = { "data-node": row.id, "data-state": row.state };
+      const dom = {
+        "data-node": row.id,
+        "data-state": row.state,
+        "data-style": row.presentation?.style,
+      };
       return [schema.nodes.row.create({ tag: "tr", dom }, rendered)];
     });
   }
@@ -292,8 +308,28 @@ function renderNotices({ presentation }: PageNode): Node[] {
   );
 }
 
-function renderReused({ presentation }: PageNode): Node[] {
-  if (!presentation?.reused) return [];
+/** Puts each cell of a reused row, or group of rows, into a column of the table. */
+function renderReusedRows(node: PageNode, wrapStub: (stub: Node) => Node): Node[] {
+  type HtmlElement = Exclude<HtmlNode, string>;
+  const findElements = (nodes: HtmlNode[], tags: string[]): HtmlElement[] =>
+    nodes.flatMap((html) => {
+      if (typeof html === "string") return [];
+      const [tag, , ...children] = html;
+      return tags.includes(tag) ? [html] : findElements(children, tags);
+    });
+  const reused = node.presentation!.reused!;
+  const rows = node.cells ? [reused] : findElements(reused, ["tr"]).map((row) => [row]);
+  const rendered = rows.map((row) => {
+    const cells = findElements(row, ["td", "th"]).map(([tag, { colspan, rowspan }, ...content]) =>
+      schema.nodes.cell.create({ tag, dom: { colspan, rowspan } }, renderReused(node, content)),
+    );
+    return schema.nodes.row.create({ tag: "tr" }, cells);
+  });
+  return rendered.some((row) => row.childCount > 0) ? rendered : renderReused(node).map(wrapStub);
+}
+
+function renderReused({ presentation }: PageNode, content = presentation?.reused): Node[] {
+  if (!presentation || !content) return [];
   const dom = {
     class: "page-reused",
     title: "Reused content. Click to edit it where it is written.",
@@ -303,7 +339,7 @@ function renderReused({ presentation }: PageNode): Node[] {
   return [
     schema.nodes.stub.create({
       dom,
-      elements: JSON.stringify(presentation.reused.map(convertImages)),
+      elements: JSON.stringify(content.map(convertImages)),
     }),
   ];
 }

@@ -91,8 +91,15 @@ export class OutlineEditor {
   }
 
   /** Starts a new section at `row`, which takes along its later siblings. Returns that section. */
-  async splitParent(row: OutlineRow): Promise<NodeId> {
+  async splitParent(row: OutlineRow): Promise<NodeId | undefined> {
     const { id } = await this.readParent(row);
+    // The body of a DITA topic or S1000D module has no row, and there can be only one.
+    if (!(await this.readLocations([id]))[0]?.hasRow) {
+      const message =
+        "A topic or data module cannot be split. Add a section, and move these into it.";
+      this.model.workspace.feedback.showNotice({ message, key: "outline-refusal" });
+      return undefined;
+    }
     const [node] = await this.saveEdit({
       op: "split",
       node: id,

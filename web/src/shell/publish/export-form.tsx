@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import type { RenderedSection } from "../../api/release-types";
+import { PRESENT_STATE, type RenderedSection } from "../../api/release-types";
 import type { NodeId, NodeSummary } from "../../api/types";
 import { QueryStatus } from "../review/parts";
 import { describeError, formatTitle } from "../wording";
@@ -52,6 +52,12 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
   const format = output === "print" ? "html" : output;
 
   async function exportScope(node: NodeSummary) {
+    const isDraft = view.state.asOf === PRESENT_STATE.asOf;
+    if (isDraft && workspace.saveState.value.unsavedCount > 0) {
+      return setProgress({
+        error: "Your latest changes are not saved yet, so they would be missing.",
+      });
+    }
     const query = createExportQuery({ ...view, node: node.id }, format);
     const response = await workspace.api.sendRequest("GET", "/export", {
       query,
@@ -72,7 +78,8 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
     exportScope(scope!).catch((error: unknown) => setProgress({ error: describeError(error) }));
   }
 
-  const missing = result.value?.hasNode === false && "What you opened is not in this version.";
+  const isMissing = result.value && (chosenNode ? scope?.id !== chosenNode : !result.value.hasNode);
+  const missing = isMissing && "What you opened is not in this version.";
   const error = progress.error ?? result.error ?? missing;
   return (
     <>

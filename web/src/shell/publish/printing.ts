@@ -7,6 +7,9 @@ import type { StateView } from "./viewer-route";
 /** About 1,000 sheets. A browser needs minutes to lay out more. */
 const MAX_MARKUP_LENGTH = 5_000_000;
 
+/** That of A4 within its margins. */
+const PRINTED_WIDTH = "170mm";
+
 export const TOO_LONG_MESSAGE =
   "That is more than about 1,000 sheets, which the browser cannot print at once. " +
   "Print it by chapters, or download it.";
@@ -50,7 +53,45 @@ function addPrintout(html: string): HTMLElement {
     if (rule instanceof CSSPageRule) pageSheet.insertRule(rule.cssText, pageSheet.cssRules.length);
   }
   document.adoptedStyleSheets = [pageSheet];
-  return document.body.appendChild(printout);
+  shrinkWideTables(document.body.appendChild(printout));
+  return printout;
+}
+
+/** A browser cuts off the columns that do not fit on the sheet. */
+function shrinkWideTables(printout: HTMLElement): void {
+  Object.assign(printout.style, { display: "block", width: PRINTED_WIDTH });
+  const { right } = printout.getBoundingClientRect();
+  const tables = Array.from(
+    printout.shadowRoot!.querySelectorAll<HTMLElement>("table:not(table *)"),
+  );
+  const scales = tables.map((table) => {
+    const { left, width } = table.getBoundingClientRect();
+    return (right - left) / width;
+  });
+  tables.forEach((table, index) => {
+    if (scales[index]! < 1) table.style.zoom = String(scales[index]);
+  });
+  Object.assign(printout.style, { display: "", width: "" });
+}
+
+/** Gives each sheet a footer when the page itself is printed. */
+function addFooter(status: string): void {
+  const sheet = new CSSStyleSheet();
+  const content = CSS.escape(`${status}, printed ${new Date().toLocaleString("en-GB")}`);
+  sheet.replaceSync(`@page { @bottom-left { content: "${content}"; font: 8pt sans-serif; } }`);
+  document.adoptedStyleSheets = [sheet];
+}
+
+function describePrintedPage({ viewer, navigation, saveState }: Workspace): string {
+  if (viewer.view.value?.state.release) {
+    return `Part of ${document.querySelector(".viewer-banner strong")!.textContent}`;
+  }
+  const isPage = viewer.view.value === null;
+  if (isPage && navigation.section.value?.state === "deleted")
+    return "Not a release: DELETED section";
+  return isPage && saveState.value.unsavedCount > 0
+    ? "Not a release: unsaved draft"
+    : "Not a release";
 }
 
 /** Opens the browser's print dialog for `html`. Returns false if it is too long. */
@@ -82,6 +123,7 @@ export function enablePrinting(workspace: Workspace): void {
       workspace.monitor.connection.value === "connected" &&
       workspace.api.getTextBlocking("/export", createExportQuery(view, "html"));
     if (html && isPrintable(html)) return void addPrintout(html);
+    addFooter(describePrintedPage(workspace));
     const message = `Only what the page shows is printed. ${html ? TOO_LONG_MESSAGE : ""}`;
     workspace.feedback.showNotice({ message, tone: "warning", key: "print", isPersistent: true });
   });

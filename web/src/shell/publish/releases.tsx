@@ -11,8 +11,12 @@ function openState(workspace: Workspace, state: ManualState, baseline: ManualSta
   workspace.viewer.openView({ state, baseline, node });
 }
 
-function confirmRelease(workspace: Workspace, name: string): Promise<boolean> {
-  const count = workspace.conflictCount.value;
+/** Asks again if more conflicts have arrived meanwhile. */
+async function confirmRelease(
+  workspace: Workspace,
+  name: string,
+  count = workspace.conflictCount.value,
+): Promise<boolean> {
   const isAlone = workspace.status.value.connectedPeerCount === 0;
   const sentences = [
     count > 0 &&
@@ -20,11 +24,19 @@ function confirmRelease(workspace: Workspace, name: string): Promise<boolean> {
     isAlone && "This computer is not connected, so it may lack your colleagues’ latest edits.",
     "A release cannot be changed, renamed or withdrawn.",
   ];
-  return workspace.feedback.requestConfirmation({
+  const isConfirmed = await workspace.feedback.requestConfirmation({
     title: `Issue “${name}”${count > 0 ? " with open conflicts" : ""}?`,
     message: sentences.filter(Boolean).join(" "),
     confirmLabel: count > 0 ? "Issue it anyway" : "Issue it",
   });
+  if (!isConfirmed) return false;
+  const options = { query: { exact: true } };
+  const current = await workspace.api.requestJson<{ count: number }>(
+    "GET",
+    "/conflicts/count",
+    options,
+  );
+  return current.count <= count || confirmRelease(workspace, name, current.count);
 }
 
 function ReleaseForm({ workspace }: { workspace: Workspace }) {

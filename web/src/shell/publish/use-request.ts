@@ -1,12 +1,13 @@
 import type { RequestOptions } from "../../api/client";
-import { createStateQuery, type RenderedSection } from "../../api/release-types";
+import { PRESENT_STATE, createStateQuery, type RenderedSection } from "../../api/release-types";
 import { useQuery, type QueryResult } from "../use-query";
 import type { Workspace } from "../workspace";
 import type { StateView } from "./viewer-route";
 
 /**
- * Reads `path` once. While that loads, the result is the previous reply only if `query` is the
- * same, so the content of one state never appears under the name of another.
+ * Reads `path`, and for the current draft again after edits. While that loads,
+ * the result is the previous reply only if `query` is the same, so the content of one state
+ * never appears under the name of another.
  */
 export function useRequest<Value>(
   workspace: Workspace,
@@ -18,7 +19,7 @@ export function useRequest<Value>(
     workspace,
     async () => ({ key, reply: await workspace.api.requestJson<Value>("GET", path, { query }) }),
     [path, key],
-    false,
+    query?.asOf === PRESENT_STATE.asOf,
   );
   return { value: value?.key === key && !error ? value.reply : undefined, error };
 }

@@ -101,7 +101,7 @@ function Sheet({ reply, node, onOpen }: SectionProps & { node: NodeId }) {
     if (!target || node === reply.section.id) return host.scrollTo(0, 0);
     target.scrollIntoView({ block: "center" });
     target.animate({ backgroundColor: ["#fde9a8", "transparent"] }, 2000);
-  }, [reply.html, node]);
+  }, [reply.section.id, node]);
 
   function handleClick(event: MouseEvent) {
     const link = event.composedPath().find((target) => target instanceof HTMLAnchorElement);

@@ -99,7 +99,12 @@ export function ConflictCard({
     workspace,
     () => loadDetails(workspace, conflict),
     [JSON.stringify(conflict)],
-    false,
+    ({ locations }, event) => {
+      const shown = [...locations.values()].flatMap((node) =>
+        node ? [node, ...node.ancestors] : [],
+      );
+      return !event || event.changes.some(({ node }) => shown.some(({ id }) => id === node));
+    },
   );
   const isSelected = workspace.selectedConflict.value === conflict.id;
   useEffect(() => {
@@ -154,7 +159,10 @@ export function ConflictCard({
                 {value !== undefined && <q>{value}</q>}
                 {blob && h(PICTURE_TAG, { "data-blob": blob })}
                 <div class="detail">
-                  {[timeMillis && formatTime(timeMillis), isShown && "shown now"]
+                  {[
+                    timeMillis && formatTime(timeMillis),
+                    isShown && (location?.state === "deleted" ? "in the memory area" : "shown now"),
+                  ]
                     .filter(Boolean)
                     .join(" · ")}
                 </div>
@@ -164,6 +172,11 @@ export function ConflictCard({
           );
         })}
       </ul>
+      {location?.state === "deleted" && sides.some(({ isShown }) => isShown) && (
+        <p class="detail">
+          This {describeType(location.type)} is deleted, and stays so whichever you choose.
+        </p>
+      )}
       {outcome && <p class="detail">{outcome}</p>}
       {members.length > 1 && !deletion && (
         <p class="detail">Your choice applies to {formatCount(members.length, "item")}:</p>

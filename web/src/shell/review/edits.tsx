@@ -108,7 +108,7 @@ export function EditList({ workspace }: { workspace: Workspace }) {
     workspace,
     () => workspace.api.requestJson<EditPage>("GET", "/edits", { query }),
     [filter, query.cursor],
-    false,
+    cursors.length === 0,
   );
   if (selection)
     return (

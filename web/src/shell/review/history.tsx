@@ -29,9 +29,11 @@ function mergeTyping(items: HistoryItem[]): HistoryItem[] {
     changes.includes("text") && changes.every((change) => change === "text" || change === "marks");
   return items.filter((item, index) => {
     const newer = items[index - 1];
-    const { length } = item.text;
+    const older = items[index + 1];
     const isPeak =
-      length > (newer?.text.length ?? 0) && length >= (items[index + 1]?.text.length ?? 0);
+      newer &&
+      !isExtension(item.text, newer.text) &&
+      !(older && isExtension(item.text, older.text));
     return !(
       newer &&
       isTyping(item) &&
@@ -41,6 +43,13 @@ function mergeTyping(items: HistoryItem[]): HistoryItem[] {
       Math.abs(newer.timeMillis! - item.timeMillis!) < TYPING_PAUSE_MILLIS
     );
   });
+}
+
+/** Whether `longer` is `text` with at most one insertion. */
+function isExtension(text: string, longer: string): boolean {
+  let prefixLength = 0;
+  while (prefixLength < text.length && text[prefixLength] === longer[prefixLength]) prefixLength++;
+  return longer.length >= text.length && longer.endsWith(text.slice(prefixLength));
 }
 
 function describeChanges({ changes }: HistoryItem): string {
@@ -72,6 +81,12 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
     if (reply.edit) workspace.page?.addUndoStep(reply.edit);
   }
 
+  async function moveBack({ edit, parent }: HistoryItem) {
+    if (await workspace.confirmDestination(parent!)) await revertNode(edit, ["location"]);
+  }
+
+  // An item has no marks, so each version before a change of them may differ.
+  const marksIndex = page.items.findIndex(({ changes }) => changes.includes("marks"));
   return (
     <>
       {location && (
@@ -90,6 +105,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
           const hasOtherContent =
             item.label !== current.label ||
             item.text !== current.text ||
+            (marksIndex >= 0 && page.items.indexOf(item) > marksIndex) ||
             JSON.stringify(item.attributes) !== JSON.stringify(current.attributes);
           return (
             <li key={item.edit}>
@@ -115,10 +131,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                   </ActionButton>
                 )}
                 {isPlacement && item.parent !== current.parent && (
-                  <ActionButton
-                    workspace={workspace}
-                    action={() => revertNode(item.edit, ["location"])}
-                  >
+                  <ActionButton workspace={workspace} action={() => moveBack(item)}>
                     Move it back here
                   </ActionButton>
                 )}

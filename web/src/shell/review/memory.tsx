@@ -5,9 +5,19 @@ import { describeType, formatCount, formatOrigin, formatTitle } from "../wording
 import type { Workspace } from "../workspace";
 import { ActionButton, EmptyState, NodeLink, PAGE_SIZE, Pager, QueryStatus } from "./parts";
 
-function MemoryCard({ workspace, item }: { workspace: Workspace; item: MemoryItem }) {
+/** An entry of a DITA map has its title in an attribute, or in its topic. */
+async function loadTitle({ api }: Workspace, item: MemoryItem): Promise<string> {
+  if (item.label || item.text || item.nodeCount === 1) return item.label || item.text;
+  const { children } = await api.getNode(item.node);
+  const [own, ...others] = await api.getLocations([item.node, ...children.slice(0, 2)]);
+  const topic = item.type === "section" ? undefined : others.find((other) => other?.isSection);
+  return own?.title || (topic?.title ?? "");
+}
+
+function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle: string }) {
+  const { workspace, item, shownTitle } = props;
   const { node, match } = item;
-  const title = formatTitle({ type: item.type, title: item.label || item.text });
+  const title = formatTitle({ type: item.type, title: shownTitle });
 
   async function restoreNode(operation: Operation) {
     await workspace.submitReviewEdit(operation);
@@ -62,11 +72,11 @@ export function MemoryArea({ workspace }: { workspace: Workspace }) {
   const [text, setText] = useState("");
   const [cursors, setCursors] = useState<string[]>([]);
   const query = { limit: PAGE_SIZE, cursor: cursors.at(-1), q: text.trim() || undefined };
-  const result = useQuery(
-    workspace,
-    () => workspace.api.requestJson<ItemPage<MemoryItem>>("GET", "/memory", { query }),
-    [cursors, query.q],
-  );
+  const result = useQuery(workspace, async () => {
+    const page = await workspace.api.requestJson<ItemPage<MemoryItem>>("GET", "/memory", { query });
+    const titles = await Promise.all(page.items.map((item) => loadTitle(workspace, item)));
+    return { ...page, titles };
+  }, [cursors, query.q]);
   return (
     <>
       <input
@@ -89,8 +99,13 @@ export function MemoryArea({ workspace }: { workspace: Workspace }) {
           Whatever anyone deletes is kept here, whole, and can be restored at any time.
         </EmptyState>
       )}
-      {result.value?.items.map((item) => (
-        <MemoryCard key={item.node} workspace={workspace} item={item} />
+      {result.value?.items.map((item, index) => (
+        <MemoryCard
+          key={item.node}
+          workspace={workspace}
+          item={item}
+          shownTitle={result.value!.titles[index]!}
+        />
       ))}
       <Pager cursors={cursors} next={result.value?.next} onChange={setCursors} />
     </>

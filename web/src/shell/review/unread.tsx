@@ -134,7 +134,7 @@ export function UnreadChanges({ workspace }: { workspace: Workspace }) {
     workspace,
     () => loadChanges(workspace, { cursor: cursors.at(-1), listing }),
     [position, preferences.name.value, workspace.monitor.offlineEndMillis.value],
-    false,
+    ({ editCount }) => editCount === 0,
   );
   const page = result.value;
   const openSections = useHighlights(workspace, page);

@@ -1,0 +1,76 @@
+/** Reads the text and the formats of pasted HTML. */
+import type { Mark } from "../../api/types";
+import { FORMATS, type Markup } from "../model/vocabulary";
+import { cleanText } from "./content";
+
+export const IGNORED_TAGS =
+  /^(script|style|head|title|meta|template|noscript|svg|object|iframe|xml)$/;
+/** A smaller shift only aligns a glyph. */
+const MIN_SCRIPT_PIXELS = 2.5;
+
+export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] } {
+  let text = "";
+  const marks: Mark[] = [];
+  /** The words for a picture at the end of `text`, which may be a sign between two numbers. */
+  let pictureText = "";
+  const addNode = (node: ChildNode, inherited: Markup[]) => {
+    if (node instanceof Element) {
+      if (node.matches("img, svg")) pictureText = `[${node.getAttribute("alt") || "picture"}]`;
+      if (IGNORED_TAGS.test(node.localName)) return;
+      if (node.localName === "br" && !/(^| )$/.test(text)) text += " ";
+      const markup = listMarkup(node, inherited);
+      for (const child of node.childNodes) addNode(child, markup);
+    } else if (node instanceof Text) {
+      if (/\S$/.test(text) && /^[\p{L}\p{N}]/u.test(node.data)) text += cleanText(pictureText);
+      pictureText = "";
+      const from = text.length;
+      const value = cleanText(node.data).replace(/[ \t\n]+/g, " ");
+      text += from === 0 || text.endsWith(" ") ? value.replace(/^ /, "") : value;
+      for (const { type, attributes } of inherited) {
+        const open = marks.findLast((mark) => mark.attributes === attributes && mark.to === from);
+        if (open) open.to = text.length;
+        else marks.push({ from, to: text.length, type, attributes });
+      }
+    }
+  };
+  const inherited = listInheritedMarkup(nodes[0]?.parentElement);
+  for (const node of nodes) addNode(node, inherited);
+  text = text.trimEnd();
+  for (const mark of marks) mark.to = Math.min(mark.to, text.length);
+  return { text, marks: marks.filter((mark) => mark.from < mark.to) };
+}
+
+function listInheritedMarkup(element: Element | null | undefined): Markup[] {
+  return element ? listMarkup(element, listInheritedMarkup(element.parentElement)) : [];
+}
+
+/** Returns a positive number for text that is raised above its line, and a negative one below. */
+function getElevation(element: Element): number {
+  const { verticalAlign = "", position, top = "" } = (element as HTMLElement).style ?? {};
+  if (element.localName === "sup" || verticalAlign === "super") return 1;
+  if (element.localName === "sub" || verticalAlign === "sub") return -1;
+  if (element.localName !== "span") return 0;
+  const [length, sign] = position === "relative" && top ? [top, -1] : [verticalAlign, 1];
+  const pixels = parseFloat(length) * (length.endsWith("em") ? 16 : 1);
+  return Math.abs(pixels) >= MIN_SCRIPT_PIXELS ? sign * pixels : 0;
+}
+
+/** A style overrides the tag: Google Docs wraps everything in a `b` of normal weight. */
+function listMarkup(element: Element, inherited: Markup[]): Markup[] {
+  const tag = element.localName;
+  const { fontWeight = "", fontStyle = "" } = (element as HTMLElement).style ?? {};
+  const markup = new Set(inherited);
+  const setFormat = (format: Markup, isOn: boolean) => markup[isOn ? "add" : "delete"](format);
+  if (fontWeight) setFormat(FORMATS.bold, fontWeight.startsWith("bold") || +fontWeight >= 600);
+  else if (tag === "b" || tag === "strong") markup.add(FORMATS.bold);
+  if (fontStyle) setFormat(FORMATS.italic, fontStyle !== "normal");
+  else if (tag === "i" || tag === "em") markup.add(FORMATS.italic);
+  if (tag === "code" || tag === "tt" || tag === "kbd") markup.add(FORMATS.code);
+  if (getElevation(element) < 0) markup.add(FORMATS.subscript);
+  if (getElevation(element) > 0) markup.add(FORMATS.superscript);
+  const href = tag === "a" ? (element.getAttribute("href") ?? "") : "";
+  if (/^(https?|mailto):/i.test(href)) {
+    markup.add({ type: "link", attributes: { "xlink:href": cleanText(href) } });
+  }
+  return [...markup];
+}

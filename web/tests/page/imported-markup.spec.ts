@@ -1,0 +1,236 @@
+/** Editing and copying keep what the markup of an imported manual means. */
+import { mkdir, writeFile } from "node:fs/promises";
+import { expect, test as base, waitUntilSaved } from "../support/fixtures";
+import { getRow, openPanel, pressKeys } from "../support/shell";
+import { OpenSection } from "./open-section";
+import { clickAction, sendClipboardEvent } from "./support";
+
+/** Imports the first of `files`, and opens the section with the text "Top". */
+const test = base.extend<{ openImport: (files: Record<string, string>) => Promise<OpenSection> }>({
+  openImport: ({ startPeers, openEditor }, use, info) =>
+    use(async (files) => {
+      await mkdir(info.outputDir, { recursive: true });
+      for (const [name, xml] of Object.entries(files)) await writeFile(info.outputPath(name), xml);
+      const [peer] = await startPeers(info.outputPath(Object.keys(files)[0]!), 1);
+      const id = await peer.findNodeId("Top");
+      const page = await openEditor(peer, "Ann", id);
+      await expect(page.locator(".ProseMirror")).toContainText("Top");
+      return new OpenSection(page, peer, id);
+    }),
+});
+
+const createDocBook = (body: string) => ({
+  "manual.xml": `<book xmlns="http://docbook.org/ns/docbook"><title>Manual</title><chapter><title>Pumps</title><para>Top</para>${body}</chapter></book>`,
+});
+
+const createDita = (body: string, title = "Pumps") => ({
+  "manual.ditamap":
+    '<map><title>Manual</title><keydef keys="name"><topicmeta><keywords><keyword>Aqua</keyword></keywords></topicmeta></keydef>' +
+    '<topichead navtitle="Engine"><topicref href="a.dita"/></topichead></map>',
+  "a.dita": `<topic id="a"><title>${title}</title><body><p>Top</p>${body}</body></topic>`,
+});
+
+const QUANTITY_MODULE = {
+  "module.xml":
+    "<dmodule><identAndStatusSection/><content><description><levelledPara><title>Cover</title><para>Top</para><para>Use " +
+    '<quantity><quantityGroup quantityUnitOfMeasure="N.m"><quantityValue>20</quantityValue><quantityTolerance>2</quantityTolerance>' +
+    "</quantityGroup></quantity> now</para></levelledPara></description></content></dmodule>",
+};
+
+const formatTable = (columnCount: number, rows: string) =>
+  `<table><tgroup cols="${columnCount}"><tbody>${rows}</tbody></tgroup></table>`;
+
+async function expectPrinted({ page, peer }: OpenSection, expected: string): Promise<void> {
+  await waitUntilSaved(page);
+  const text = (await peer.exportText("html"))
+    .replace(/<sup\b[^>]*>/g, "^")
+    .replace(/<\/?(span|a|sup)\b[^>]*>/g, "")
+    .replace(/(<[^>]*>|\s)+/g, " ");
+  expect(text.slice(text.indexOf(" Top"))).toContain(expected);
+}
+
+async function copyText(section: OpenSection, from: string, to: string) {
+  await section.selectText(from, to);
+  return sendClipboardEvent(section.page, "copy", {});
+}
+
+async function pasteAt(section: OpenSection, position: string, data: Record<string, string>) {
+  await section.selectText(position);
+  await sendClipboardEvent(section.page, "paste", data);
+}
+
+test("a quantity keeps its tolerance and unit when it is copied, cut or retyped", async ({
+  openImport,
+}) => {
+  const section = await openImport(QUANTITY_MODULE);
+  const { page } = section;
+  const copy = await copyText(section, "Use| 202 now", "Use 202 now|");
+  expect(copy["text/plain"]).toMatch(/^ 20\s±2\sN\.m now$/);
+  await pasteAt(section, "Cover|", copy);
+  await expect(page.locator(".ProseMirror h1")).toHaveText(/Cover 20\s±2\sN\.m now/);
+  await section.selectText("Use |202 now", "Use 20|2 now");
+  await sendClipboardEvent(page, "paste", await sendClipboardEvent(page, "cut", {}));
+  await expectPrinted(section, "Use 20 ±2 N.m now");
+  await pressKeys(page, "Backspace", "Backspace");
+  await waitUntilSaved(page);
+  await page.keyboard.type("-35");
+  await expectPrinted(section, "Use -35 ±2 N.m now");
+});
+
+test("each reuse shows all of a phrase or warning that is edited or copied", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita(
+      '<p>Gap <ph id="gap">120</ph> mm</p><note id="oil">Hot. Isolate.</note><p>Reuse <ph conref="#a/gap"/></p><note conref="#a/oil"/>',
+    ),
+  );
+  await pasteAt(section, "Top|", await copyText(section, "Gap| 120 mm", "Gap 120 mm|"));
+  await section.selectText("Gap |120 mm", "Gap 1|20 mm");
+  await pressKeys(section.page, "3");
+  await section.selectText("Hot. |Isolate.");
+  await pressKeys(section.page, "Enter");
+  await expectPrinted(section, "Reuse 320 Note Hot. Isolate.");
+});
+
+test("Backspace and Delete keep reused warnings and conditions", async ({ openImport }) => {
+  const section = await openImport(
+    createDita(
+      '<p product="tug">Vent</p><note id="oil">Hot.</note><ul><li>Stop</li><li><note conref="#a/oil"/><p>x</p></li></ul>',
+    ),
+  );
+  await expect(section.page.locator(".page-reused")).toBeVisible();
+  await section.selectText("Top|");
+  await pressKeys(section.page, "Delete");
+  await section.selectText("x|");
+  await pressKeys(section.page, "Backspace", "Backspace");
+  await expectPrinted(section, "[product: tug]");
+  await expect(section.page.locator(".page-reused")).toHaveText("Hot.");
+});
+
+test("formats neither delete a footnote nor leave a corrected exponent", async ({ openImport }) => {
+  const section = await openImport(
+    createDocBook(
+      "<para>10<superscript>4</superscript></para><para>Open<footnote><para>Slowly.</para></footnote></para>",
+    ),
+  );
+  await section.selectText("10|4", "104|");
+  await sendClipboardEvent(section.page, "paste", { "text/plain": "5" });
+  await section.selectText("Open|\uFFFC", "Open\uFFFC|");
+  await pressKeys(section.page, "Control+.", "Control+.");
+  await expectPrinted(section, "10^5");
+  await expectPrinted(section, "Slowly.");
+});
+
+test("a copied subsection keeps its title's markup, and refers to its own steps", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDocBook(
+      '<section><title>10<superscript>4</superscript> h</title><procedure><step xml:id="flush"><para>Flush</para></step>' +
+        '<step><para>Repeat <xref linkend="flush"/></para></step></procedure><para>End</para></section>',
+    ),
+  );
+  const parent = (await section.peer.exportNodes()).find(({ type }) => type === "procedure")!.id;
+  await expect(section.page.locator(".ProseMirror")).toContainText("Repeat Step 1");
+  await pasteAt(section, "End|", await copyText(section, "Top|", "End|"));
+  await section.peer.submitEdit("Bo", {
+    op: "insert",
+    parent,
+    after: null,
+    node: { type: "step", text: "Stop" },
+  });
+  await expectPrinted(section, "1.2 10^4 h 1. Flush 2. Repeat Step 1");
+});
+
+test("a heading in a list, and a moved row, change no numbering or column", async ({
+  openImport,
+}) => {
+  const items = ["Stop", "Vent"]
+    .map((text) => `<listitem><para>${text}</para></listitem>`)
+    .join("");
+  const section = await openImport(
+    createDocBook(
+      '<informaltable><tr><td rowspan="2">P1</td><td>10</td></tr><tr><td>11</td></tr><tr><td>P2</td><td>30</td></tr></informaltable>' +
+        `<orderedlist numeration="upperalpha">${items}</orderedlist>`,
+    ),
+  );
+  await section.selectText("11|");
+  await pressKeys(section.page, "Alt+ArrowDown");
+  await expect(section.page.getByTestId("notices")).toContainText("Split the cells");
+  await section.selectText("Stop|");
+  await clickAction(section.page, "Heading");
+  await expectPrinted(section, "B. Vent");
+});
+
+test("the page and the clipboard have reused rows and cells, flags and exponents", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita(
+      formatTable(
+        3,
+        '<row id="bolt"><entry>M8</entry><entry id="torque">25</entry><entry>dry</entry></row><row conref="#a/bolt"><entry/></row>' +
+          '<row><entry>M9</entry><entry conref="#a/torque"/><entry>10<sup>4</sup></entry></row>' +
+          '<row product="tug"><entry>M10</entry><entry>50</entry><entry>wet</entry></row>',
+      ),
+    ),
+  );
+  const rows = section.page.locator(".ProseMirror tr");
+  await expect(rows).toHaveText([/M825dry/, /M825dry/, /M925104/, /product: tug/]);
+  const copy = await copyText(section, "|M9", "104|");
+  expect(copy["text/plain"]).toBe("M9\t25\t10⁴");
+  await pasteAt(section, "|M10", copy);
+  await expect(rows.last()).toContainText("M925104");
+  await pasteAt(section, "|M9", { "text/plain": "M11\t77" });
+  await expectPrinted(section, "M11 77 10^4");
+});
+
+test("struck-out text stays so in another program", async ({ openImport }) => {
+  const section = await openImport(
+    createDocBook('<para>50<emphasis role="strikethrough">45</emphasis></para>'),
+  );
+  const copy = await copyText(section, "|5045", "5045|");
+  expect(copy["text/plain"]).toMatch(/^50 ?\[deleted: 45\]$/);
+  expect(copy["text/html"]).toContain("<s>45</s>");
+});
+
+test("the outline neither fuses a keyed title nor splits a topic's body", async ({
+  openImport,
+}) => {
+  const body = ["Seals", "Shafts"]
+    .map((title) => `<section><title>${title}</title></section>`)
+    .join("");
+  const { page, peer } = await openImport(createDita(body, 'Start <keyword keyref="name"/>'));
+  const before = await peer.exportNodes();
+  await page.getByRole("treeitem", { name: "Start Aqua" }).click();
+  await pressKeys(page, "F2");
+  await expect(page.getByTestId("notices")).toContainText("Change it on its page");
+  await page.getByRole("treeitem", { name: "Shafts" }).click();
+  await pressKeys(page, "Alt+Enter");
+  await expect(page.getByTestId("notices")).toContainText("cannot be split");
+  expect(await peer.exportNodes()).toEqual(before);
+});
+
+test("the memory area names the entries of a DITA map", async ({ openImport }) => {
+  const { page, peer } = await openImport(createDita(""));
+  const panel = await openPanel(page, "Memory area");
+  for (const [row, title] of [
+    ["1.1 Pumps", "Pumps"],
+    ["1 Engine", "Engine"],
+  ] as const) {
+    const node = (await getRow(page, row).getAttribute("data-node"))!;
+    const { edit } = await peer.submitEdit("Bo", { op: "delete", node });
+    await expect(panel.locator("h3")).toHaveText(title);
+    await peer.submitEdit("Bo", { op: "undo", edit });
+  }
+});
+
+test("the memory area's search finds a title from a DITA map", async ({ openImport }) => {
+  const { peer } = await openImport(createDita(""));
+  const node = (await peer.exportNodes()).find(({ type }) => type === "topichead")!.id;
+  await peer.submitEdit("Bo", { op: "delete", node });
+  const reply = await peer.api.requestJson("GET", "/memory", { query: { q: "Engine" } });
+  test.fail(true, "The search reads labels and texts, but not the attribute navtitle.");
+  expect(reply).toMatchObject({ items: [{ node }] });
+});

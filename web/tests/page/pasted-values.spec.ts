@@ -1,0 +1,103 @@
+/** A paste from another program keeps each value whole, apart from others, and in its cell. */
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { parseRows, test } from "./open-section";
+import {
+  createParagraph,
+  createTable,
+  expectGrid,
+  expectTexts,
+  sendClipboardEvent,
+} from "./support";
+
+const formatWordItem = (number: number, text: string) =>
+  `<p style="mso-list:l1 level1"><span style="mso-list:Ignore">${number}.</span>${text}</p>`;
+
+/** Texts are separated by "|". "#" starts a list, with its first number, and "^" a superscript. */
+const TEXT_CASES: [html: string, plainText: string, expected: string][] = [
+  ["<pre>10<br>20</pre>", "", "10\n20"],
+  ["<details><summary>Stage 1</summary>25</details>50<hr>20", "", "Stage 1|25|50|20"],
+  ["<header>2</header><span style='display:block'>30</span>4", "", "2|30|4"],
+  ["<span>4 </span>", "4 ", "4 "],
+  ["", "10\v20\f30", "10|20|30"],
+  ["<style>.up{vertical-align:super}</style>10<span class=up>4</span>", "", "10^4"],
+  ["10<span style='position:relative;top:-4pt'>4</span>", "", "10^4"],
+  ["<h2>10<sup>4</sup> h</h2><p>Text</p>", "", "10⁴ h|Text"],
+  ["1<math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> turn", "", "1 1/2 turn"],
+  ["Open <span style='font-family:Wingdings'>à ü</span>", "", "Open → ✓"],
+  ["<ol><li>Stop<li value=5>Fill</ol>", "", "#1|Stop|#5|Fill"],
+  [formatWordItem(1, "Stop") + formatWordItem(1, "Fill"), "", "#1|Stop|#1|Fill"],
+  ["<ul>Isolate.<li>Drain</ul>", "", "Isolate.|Drain"],
+  ["20<img src='sign.png' alt='±'>2 mm", "", "20[±]2 mm"],
+  ["<s>Use 45 Nm.</s>", "Use 45 Nm.", ""],
+];
+
+test("pasted text reads as its source did", async ({ openSection }) => {
+  const section = await openSection(createParagraph(""));
+  const { page, peer } = section;
+  for (const [html, plainText, expected] of TEXT_CASES) {
+    await expectTexts(page, [""]);
+    await page.locator("[data-text]").click();
+    await sendClipboardEvent(page, "paste", { "text/html": html, "text/plain": plainText });
+    await waitUntilSaved(page);
+    const texts = (await peer.exportNodes())
+      .slice(3, -2)
+      .map(({ type, attributes, label, text, marks }) => {
+        if (type === "procedure") return `#${attributes.startingnumber ?? 1}`;
+        const offset = marks?.find((mark) => mark.type === "superscript")?.from;
+        return label + (offset ? `${text.slice(0, offset)}^${text.slice(offset)}` : text);
+      });
+    expect.soft(texts.filter(Boolean).join("|"), html).toBe(expected);
+    await section.undoStep();
+  }
+});
+
+const TABLE_CASES: [type: string, content: string, ...expected: string[]][] = [
+  ["text/plain", 'M10\t"\t50\nM12\t"\t85', 'M10,",50', 'M12,",85'],
+  [
+    "text/html",
+    "<table><tr><td>M9<td>7<tr style='display:none'><td><td></table>",
+    "M9,7,3",
+    "4,5,6",
+  ],
+  ["text/html", "<table><tr><td rowspan=0>M8<td>25<tr><td>30</table>", "M8,25,3", ",30,6"],
+  [
+    "text/html",
+    "<table><tr><td rowspan=2>M8<td>25<tr><td hidden><td>30</table>",
+    "M8,25,3",
+    ",30,6",
+  ],
+  ["text/plain", "30 ", "30 ,2,3", "4,5,6"],
+  ["text/plain", "20 ±2", "20 ±2,2,3", "4,5,6"],
+  ["text/plain", "1 1/2", "1 1/2,2,3", "4,5,6"],
+];
+
+test("pasted cells replace exactly their own", async ({ openSection }) => {
+  const section = await openSection(createTable(...parseRows("1,2,3", "4,5,6")));
+  for (const [type, content, ...expected] of TABLE_CASES) {
+    await section.selectText("1|");
+    await sendClipboardEvent(section.page, "paste", { [type]: content });
+    await expectGrid(section.page, parseRows(...expected));
+    await section.undoStep();
+  }
+});
+
+const TEXT = "Hot. Below 90 C.";
+
+for (const holder of [{ type: "warning", text: TEXT }, createTable([TEXT, "Dry"])]) {
+  test(`paragraphs pasted into a ${holder.type} keep a correction of the text after them`, async ({
+    openSection,
+  }) => {
+    const section = await openSection(holder);
+    const { page, peer } = section;
+    const { id: node, revision } = await peer.api.getNode(await peer.findNodeId(TEXT));
+    await section.selectText("Hot. |Below 90 C.");
+    await sendClipboardEvent(page, "paste", { "text/html": "<p>Gloves<p>Goggles" });
+    await waitUntilSaved(page);
+    await peer.submitEdit("Bo", { op: "text", node, offset: 11, delete: 1, insert: "6", revision });
+    const expected =
+      holder.type === "table"
+        ? ["Hot. Below 60 C.", "Gloves", "Goggles", "Dry"]
+        : ["Hot. ", "Gloves", "Goggles", "Below 60 C."];
+    await expectTexts(page, expected);
+  });
+}

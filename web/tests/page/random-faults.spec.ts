@@ -1,0 +1,98 @@
+/** Randomized editing while the peer fails. KEEL_SEEDS=FIRST-LAST runs other seeds than the usual two. */
+import type { Page } from "@playwright/test";
+import { expect, test, waitUntilSaved } from "../support/fixtures";
+import type { TestPeer } from "../support/peer";
+import { listSeeds } from "../support/random";
+import { pressKeys } from "../support/shell";
+import { describePage, expectPageToEqualExport, readFields } from "./page-content";
+import { observePage } from "./page-observer";
+import { MIXED_MANUAL, RandomUser } from "./random-user";
+import { selectRange, sendClipboardEvent } from "./support";
+
+/** Each starts a fault, and returns the function that ends it. */
+const FAULTS: ((peer: TestPeer) => Promise<() => unknown> | (() => unknown))[] = [
+  (peer) => {
+    process.kill(peer.endpoint.pid, "SIGSTOP");
+    return () => process.kill(peer.endpoint.pid, "SIGCONT");
+  },
+  (peer) => peer.kill().then(() => () => peer.start()),
+  (peer) => {
+    process.kill(peer.endpoint.pid, "SIGSTOP");
+    return () => peer.kill().then(() => peer.start());
+  },
+];
+
+/** Replaces a random part of one text by a key or by pasted lines. */
+async function replaceRandomRange(user: RandomUser): Promise<void> {
+  const { page } = user;
+  const fields = (await readFields(page)).filter(
+    ({ isLabel, text }) => !isLabel && text.length > 3,
+  );
+  if (fields.length === 0) return;
+  const { node, text } = user.drawItem(fields);
+  const characters = Array.from(text.replace(/[*/]/g, ""));
+  const [from, to] = [0, 1].map(() => {
+    const offset = characters.slice(0, user.drawIndex(characters.length + 1)).join("").length;
+    return { node, field: "text", offset } as const;
+  });
+  const input = user.drawItem(["Enter", "Enter", "7", "Delete", "paste"]);
+  user.actions.push(`replace(${text},${from!.offset},${to!.offset},${input})`);
+  await selectRange(page, from!, to!);
+  if (input === "paste") await sendClipboardEvent(page, "paste", { "text/plain": "8 9\n10 11" });
+  else await pressKeys(page, input);
+}
+
+/** Renames or swaps one of the chapter's two sections, and records the title that the field showed. */
+async function runOutlineCommand(user: RandomUser, titles: Map<string, string>): Promise<void> {
+  const { page } = user;
+  const row = page.locator("[role=treeitem][aria-selected=true]");
+  const key = user.drawItem(["F2", "F2", "Alt+Shift+ArrowDown", "Alt+Shift+ArrowUp"]);
+  user.actions.push(`outline(${key})`);
+  await page.getByRole("tree").focus();
+  await pressKeys(page, key);
+  if (key !== "F2") return;
+  await pressKeys(page, "End", "x");
+  titles.set((await row.getAttribute("data-node"))!, await getTitleField(page).inputValue());
+  await pressKeys(page, "Enter");
+}
+
+const getTitleField = (page: Page) => page.getByRole("textbox", { name: "Title", exact: true });
+
+for (const seed of listSeeds("1-2")) {
+  test(`a failing peer saves exactly what the page showed, seed ${seed}`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [peer] = await startPeers(MIXED_MANUAL, 1);
+    const section = await peer.findNodeId("Pumps");
+    const page = await openEditor(peer, "Ann", section);
+    await expectPageToEqualExport(page, peer, section);
+    await expect(page.locator(`#outline-${section}`)).toHaveAttribute("aria-selected", "true");
+    await page.getByRole("tree").press("ArrowDown");
+    const observations = await observePage(page);
+    const user = new RandomUser(page, seed, 0, { canUndo: false, canRunTableCommands: false });
+    const titles = new Map<string, string>();
+    await user.selectField();
+    for (let round = 0; round < 6; round++) {
+      const endFault = await FAULTS[round % FAULTS.length]!(peer);
+      for (let step = 0; step < 16; step++) {
+        const choice = user.drawIndex(8);
+        if (choice === 0) await runOutlineCommand(user, titles);
+        else await (choice < 3 ? replaceRandomRange(user) : user.runAction());
+      }
+      const shown = await describePage(page);
+      await endFault();
+      await waitUntilSaved(page);
+      // Nothing may still be on its way once the page says that it is saved.
+      await peer.kill();
+      await page.route("**/edits", (route) => route.abort());
+      await peer.start();
+      expect(await describePage(page), user.actions.slice(-16).join(" ")).toEqual(shown);
+      await expectPageToEqualExport(page, peer, section);
+      for (const [node, title] of titles) expect((await peer.api.getNode(node)).label).toBe(title);
+      await page.unrouteAll({ behavior: "wait" });
+    }
+    expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({ items: [] });
+    expect((await observations.jsonValue()).notices.join()).not.toContain("could not be saved");
+  });
+}

@@ -1,0 +1,129 @@
+/** A change acts on what its user saw, however long it waits for the peer or in a dialog. */
+import type { Operation } from "../../src/api/types";
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { createSection, getRow, indexNodes, openPanel, pressKeys } from "../support/shell";
+import { createLine, test, type OpenSection } from "./open-section";
+import { createParagraph } from "./support";
+
+/** Runs `input` while the peer is down. The peer has `operation` before the tab sends its queue. */
+async function raceQueue(
+  { page, peer }: OpenSection,
+  input: () => Promise<void>,
+  operation: Operation,
+) {
+  await peer.kill();
+  await input();
+  await page.route("**/api/v1/edits", (route) => route.abort());
+  await peer.start();
+  await peer.submitEdit("Bo", operation);
+  // After a restart the peer edits under another site, as if Bo had used another peer.
+  await peer.kill();
+  await peer.start();
+  await page.unrouteAll({ behavior: "wait" });
+  await waitUntilSaved(page);
+}
+
+test("a queued correction of a number conflicts with a colleague's", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Torque to 50 Nm."));
+  const node = await section.peer.findNodeId("Torque to 50 Nm.");
+  await section.selectText("Torque to 50| Nm.");
+  const operation = { op: "text", node, offset: 10, delete: 1, insert: "6" } as const;
+  await raceQueue(section, () => pressKeys(section.page, "Backspace", "5"), operation);
+  const { text, conflicts } = (await section.peer.exportNodes()).find(({ id }) => id === node)!;
+  expect(text).toBe("Torque to 55 Nm.");
+  expect(conflicts!.flatMap(({ values }) => values)).toEqual(["55", "60"]);
+});
+
+test("a queued step keeps its position after its sibling is indented", async ({ openSection }) => {
+  const steps = ["Stop", "Close", "Open"].map((text) => createLine("step", text));
+  const section = await openSection(createLine("procedure", "", ...steps));
+  const getId = await indexNodes(section.peer);
+  await section.selectText("Close|");
+  const operation = { op: "move", node: getId("Close"), parent: getId("Stop") } as const;
+  await raceQueue(section, () => section.page.keyboard.type("\nVent"), operation);
+  await section.expectExport(
+    "procedure:",
+    " step:Stop",
+    "  step:Close",
+    " step:Vent",
+    " step:Open",
+  );
+});
+
+test("a queued deletion keeps a section that was moved in", async ({ openSection }) => {
+  const section = await openSection(createParagraph("End"), createSection("Spares", "None"));
+  const getId = await indexNodes(section.peer);
+  await section.selectText("End|", "None|");
+  const operation = { op: "move", node: getId("Valves"), parent: getId("Spares") } as const;
+  await raceQueue(section, () => pressKeys(section.page, "Delete"), operation);
+  await section.expectExport(
+    "para:End",
+    "section:Spares",
+    " section:Valves",
+    "  para:Close the valve.",
+  );
+});
+
+test("a confirmed deletion keeps a section that was moved in meanwhile", async ({
+  openSection,
+}) => {
+  const { page, peer, id } = await openSection(
+    ...Array<string>(100).fill("Old").map(createParagraph),
+  );
+  const node = await peer.findNodeId("Valves");
+  await getRow(page, "1.1 Pumps").click();
+  await pressKeys(page, "Delete");
+  await expect(page.getByRole("dialog")).toContainText("100 items");
+  await peer.submitEdit("Bo", { op: "move", node, parent: id });
+  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+  await expect(getRow(page, "1.1 Pumps (incomplete)")).toBeVisible();
+  expect((await peer.api.getNode(node)).state).toBe("live");
+});
+
+test("a rename in the outline conflicts with a colleague's", async ({ openSection }) => {
+  const { page, peer, id } = await openSection(createParagraph("Text"));
+  await getRow(page, "1.1 Pumps").click();
+  await pressKeys(page, "F2", "End", "!");
+  await peer.submitEdit("Bo", { op: "relabel", node: id, label: "Fans" });
+  await pressKeys(page, "Enter");
+  const listSides = async () =>
+    (await peer.exportNodes()).flatMap(({ conflicts }) => conflicts?.[0]?.values ?? []);
+  await expect.poll(listSides).toEqual(["Pumps!", "Fans"]);
+});
+
+test("a move asks if its section was split meanwhile", async ({ openSection }) => {
+  const { page, peer, id } = await openSection(createParagraph("One"), createParagraph("Two"));
+  await getRow(page, "1.1 Pumps").click();
+  await Promise.all([page.waitForResponse(`**/nodes/${id}`), pressKeys(page, "Control+m")]);
+  await page.getByRole("dialog").getByRole("combobox").fill("Valves");
+  await expect(page.getByRole("option")).toContainText("Valves");
+  await peer.submitEdit("Bo", { op: "split", node: id, at: await peer.findNodeId("Two") });
+  await pressKeys(page, "Enter");
+  await expect(page.getByRole("dialog", { name: "Move only the rest?" })).toBeVisible();
+});
+
+test("Replace all changes nothing that its preview lacked", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Fill with VG46."));
+  const { page, peer, id } = section;
+  const panel = await openPanel(page, "Replace");
+  await panel.getByLabel("Replace with").fill("VG68");
+  await panel.getByLabel("Find", { exact: true }).fill("VG46");
+  await expect(panel).toContainText("1 occurrence in");
+  await peer.submitEdit("Bo", { op: "insert", parent: id, node: createParagraph("Never VG46.") });
+  await panel.getByRole("button", { name: "Replace all" }).click();
+  await expect(panel).toContainText("2 occurrences in");
+  await section.expectExport("para:Fill with VG46.", "para:Never VG46.");
+});
+
+test("a correction that repeats a queued undo is saved once", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Set 50"));
+  const { page, peer } = section;
+  await section.selectText("Set 5|0", "Set 50|");
+  await pressKeys(page, "5");
+  await section.expectExport("para:Set 55");
+  await peer.kill();
+  await pressKeys(page, "Control+z", "End", "Backspace", "0");
+  await expect(page.locator(".ProseMirror")).toContainText("Set 50");
+  await peer.start();
+  await section.expectExport("para:Set 50");
+});
