@@ -20,9 +20,22 @@ export type ManualState = { release: string; asOf?: never } | { asOf: string; re
 
 export const PRESENT_STATE: ManualState = { asOf: "now" };
 
+/** Gives a local time the browser's offset, because the peer may be in another time zone. */
+function addUtcOffset(time: string | undefined): string | undefined {
+  if (time === undefined || !/T[\d:.]+$/.test(time) || Number.isNaN(Date.parse(time))) return time;
+  const offsetMinutes = -new Date(time).getTimezoneOffset();
+  const digits = new Date(Math.abs(offsetMinutes) * 60_000).toISOString().slice(11, 16);
+  return `${time}${offsetMinutes < 0 ? "-" : "+"}${digits}`;
+}
+
 /** Returns the query parameters for `state`, with change bars against `baseline`. */
 export function createStateQuery(state: ManualState, baseline: ManualState | null) {
-  return { ...state, sinceRelease: baseline?.release, sinceTime: baseline?.asOf };
+  return {
+    release: state.release,
+    asOf: addUtcOffset(state.asOf),
+    sinceRelease: baseline?.release,
+    sinceTime: addUtcOffset(baseline?.asOf),
+  };
 }
 
 /** One section of a state, without its subsections. */
