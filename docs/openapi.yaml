@@ -1122,6 +1122,8 @@ components:
       type: object
       properties:
         conflicts: { type: array, items: { $ref: "#/components/schemas/ExportedConflict" } }
+        index: { type: integer, description: Of a deleted subtree among all children of its parent }
+        column: { type: string, description: The column id of a cell in a retained row; absent in a release }
     ExportedConflict:
       type: object
       required: [kind, values]

@@ -223,13 +223,19 @@ class DitaValidityTest {
       List<String> exported = listWords(files.values().stream());
       assertThat(exported).as("seed %d", seed).hasSameElementsAs(stored);
       // A reference that is spelled out repeats a word, as it does in print.
-      List<String> printed = listWords(Stream.of(SourceFixture.printText(document)));
+      List<String> shown =
+          listWords(
+              Stream.concat(
+                  Stream.of(SourceFixture.printText(document)),
+                  XmlFixture.listNodes(document).stream()
+                      .filter(node -> !presenter.tree.getOrigin(node).isPrinted())
+                      .map(node -> node.label() + " " + node.text())));
       assertThat(exported)
           .as("seed %d", seed)
           .allMatch(
               word ->
                   Collections.frequency(exported, word)
-                      <= Math.max(1, Collections.frequency(printed, word)));
+                      <= Math.max(1, Collections.frequency(shown, word)));
       String allXml = String.join("", files.values());
       assertThat(files.keySet())
           .as("seed %d", seed)

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.Operation;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No reading or repair of markup fuses numbers, or changes the number of a step. */
 class FlatteningTest {
@@ -177,5 +179,74 @@ KEY 2 times | 3 times | 40 3 times
     Map<String, String> files = exportFiles(document);
     XmlFixture.assertValidDita(XmlFixture.writeFiles(files, directory.resolve("export")));
     return files.get("a.dita");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+<book><para>Stage 1<?linebreak?>25 Nm, pump 2<sbr/>40 bar</para></book> | Stage 1 25 Nm, pump 2 40 bar
+<valves><valve class='300' frame='42'>Suction</valve></valves> | Suction [class: 300, frame: 42]
+<book><segmentedlist><segtitle>Min</segtitle><segtitle>Max</segtitle><seglistitem><seg/><seg>20</seg></seglistitem></segmentedlist></book> | Max: 20
+<dmodule><mainProcedure><proceduralStepAlts><proceduralStep/><proceduralStep/></proceduralStepAlts><proceduralStep/></mainProcedure></dmodule> | 1. 1. 2.
+<dmodule><para>5<footnote id='f'><para>Cold</para></footnote>, 6<footnoteRef internalRefId='f'/></para></dmodule> | 6^[1] [1] Cold
+""")
+  void markupKeepsItsMeaningInPrint(String source, String expected) throws IOException {
+    assertThat(printText(importSources(directory, "a.xml", source))).endsWith(expected);
+  }
+
+  @Test
+  void reservedDefaultNamespaceIsNotWritten() throws IOException {
+    Document document = importSources(directory, "a.xml", "<valves/>");
+    applyEdit(
+        document,
+        new Operation.SetAttribute(document.getRootId(), "xmlns", "http://www.w3.org/2000/xmlns/"));
+    assertThat(exportText(document, ExportFormat.XML)).contains("<valves/>");
+  }
+
+  @Test
+  void warningBeforeAShortDescriptionStaysBeforeIt() throws Exception {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            "<topic id='a'><title>A</title><shortdesc>Open</shortdesc></topic>");
+    applyEdit(
+        document,
+        new Operation.Insert(
+            document.getRootId(), Position.FIRST, NodeContent.of("warning", "", "Hot")));
+    assertThat(exportText(document, ExportFormat.XML)).containsSubsequence("Hot", "Open");
+  }
+
+  @Test
+  void titleAndWarningOfASimpleTableKeepTheirOrder() throws Exception {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic("a", "<simpletable><strow><stentry>M8</stentry></strow></simpletable>"));
+    Id table = listIds(document, "simpletable").getFirst();
+    applyEdit(document, new Operation.Relabel(table, "Bolts"));
+    applyEdit(
+        document,
+        new Operation.Insert(table, Position.FIRST, NodeContent.of("warning", "", "Hot")));
+    assertThat(exportValidDita(document)).containsSubsequence("Bolts", "Hot", "M8");
+  }
+
+  @Test
+  @ExpectedToFail("the repair moves a paragraph out of a prolog, into the body")
+  void paragraphInAPrologStaysOutOfPrint() throws IOException {
+    Document document =
+        importSources(directory, "a.dita", "<topic id='a'><title>A</title><prolog/></topic>");
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "prolog").getFirst(),
+            Position.LAST,
+            NodeContent.of("para", "", "Draft")));
+    assertThat(printText(SourceFixture.reimportArchive(document, directory, "a.dita")))
+        .isEqualTo(printText(document));
   }
 }

@@ -16,13 +16,16 @@ import static keel.formats.XmlFixture.exportText;
 import static keel.formats.XmlFixture.findNode;
 import static keel.formats.XmlFixture.formatModule;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
@@ -124,5 +127,32 @@ class PresentedExportTest {
     XmlFixture.assertValidDita(
         XmlFixture.writeFiles(
             XmlFixture.readArchive(archive.toByteArray()), directory.resolve("export")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void realManualsOfOtherVocabulariesGiveValidFiles(boolean isDita) throws Exception {
+    assumeTrue(Files.isDirectory(XmlFixture.CORPUS), "the corpus is not beside the checkout");
+    Document document =
+        importSources(directory, isDita ? DITA_SOURCES : new String[] {"a.xml", BOOK});
+    List<Path> sources =
+        new ArrayList<>(
+            List.of(
+                XmlFixture.CORPUS.resolve(
+                    isDita
+                        ? "docbook4/author-guide/LDP-Author-Guide.xml"
+                        : "dita/thunderbird/User_Guide.ditamap")));
+    try (Stream<Path> paths = Files.walk(XmlFixture.CORPUS.resolve("s1000d"))) {
+      paths.filter(path -> path.toString().matches("(?i).*\\.xml")).sorted().forEach(sources::add);
+    }
+    for (Path source : sources) {
+      SourceFixture.addFile(document, source);
+    }
+    List<Path> paths = XmlFixture.writeFiles(exportFiles(document), directory.resolve("export"));
+    if (isDita) {
+      XmlFixture.assertValidDita(paths);
+    } else {
+      XmlFixture.assertValidDocBook(5, paths);
+    }
   }
 }

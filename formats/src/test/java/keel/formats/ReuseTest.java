@@ -66,7 +66,8 @@ class ReuseTest {
       textBlock =
 """
 <p product='tug' conref='#a/p'/> | [product: tug] Use 160 Nm
-<p status='deleted' conref='#a/p'/> | [deleted] Use 160 Nm
+<note type='danger' conref='#a/p'/> | Danger Use 160 Nm
+          <p status='deleted' conref='#a/p'/> | [deleted] Use 160 Nm
 <p conref='#a/p'>145 Nm</p> | [replaced by reused content: 145 Nm] Use 160 Nm
 <p>To <ph product='tug' conref='#a/ph'/>.</p> | To 160 Nm [product: tug].
 <p>To <ph conref='#a/ph'>145 Nm</ph>.</p> | To 160 Nm.
@@ -122,5 +123,23 @@ class ReuseTest {
         document, new Operation.SetAttribute(listIds(document, "image").getFirst(), "blob", hash));
     assertThat(exportText(document, ExportFormat.HTML)).contains(hash);
     assertThat(exportFiles(document).get("a.dita")).doesNotContain("keyref");
+  }
+
+  @Test
+  void pushedContentIsShownAtItsTarget() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(
+                "<topicgroup processing-role='resource-only'><topicref href='a.dita' processing-role='normal'/><topicref href='b.dita'/></topicgroup>"),
+            "a.dita",
+            formatTopic("a", "<p id='torque'>50 Nm</p><p id='open'>Open</p>"),
+            "b.dita",
+            formatTopic(
+                "b",
+                "<p conaction='pushreplace' conref='a.dita#a/torque'>65 Nm</p><p conaction='pushbefore'>Isolate</p><p conaction='mark' conref='a.dita#a/open'/>"));
+    assertThat(printText(document))
+        .endsWith("1 a Replaced by (conaction): 65 Nm 50 Nm Before this (conaction): Isolate Open");
   }
 }

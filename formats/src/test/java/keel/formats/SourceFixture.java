@@ -98,7 +98,11 @@ final class SourceFixture {
   /** Adds the first of the files to the root of {@code document}, as a further import. */
   static void addSources(Document document, Path directory, String... pathsAndContents)
       throws IOException {
-    NodeContent root = Formats.importFile(writeSources(directory, pathsAndContents)).root();
+    addFile(document, writeSources(directory, pathsAndContents));
+  }
+
+  static void addFile(Document document, Path file) throws IOException {
+    NodeContent root = Formats.importFile(file).root();
     XmlFixture.applyEdit(
         document,
         new Operation.Insert(

@@ -1,5 +1,6 @@
 package keel.formats;
 
+import static keel.formats.SourceFixture.SVG;
 import static keel.formats.SourceFixture.addSources;
 import static keel.formats.SourceFixture.formatBook;
 import static keel.formats.SourceFixture.formatKey;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
@@ -29,10 +31,12 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.presentation.MovedScopes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id, key or path names the same element after a move, a further import and an export. */
 class SourceScopeTest {
@@ -282,5 +286,137 @@ class SourceScopeTest {
             parent,
             Position.LAST,
             new NodeContent("para", "", "\uFFFC", Map.of(), List.of(mark), List.of())));
+  }
+
+  @Test
+  void eachKeyScopeHasItsOwnValues() throws IOException {
+    String group = "<topicgroup keyscope='%s'>%s<topicref href='a.dita'/></topicgroup>";
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(
+                formatKey("unit", "V")
+                    + group.formatted("lamp", formatKey("k", "24"))
+                    + group.formatted("crane", formatKey("k", "440") + formatKey("unit", "kV"))),
+            "a.dita",
+            formatTopic(
+                "a",
+                "<p>It has <keyword keyref='k'/> <keyword keyref='unit'/> of <keyword keyref='crane.k'/>.</p>"));
+    assertThat(printText(document)).endsWith("It has 24 V of 440. 2 a It has 440 V of 440.");
+
+    applyEdit(
+        document,
+        new Operation.Move(
+            listIds(document, "p").getLast(), listIds(document, "body").getFirst(), Position.LAST));
+    for (Document manual : List.of(document, reimportArchive(document, directory, "a.ditamap"))) {
+      assertThat(printText(manual)).contains("It has 24 V of 440. It has 440 V of 440.");
+    }
+  }
+
+  @Test
+  void replacedGraphicLeavesTheEntityThatItShared() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            "<!DOCTYPE dmodule [<!NOTATION svg SYSTEM 'svg'><!ENTITY ICN-1 SYSTEM 'ICN-1.svg' NDATA svg>]>"
+                + formatModule(
+                    "520", "001", "<figure><graphic infoEntityIdent='ICN-1'/></figure>".repeat(2)),
+            "ICN-1.svg",
+            SVG);
+    applyEdit(
+        document,
+        new Operation.SetAttribute(
+            listIds(document, "graphic").getFirst(), "blob", "ab".repeat(32)));
+    assertThat(exportFiles(document).get("manual.xml"))
+        .containsOnlyOnce("infoEntityIdent=\"ICN-1\"");
+  }
+
+  @Test
+  void moveBindsAStepThatAnEarlierReleaseImported() throws IOException {
+    Document document = createUnboundModules();
+    Operation move =
+        new Operation.Move(
+            findNode(document, "Panel step").id(),
+            listIds(document, "dmodule").getLast(),
+            Position.LAST);
+    MovedScopes.bindMovedNodes(document, List.of(move))
+        .forEach(operation -> applyEdit(document, operation));
+    assertThat(printText(document))
+        .endsWith("Deck hazard Deck step • Warning: Panel hazard Panel step");
+  }
+
+  @Test
+  @ExpectedToFail("a copy does not tell which module its original stands in")
+  void copyKeepsTheWarningOfAStepThatAnEarlierReleaseImported() throws IOException {
+    Document document = createUnboundModules();
+    NodeView step = findNode(document, "Panel step");
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "dmodule").getLast(),
+            Position.LAST,
+            new NodeContent(
+                step.type(), "", step.text(), step.attributes(), List.of(), List.of())));
+    assertThat(printText(document)).doesNotContain("Deck hazard Panel step");
+  }
+
+  private static Document createUnboundModules() {
+    List<NodeContent> modules =
+        Stream.of("Panel", "Deck")
+            .map(
+                name ->
+                    XmlFixture.createParent(
+                        "dmodule",
+                        name,
+                        new NodeContent(
+                            "warning",
+                            "",
+                            name + " hazard",
+                            Map.of("id", "w"),
+                            List.of(),
+                            List.of()),
+                        new NodeContent(
+                            "proceduralStep",
+                            "",
+                            name + " step",
+                            Map.of("warningRefs", "w"),
+                            List.of(),
+                            List.of())))
+            .toList();
+    return XmlFixture.createDocument(
+        new NodeContent("pm", "", "", Map.of("keel-vocabulary", "s1000d"), List.of(), modules));
+  }
+
+  @Test
+  void entryDoesNotPrintATopicThatWasMovedOutOfIt() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref href='a.dita'/><topicref href='b.dita'/>"),
+            "a.dita",
+            formatTopic("a", "<p>Open</p>"),
+            "b.dita",
+            formatTopic("b", "<p>Isolate</p>"));
+    applyEdit(
+        document,
+        new Operation.Move(findNode(document, "a").id(), document.getRootId(), Position.LAST));
+    assertThat(printText(reimportArchive(document, directory, "a.ditamap")))
+        .containsSubsequence("Isolate", "Open");
+  }
+
+  @Test
+  @ExpectedToFail("a map entry holds and prints the whole file of its topic")
+  void entryPrintsOnlyTheTopicThatItNames() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref href='a.dita#tug'/>"),
+            "a.dita",
+            "<dita><topic id='ferry'><title>Ferry</title></topic><topic id='tug'><title>Tug</title></topic></dita>");
+    assertThat(printText(document)).contains("Tug").doesNotContain("Ferry");
   }
 }

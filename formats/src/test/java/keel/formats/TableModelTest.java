@@ -1,5 +1,7 @@
 package keel.formats;
 
+import static keel.formats.SourceFixture.extractText;
+import static keel.formats.SourceFixture.formatBook;
 import static keel.formats.SourceFixture.formatTopic;
 import static keel.formats.SourceFixture.importSources;
 import static keel.formats.SourceFixture.printText;
@@ -12,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -123,5 +126,34 @@ class TableModelTest {
             .substring(0, markup.indexOf(">" + value))
             .replaceFirst("(?s).*<(tr|row|strow)[ >]", "");
     return (int) Pattern.compile("<(td|entry|stentry)[ />]").matcher(row).results().count() - 1;
+  }
+
+  @Test
+  void tableInACellIsATable() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            formatBook(
+                "<table><row><entrytbl cols='2'><tbody><row><entry/><entry>20</entry></row></tbody></entrytbl></row></table>"));
+    assertThat(findCellIndex(exportText(document, ExportFormat.HTML), "20")).isEqualTo(1);
+  }
+
+  @Test
+  void wordDocumentKeepsSpansHeadingsAndReferences() throws Exception {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            formatBook(
+                "<procedure><step xml:id='s'><para>Repeat <xref linkend='s'/>.</para></step></procedure><table><tgroup cols='2'>"
+                    + "<thead><row><entry>Bolt</entry><entry>Max</entry></row><row><entry>size</entry><entry>lbf-ft</entry></row></thead><tbody><row><entry morerows='1'>M8</entry><entry>25</entry></row><row><entry>19</entry></row></tbody></tgroup></table>"));
+    Path html =
+        Files.writeString(directory.resolve("a.html"), exportText(document, ExportFormat.HTML));
+    String docx = directory.resolve("a.docx").toString();
+    XmlFixture.runProgram(List.of("pandoc", "--from", "html", html.toString(), "-o", docx));
+    String result = XmlFixture.runProgram(List.of("pandoc", "--to", "html", docx));
+    assertThat(result).contains("rowspan=\"2\"", "lbf-ft");
+    assertThat(extractText(result)).containsSubsequence("1.", "Repeat", "Step 1");
   }
 }

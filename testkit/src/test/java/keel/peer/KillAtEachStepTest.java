@@ -58,7 +58,7 @@ class KillAtEachStepTest {
       try (Peer _ = startPeer(template, null)) {
         PeerClient client = createClient(template);
         deleteNode(client, insertNode(client, createChapter(index, 100)));
-        expectedExport = client.getExport("all");
+        expectedExport = exportNodes(client);
       }
     }
     List<String> expectedLines = expectedExport.lines().toList();
@@ -89,7 +89,7 @@ class KillAtEachStepTest {
       Path witnessData = directory.resolve("witness");
       try (Peer _ = startPeer(witnessData, invitation)) {
         awaitHistory(createClient(witnessData));
-        List<String> expectedLines = client.getExport("all").lines().toList();
+        List<String> expectedLines = exportNodes(client).lines().toList();
 
         List<String> steps = runEachStep(step -> killJoin(invitation, client, step, expectedLines));
 
@@ -197,7 +197,7 @@ class KillAtEachStepTest {
   private static void assertContent(
       PeerClient client, List<String> expectedLines, Map<String, String> acknowledged)
       throws Exception {
-    Set<String> lines = new HashSet<>(client.getExport("all").lines().toList());
+    Set<String> lines = new HashSet<>(exportNodes(client).lines().toList());
     assertThat(expectedLines).filteredOn(line -> !lines.contains(line)).isEmpty();
     for (Map.Entry<String, String> expected : acknowledged.entrySet()) {
       assertThat(client.getNode(expected.getKey()).required("state").asText())
@@ -284,5 +284,10 @@ class KillAtEachStepTest {
             System.getProperty("java.class.path"),
             SelfKillingPeer.class.getName()),
         Map.of(SelfKillingPeer.STEP_VARIABLE, step));
+  }
+
+  /** Omits the index of each deleted node, which the later inserts of its siblings change. */
+  private static String exportNodes(PeerClient client) throws Exception {
+    return client.getExport("all").replaceAll(",\"index\":[0-9]+}", "}");
   }
 }

@@ -120,10 +120,18 @@ final class ContentRepair {
     pending.addAll(element.getChildren());
     moveTitleForward();
     renameItems();
+    renameLateDescription();
     while (!pending.isEmpty()) {
       XmlNode child = pending.pop();
       if (child.isIgnorable()) {
         placed.add(child);
+      } else if (child.name.matches("simpletable|choicetable|properties")
+          && child.pinChildren().stream().limit(1).anyMatch(first -> first.name.equals("title"))) {
+        List<XmlNode> content = child.getChildren();
+        child.setChildren(content.subList(1, content.size()));
+        pushChildren(
+            List.of(
+                createElement("p", List.of(createBold(content.getFirst().getChildren()))), child));
       } else if (Tags.isExtension(child) || state.acceptsName(child.name)) {
         acceptChild(child);
       } else {
@@ -145,6 +153,20 @@ final class ContentRepair {
       if (itemName != null && ITEM_NAMES.contains(child.name) && !child.name.equals(itemName)) {
         Tags.renameElement(child, itemName);
       }
+    }
+  }
+
+  /** A short description that follows content must go into the body with it. */
+  private void renameLateDescription() {
+    boolean followsContent = false;
+    for (XmlNode child : Tags.isTopic(element) ? element.getChildren() : List.<XmlNode>of()) {
+      if (followsContent && child.name.equals("shortdesc")) {
+        Tags.renameElement(child, "p");
+      }
+      followsContent |=
+          !child.isIgnorable()
+              && !Tags.isExtension(child)
+              && !child.name.matches("title|titlealts|prolog");
     }
   }
 
@@ -198,6 +220,8 @@ final class ContentRepair {
           groupNames.contains(openContainer.name)
               ? List.of(child)
               : Translator.wrapInlineRuns(child.getChildren(), "p"));
+    } else if (element.name.matches("simpletable|strow|sthead") && !child.name.equals("sthead")) {
+      wrapChildren(child, element.name.equals("simpletable") ? "strow" : "stentry");
     } else if (requiredName.equals("cmd") && child.isInline) {
       wrapChildren(child, requiredName);
     } else if (LEADING_NAMES.contains(requiredName)) {
@@ -242,7 +266,11 @@ final class ContentRepair {
         strays.add(pending.pop());
       }
       next.insertChildren(
-          next.pinChildren().stream().anyMatch(node -> node.name.equals("title")) ? 1 : 0, strays);
+          !ITEM_NAMES.contains(next.name)
+                  && next.pinChildren().stream().anyMatch(node -> node.name.equals("title"))
+              ? 1
+              : 0,
+          strays);
     } else if (openContainer != null) {
       openContainer.insertChildren(Integer.MAX_VALUE, List.of(child));
     } else if (next != null) {

@@ -151,6 +151,10 @@ public final class DitaRepair {
                   && !parent.name.equals("topichead")
                   && !DitaReferences.hasTarget(parent.attributes);
           openTopic = createTopic(parent, isOwnTopic ? parent : child);
+          if (!isOwnTopic
+              && child.nodeId == null) { // It is named after the parent, as others may be.
+            openTopic.scope = openTopic.scope.replaceFirst("\\.dita$", "-" + result.size() + "$0");
+          }
           if (isOwnTopic) {
             if (parent.name.equals("keydef") && !parent.attributes.containsKey("keys")) {
               parent.setAttribute("keys", Reserved.PREFIX + parent.nodeId);

@@ -174,6 +174,9 @@ final class ElementFactory {
         && !node.attributes().containsKey(Reserved.LABEL)
         && !node.type().endsWith("spec")) {
       siblings.add(presented.createComment(node));
+      presenter
+          .listPrintedDescendants(node)
+          .forEach(printed -> appendNode(printed, element, context, siblings));
       return;
     } else if (context.reuseDepth > 0 && !canReuse(context, element, siblings)) {
       return;

@@ -30,7 +30,10 @@ final class ExportLayout {
   /** The files that cannot have their imported path, such as the second part of a split topic. */
   private final Map<Id, String> assignedPaths = new HashMap<>();
 
-  /** The DITA map entries, with their descendants, that other content of a topic follows. */
+  /**
+   * The DITA map entries, with their descendants, that other content of a topic follows, and those
+   * that have lost their topics.
+   */
   private final Set<Id> embeddedNodes = new HashSet<>();
 
   ExportLayout(ManualIndex index) {
@@ -59,6 +62,8 @@ final class ExportLayout {
           && interruptsTopic(node)) {
         index.document.walkSubtree(
             node.id(), (descendant, _) -> embeddedNodes.add(descendant.id()));
+      } else if (hasLostItsTopic(node)) {
+        embeddedNodes.add(node.id());
       }
     }
   }
@@ -106,7 +111,7 @@ final class ExportLayout {
 
   /** Returns whether an element of {@code scope} stands in another topic or module than its own. */
   boolean isDisplaced(NodeView holder, SourceScope scope) {
-    return !scope.equals(tree.getOrigin(holder).container());
+    return !scope.sharesIds(tree.getOrigin(holder).container());
   }
 
   /** Returns whether the imported URIs of the DITA element {@code xmlId} no longer name it. */
@@ -193,6 +198,14 @@ final class ExportLayout {
         || (tree.isMapEntry(node)
             && (DitaReferences.hasTarget(node.attributes())
                 || !Vocabulary.DOCBOOK5.divisions.contains(node.type())));
+  }
+
+  /** In a map, {@code entry} would print a topic that the manual has elsewhere, or no longer. */
+  private boolean hasLostItsTopic(NodeView entry) {
+    return entry.attributes().containsKey(Reserved.FILE_REFERENCE)
+        && tree.isMapEntry(entry)
+        && tree.getOrigin(entry).isPrinted()
+        && tree.findTopic(entry) == null;
   }
 
   /** A map can list {@code entry} only after the whole topic around it. */

@@ -61,7 +61,10 @@ public final class ManualIndex {
   /** The blobs that the subtree names. */
   public final Set<String> blobHashes = new LinkedHashSet<>();
 
-  /** Those of them that some element names without an unparsed entity. */
+  /** The first blob that an element with each unparsed entity names. */
+  final Map<String, String> hashesByEntity = new HashMap<>();
+
+  /** The blobs that some element names without an unparsed entity of their own. */
   final Set<String> undeclaredBlobHashes = new HashSet<>();
 
   /** For each XML id, the node that has it first, itself or in its text. */
@@ -297,7 +300,9 @@ public final class ManualIndex {
     indexFile(attributes);
     if (Blob.findHash(attributes) instanceof String hash) {
       blobHashes.add(hash);
-      if (PictureReferences.findEntityName(attributes) == null) {
+      String entityName = PictureReferences.findEntityName(attributes);
+      if (entityName == null
+          || !hashesByEntity.computeIfAbsent(entityName, _ -> hash).equals(hash)) {
         undeclaredBlobHashes.add(hash);
       }
     }
@@ -357,7 +362,7 @@ public final class ManualIndex {
     if (xmlId == null
         || (vocabulary.isDocBook()
             ? !id.equals(nodesByXmlId.get(xmlId))
-            : !origin.source().equals(origin.container()))) {
+            : !origin.source().sharesIds(origin.container()))) {
       xmlId = Reserved.PREFIX + id;
       while (nodesByXmlId.putIfAbsent(xmlId, id) != null) {
         xmlId += "_";

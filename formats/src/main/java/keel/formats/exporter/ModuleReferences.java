@@ -30,7 +30,7 @@ final class ModuleReferences {
         || !tree.getType(node.parent()).equals("pmEntry")
         || isPair(node, findSibling(node, 1))) {
       return false;
-    } else if (node.attributes().containsKey(Reserved.MODULE_REFERENCE)) {
+    } else if (node.attributes().containsKey(Reserved.FILE_REFERENCE)) {
       return true;
     }
     // An earlier release did not flag it, but created it as the only reference before its module.

@@ -126,7 +126,9 @@ final class PictureElements {
 
     String uri = PictureReferences.findUri(element.attributes, index.declarations);
     if (index.vocabulary == Vocabulary.S1000D
-        && PictureReferences.findEntityName(element.attributes) == null) {
+        && !hash.equals(
+            index.hashesByEntity.get(PictureReferences.findEntityName(element.attributes)))) {
+      uri = null;
       element.setAttribute(PictureReferences.S1000D_ENTITY_ATTRIBUTE, formatEntityName(hash));
     }
     element.setAttribute(PictureReferences.DOCBOOK_ENTITY_ATTRIBUTE, null);

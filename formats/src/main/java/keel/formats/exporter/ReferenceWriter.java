@@ -122,7 +122,10 @@ final class ReferenceWriter {
     SourceScope scope = targets.findScope(source);
     for (String name : List.of("keys", "keyref", "conkeyref")) {
       List<String> keys = Whitespace.splitWords(source.attributes().getOrDefault(name, ""));
-      List<String> qualified = keys.stream().map(scope::qualifyKey).toList();
+      List<String> qualified =
+          keys.stream()
+              .map(key -> name.equals("keys") ? scope.qualifyKey(key) : nameKey(source, name, key))
+              .toList();
       if (!qualified.equals(keys)) {
         element.setAttribute(name, String.join(" ", qualified));
       }
@@ -148,6 +151,32 @@ final class ReferenceWriter {
                 || rewriteUri(source, element, "keyref", "href"))
             && rewriteUri(source, element, "conkeyref", "conref"))
         || (isEntry && !tree.getOrigin(source.holder()).isPrinted());
+  }
+
+  /** A reference that was moved to another key scope needs the full name of its {@code key}. */
+  private String nameKey(Markup source, String attribute, String key) {
+    SourceScope scope = targets.findScope(source);
+    NodeView definition = targets.findKeyDefinition(source, attribute);
+    if (definition == null
+        || (findKeyScope(source.holder()).equals(scope.keyScope())
+            && findKeyScope(definition).equals(tree.getOrigin(definition).source().keyScope()))) {
+      return scope.qualifyKey(key);
+    }
+    String definedScope = tree.getOrigin(definition).source().keyScope();
+    return scope.listKeyNames(key).stream()
+        .filter(name -> name.startsWith(definedScope))
+        .map(name -> findKeyScope(definition) + name.substring(definedScope.length()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the key scope that the position of {@code node} implies. */
+  private String findKeyScope(NodeView node) {
+    SourceScope scope = SourceScope.NONE;
+    for (NodeView step : tree.listPath(node)) {
+      scope = scope.enterKeyScope(step.attributes());
+    }
+    return scope.keyScope();
   }
 
   /** Makes the URI in the attribute {@code name} lead to the file {@code path}. */

@@ -151,6 +151,9 @@ public final class BodyRenderer {
       throws IOException {
     if (!context.parentTag.isEmpty()
         && (!presenter.isPrintedContent(node) || presenter.isPlaceholder(node))) {
+      for (NodeView descendant : presenter.listPrintedDescendants(node).reversed()) {
+        tasks.push(() -> renderNode(descendant, context));
+      }
       return;
     } else if (context.reuseDepth > 0 && --remainingReusedCount <= 0) {
       renderAlert(

@@ -2,7 +2,6 @@ package keel.formats.importer;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,14 +15,11 @@ import keel.formats.presentation.SourceScope;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
-import keel.formats.xml.Resources;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlNode;
 
 /** Binds the elements of an import to their {@link SourceScope}. Used once. */
 public final class ImportScopes {
-  private static final Set<String> SCOPED_ATTRIBUTES =
-      Resources.parseNames("conkeyref conref href id keyref keys xml:id");
 
   /** {@code node} is a copy whose children are not bound yet. */
   private record Frame(NodeContent node, SourceScope scope, String directory) {}
@@ -111,10 +107,16 @@ public final class ImportScopes {
               path,
               isTopic
                   ? element.attributes.getOrDefault("id", "")
-                  : path.isEmpty() ? directory + "main" : "");
+                  : path.isEmpty() ? directory + "main" : "",
+              declared != null ? "" : scope.keyScope());
     }
-    if (precedesFile && element.name.matches("[dp]mRef")) {
-      element.setAttribute(Reserved.MODULE_REFERENCE, "");
+    scope = scope.enterKeyScope(element.attributes).enterElement(element.attributes);
+    boolean holdsFile =
+        DitaReferences.hasTarget(element.attributes)
+            && node.children().stream()
+                .anyMatch(child -> child.attributes().containsKey(Reserved.FILE));
+    if (holdsFile || (precedesFile && element.name.matches("[dp]mRef"))) {
+      element.setAttribute(Reserved.FILE_REFERENCE, "");
     }
     boolean hasMarkup = !node.marks().isEmpty() || !node.attributes().isEmpty();
     bindElement(
@@ -163,18 +165,23 @@ public final class ImportScopes {
     }
     boolean needsScope = isRequired;
     for (Map<String, String> attributes : content) {
-      List<String> ids = SourceScope.listReferencedIds(attributes);
-      if ((scope.file().isEmpty() || !isComplete) && !definedNames.containsAll(ids)) {
+      if ((scope.file().isEmpty() || !isComplete)
+          && !definedNames.containsAll(SourceScope.listReferencedIds(attributes))) {
         return; // It names an element of another import.
       }
-      needsScope |= !ids.isEmpty() || !Collections.disjoint(SCOPED_ATTRIBUTES, attributes.keySet());
+      needsScope |= SourceScope.dependsOnScope(attributes);
     }
     if (needsScope && scope.vocabulary() != null) {
       String directory = isComplete || scope.vocabulary() != Vocabulary.DITA ? prefix : "";
       SourceScope isolated =
           scope.file().isEmpty()
-              ? new SourceScope(scope.vocabulary(), "", directory + scope.qualifier())
-              : new SourceScope(scope.vocabulary(), directory + scope.file(), scope.qualifier());
+              ? new SourceScope(
+                  scope.vocabulary(), "", directory + scope.qualifier(), scope.keyScope())
+              : new SourceScope(
+                  scope.vocabulary(),
+                  directory + scope.file(),
+                  scope.qualifier(),
+                  scope.keyScope());
       element.setAttribute(
           Reserved.SCOPE,
           attributesByScope.computeIfAbsent(isolated, SourceScope::formatAttribute));

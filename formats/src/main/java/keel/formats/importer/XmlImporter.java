@@ -21,6 +21,7 @@ import keel.formats.ImportException;
 import keel.formats.ImportOptions;
 import keel.formats.ImportedManual;
 import keel.formats.ImportedPictures;
+import keel.formats.presentation.SourceScope;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
@@ -39,6 +40,9 @@ public final class XmlImporter {
 
   private static final Pattern MARKDOWN_PATH = Pattern.compile("(?i)^[^#]*\\.(md|markdown)(?=#|$)");
 
+  /** Ends a cycle of maps that each start a key scope. */
+  private static final int MAX_KEY_SCOPE_LENGTH = 500;
+
   private enum Use {
     PRINTED,
     RESOURCE,
@@ -52,7 +56,13 @@ public final class XmlImporter {
 
   /** {@code subject} names the file in an error message. */
   private record Reference(
-      int index, Use use, String subject, FileLocator locator, Path sourceFile, int lineNumber) {}
+      int index,
+      Use use,
+      String subject,
+      FileLocator locator,
+      Path sourceFile,
+      int lineNumber,
+      SourceScope keyScope) {}
 
   private final SourceTree sources;
   private final Path entryFile;
@@ -60,6 +70,10 @@ public final class XmlImporter {
   private final PictureImporter pictureImporter;
   private final List<Reference> references = new ArrayList<>();
   private final Set<Path> loadedFiles = new HashSet<>();
+
+  /** A file is read once for each key scope that prints it, as its keys may differ there. */
+  private final Map<Path, Set<SourceScope>> keyScopesByFile = new HashMap<>();
+
   private final Map<String, NodeContent> filesByReference = new HashMap<>();
 
   private final Map<String, FileLocator> keyDefinitions = new HashMap<>();
@@ -97,7 +111,10 @@ public final class XmlImporter {
         new NodeBuilder(
             reader,
             reference == null ? null : vocabulary,
-            new ReferenceFinder(reader, reference == null || reference.use == Use.PRINTED));
+            new ReferenceFinder(
+                reader,
+                reference == null || reference.use == Use.PRINTED,
+                reference == null ? SourceScope.NONE : reference.keyScope));
     String path = sources.getRelativePath(file);
     if (reference != null && MARKDOWN_PATH.matcher(path).find()) {
       try (input) {
@@ -163,9 +180,19 @@ public final class XmlImporter {
   private @Nullable NodeContent readReferencedFile(Reference reference) throws IOException {
     try {
       Path file = reference.locator.findFile();
-      return file != null && loadedFiles.add(file)
-          ? readFile(file, sources.openFile(file), reference)
-          : null;
+      Set<SourceScope> keyScopes = reference.use == Use.PRINTED ? keyScopesByFile.get(file) : null;
+      if (file == null
+          || !(keyScopes != null ? keyScopes.add(reference.keyScope) : loadedFiles.add(file))) {
+        return null;
+      }
+      NodeContent content = readFile(file, sources.openFile(file), reference);
+      if (reference.use == Use.PRINTED
+          && reference.keyScope.keyScope().length() < MAX_KEY_SCOPE_LENGTH) {
+        keyScopesByFile.computeIfAbsent(file, _ -> new HashSet<>()).add(reference.keyScope);
+      } else {
+        keyScopesByFile.remove(file);
+      }
+      return content;
     } catch (SourceTree.UnavailableException | SourceTree.LimitException e) {
       ImportException error =
           new ImportException(
@@ -214,8 +241,13 @@ public final class XmlImporter {
   }
 
   /** A missing file is reported at the definition of {@code key}. */
-  private @Nullable Path findKeyedFile(String key) throws IOException {
-    FileLocator definition = keyDefinitions.get(key);
+  private @Nullable Path findKeyedFile(SourceScope keyScope, String key) throws IOException {
+    FileLocator definition =
+        keyScope.listKeyNames(key).stream()
+            .map(keyDefinitions::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     try {
       return definition == null ? null : definition.findFile();
     } catch (SourceTree.UnavailableException e) {
@@ -228,13 +260,19 @@ public final class XmlImporter {
     private final DocumentReader reader;
     private final boolean isFilePrinted;
 
-    ReferenceFinder(DocumentReader reader, boolean isFilePrinted) {
+    /** The key scope of each open element, the innermost first. */
+    private final Deque<SourceScope> keyScopes = new ArrayDeque<>();
+
+    ReferenceFinder(DocumentReader reader, boolean isFilePrinted, SourceScope keyScope) {
+      keyScopes.push(keyScope);
       this.reader = reader;
       this.isFilePrinted = isFilePrinted;
     }
 
     @Override
     public void onStartTag(Vocabulary fileVocabulary, XmlNode element, List<XmlNode> ancestors) {
+      keyScopes.push(keyScopes.getFirst().enterKeyScope(element.attributes));
+      SourceScope keyScope = keyScopes.getFirst();
       if (fileVocabulary != Vocabulary.DITA || isExport(ancestors)) {
         return;
       }
@@ -251,20 +289,25 @@ public final class XmlImporter {
       String uri = attributes.getOrDefault("href", "");
       if (DitaReferences.TOPIC_REFERENCES.contains(element.name)
           || attributes.getOrDefault("class", "").contains(" map/topicref ")) {
-        boolean isPrinted =
-            isFilePrinted
-                && Stream.concat(ancestors.stream(), Stream.of(element))
-                    .noneMatch(node -> DitaReferences.isResourceOnly(node.name, node.attributes));
+        boolean isPrinted = isFilePrinted;
+        for (XmlNode node : Stream.concat(ancestors.stream(), Stream.of(element)).toList()) {
+          isPrinted =
+              (isPrinted || DitaReferences.isExplicitlyPrinted(node.attributes))
+                  && !DitaReferences.isResourceOnly(node.name, node.attributes);
+        }
+        isPrinted &= ancestors.stream().noneMatch(node -> node.name.equals("reltable"));
         String key = attributes.get("keyref");
         if (isLocal) {
           markReference(element);
           FileLocator locator = addFileReference(isPrinted ? Use.PRINTED : Use.RESOURCE, uri);
           Whitespace.splitWords(attributes.getOrDefault("keys", ""))
-              .forEach(name -> keyDefinitions.putIfAbsent(name, locator));
+              .forEach(name -> keyDefinitions.putIfAbsent(keyScope.keyScope() + name, locator));
         } else if (isPrinted && key != null && uri.isEmpty()) {
           markReference(element);
           addReference(
-              Use.PRINTED, "the topic of the key \"" + key + "\"", () -> findKeyedFile(key));
+              Use.PRINTED,
+              "the topic of the key \"" + key + "\"",
+              () -> findKeyedFile(keyScope, key));
         }
       }
       if (isLocal && !renameMarkdown(uri).equals(uri)) {
@@ -280,6 +323,7 @@ public final class XmlImporter {
     /** A wrapper around a publication already holds its modules, so only a root counts. */
     @Override
     public void onEndTag(XmlNode element, List<XmlNode> ancestors) {
+      keyScopes.pop();
       pictureImporter.importElement(reader, element);
       if (ancestors.isEmpty()
           || !ancestors.getLast().name.equals("pmEntry")
@@ -361,7 +405,8 @@ public final class XmlImporter {
               subject,
               locator,
               reader.getCurrentFile(),
-              reader.getLineNumber()));
+              reader.getLineNumber(),
+              keyScopes.getFirst()));
     }
   }
 }

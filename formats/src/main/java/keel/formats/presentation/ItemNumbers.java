@@ -60,13 +60,19 @@ final class ItemNumbers {
       String numeration =
           list.attributes()
               .getOrDefault("numeration", NUMERATIONS.get(depth++ % NUMERATIONS.size()));
-      int ordinal = getOrdinals(list).byItem.getOrDefault(step.id(), 1);
+      Map<Id, Integer> ordinals = getOrdinals(list).byItem;
+      int ordinal = ordinals.getOrDefault(step.id(), ordinals.getOrDefault(step.parent(), 1));
       String own =
           Numeral.formatOrdinal(ordinal + (step.id().equals(item.id()) ? offset : 0), numeration);
       path = path.isEmpty() ? own : path + "." + own;
       shown = isS1000dStep || "inherit".equals(list.attributes().get("inheritnum")) ? path : own;
     }
     return new Numeral(shown, isStep(item) ? "Step " + path : path, path);
+  }
+
+  /** S1000D's alternatives of a step share one number. */
+  private static boolean holdsAlternatives(String type) {
+    return type.endsWith("StepAlts") || type.equals("isolationProcedureEndAlts");
   }
 
   private static boolean isStep(NodeView item) {
@@ -81,7 +87,7 @@ final class ItemNumbers {
       return null;
     }
     Role role = Role.fromType(parent.type());
-    return holdsSubsteps(parent)
+    return holdsSubsteps(parent) || holdsAlternatives(parent.type())
         ? tree.findNode(parent.parent())
         : role == Role.STEPS || role == Role.ITEM ? parent : null;
   }
@@ -119,7 +125,7 @@ final class ItemNumbers {
         list.id(),
         (id, type) -> {
           Role role = Role.fromType(type);
-          if (role == Role.ITEM) {
+          if (role == Role.ITEM || holdsAlternatives(type)) {
             items.add(id);
           }
           return role == Role.STEPS && holdsSubsteps(tree.getNode(id));

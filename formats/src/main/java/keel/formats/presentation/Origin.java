@@ -26,17 +26,17 @@ public record Origin(
   static final Origin NONE = new Origin(null, "", SourceScope.NONE, SourceScope.NONE, true);
 
   /** Each further import has a directory of its own, as its paths may repeat the manual's. */
-  public static String computeScope(NodeView node, String parentScope) {
+  private String computeScope(NodeView node) {
     String file = node.attributes().get(Reserved.FILE);
     if (file == null) {
-      return node.type().equals("dmodule") ? node.id().toString() : parentScope;
+      return node.type().equals("dmodule") ? node.id().toString() : scope;
     }
     String path = DitaReferences.normalizePath(file);
     String directory =
-        isFurtherImport(node)
+        isFurtherImport(node) && !node.attributes().containsKey(Reserved.SCOPE)
             ? Reserved.PREFIX + node.id() + "/"
-            : SourceScope.getImportDirectory(parentScope);
-    return node.attributes().containsKey(Reserved.SCOPE) ? path : directory + path;
+            : SourceScope.getImportDirectory(source.enterElement(node.attributes()).file());
+    return path.startsWith(directory) ? path : directory + path;
   }
 
   /** Content that was written in Keel has the names of DocBook 5. */
@@ -55,7 +55,7 @@ public record Origin(
     // A DITA map entry or topic stays one outside its map.
     boolean isDita = SourceScope.NONE.enterElement(attributes).vocabulary() == Vocabulary.DITA;
     Vocabulary inner = declared != null ? declared : isDita ? Vocabulary.DITA : vocabulary;
-    String path = computeScope(node, scope);
+    String path = computeScope(node);
     boolean isTopic = inner == Vocabulary.DITA && DitaReferences.isTopicOrMap(type, attributes);
     boolean startsScope = isTopic || declared != null || !path.equals(scope);
     // An import by an earlier release has no stated scopes, so its positions decide.
@@ -67,11 +67,18 @@ public record Origin(
                 path,
                 isTopic
                     ? attributes.getOrDefault("id", "")
-                    : isFurtherImport(node) ? node.id().toString() : source.qualifier());
-    SourceScope own = implied.enterElement(attributes);
+                    : isFurtherImport(node) ? node.id().toString() : source.qualifier(),
+                declared != null ? "" : source.keyScope());
+    SourceScope own = implied.enterKeyScope(attributes).enterElement(attributes);
     Origin origin =
         new Origin(
-            inner, path, own, startsScope ? own : container, isPrinted && !isOmitted(node, inner));
+            inner,
+            path,
+            own,
+            startsScope ? own : container,
+            (isPrinted
+                    || (inner == Vocabulary.DITA && DitaReferences.isExplicitlyPrinted(attributes)))
+                && !isOmitted(node, inner));
     return origin.equals(this) ? this : origin;
   }
 

@@ -3,6 +3,7 @@ package keel.formats.presentation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -87,7 +88,12 @@ public final class Presenter {
             node,
             !hasChildren && node.text().isEmpty() && node.label().isEmpty());
     List<Presentation.Notice> notices =
-        node.attributes().isEmpty() ? List.of() : references.listNotices(element);
+        node.attributes().isEmpty() && node.marks().isEmpty()
+            ? List.of()
+            : Stream.concat(
+                    references.listNotices(element).stream(),
+                    references.listPushNotices(node).stream())
+                .toList();
     NodeView reused = findReusedNode(node);
     boolean isPlain =
         role == Role.HIDDEN
@@ -97,7 +103,8 @@ public final class Presenter {
     return new Presentation(
         role,
         selectStyle(node),
-        selectHeading(reused != null && role.isAdmonition() ? reused : node, role),
+        selectHeading(
+            reused != null && role.isAdmonition() ? findSeveritySource(node) : node, role),
         numberNode(node).shown(),
         titles.findLabelNode(node).id(),
         hasChildren || role == Role.SECTION || reused != null
@@ -124,7 +131,7 @@ public final class Presenter {
       return node.type().equals("col") ? Role.ENTRY : Role.OTHER;
     } else if (role == Role.NOTE) {
       // DITA states the severity in an attribute; a plain manual may state it as the title.
-      NodeView source = Objects.requireNonNullElse(findReusedNode(node), node);
+      NodeView source = findSeveritySource(node);
       Role severity =
           Role.fromType(
               source.attributes().getOrDefault("type", node.label().toLowerCase(Locale.ROOT)));
@@ -136,11 +143,39 @@ public final class Presenter {
         : role;
   }
 
+  /** Returns the first of {@code note} and the notes that it reuses that has a {@code type}. */
+  private NodeView findSeveritySource(NodeView note) {
+    Set<Id> visited = new HashSet<>();
+    NodeView source = note;
+    while (source.attributes().getOrDefault("type", "-dita-use").startsWith("-dita-use")
+        && visited.add(source.id())) {
+      source = Objects.requireNonNullElse(findReusedNode(source), source);
+    }
+    return source;
+  }
+
   /** Returns whether {@code node} is printed if its parent is. */
   public boolean isPrintedContent(NodeView node) {
     return !Origin.isOmitted(node, tree.getOrigin(node).vocabulary())
         && !node.attributes().containsKey(Reserved.LABEL)
         && !isHidden(node);
+  }
+
+  /** Returns the outermost descendants that are printed although {@code omitted} is not. */
+  public List<NodeView> listPrintedDescendants(NodeView omitted) {
+    if (omitted.attributes().containsKey(Reserved.LABEL)) {
+      return tree.getChildren(omitted).stream().map(tree::getNode).toList();
+    }
+    List<NodeView> printed = new ArrayList<>();
+    if (!omitted.type().equals("reltable")
+        && DitaReferences.isResourceOnly(omitted.type(), omitted.attributes())) {
+      tree.walkNodes(
+          omitted,
+          node ->
+              !node.type().equals("reltable")
+                  && !(DitaReferences.isExplicitlyPrinted(node.attributes()) && printed.add(node)));
+    }
+    return printed;
   }
 
   /** An element that lays out columns is hidden only while it holds no text. */
@@ -474,7 +509,19 @@ public final class Presenter {
   private String findSeparator(NodeView node) {
     NodeView parent =
         Role.fromType(node.type()) == Role.OTHER ? tree.findNode(node.parent()) : null;
-    if (parent == null || !Profile.SEPARATORS.containsKey(Profile.getRuleName(parent.type()))) {
+    if (parent != null && node.type().equals("seg") && parent.parent() != null) {
+      return tree.getChildren(tree.getNode(parent.parent())).stream()
+          .filter(id -> tree.getType(id).equals("segtitle"))
+          .skip(
+              tree.getChildren(parent).stream()
+                  .takeWhile(id -> !id.equals(node.id()))
+                  .filter(id -> tree.getType(id).equals("seg"))
+                  .count())
+          .findFirst()
+          .map(id -> references.formatContent(new Targets.Target(tree.getNode(id), null)) + ": ")
+          .orElse("");
+    } else if (parent == null
+        || !Profile.SEPARATORS.containsKey(Profile.getRuleName(parent.type()))) {
       return "";
     }
     int index = tree.getChildren(parent).indexOf(node.id());

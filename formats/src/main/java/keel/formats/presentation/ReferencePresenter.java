@@ -52,7 +52,8 @@ final class ReferencePresenter {
 
   /** Returns whether {@code element} is a DITA content reference. */
   static boolean isReuse(Markup element) {
-    return element.findAttribute("conkeyref", "conref") != null;
+    return element.findAttribute("conkeyref", "conref") != null
+        && !element.attributes().containsKey("conaction");
   }
 
   private String describeMissing(Markup reference) {
@@ -95,6 +96,31 @@ final class ReferencePresenter {
                 : new Presentation.Notice(
                     kind.role, kind.prefix + formatContent(target), Link.toNode(target.node())));
       }
+    }
+    return notices;
+  }
+
+  /** Returns what DITA's {@code conaction} puts in place of, before or after {@code node}. */
+  List<Presentation.Notice> listPushNotices(NodeView node) {
+    boolean hasId =
+        node.attributes().containsKey("id")
+            || node.marks().stream().anyMatch(mark -> mark.attributes().containsKey("id"));
+    List<Presentation.Notice> notices = new ArrayList<>();
+    for (NodeView pushed :
+        hasId && tree.isDita(node) && !tree.isSection(node) && !tree.isReferencedTopic(node)
+            ? targets.listPushedNodes(node)
+            : List.<NodeView>of()) {
+      String prefix =
+          switch (pushed.attributes().getOrDefault("conaction", "")) {
+            case "pushbefore" -> "Before this (conaction): ";
+            case "pushafter" -> "After this (conaction): ";
+            default -> "Replaced by (conaction): ";
+          };
+      notices.add(
+          new Presentation.Notice(
+              Role.NOTE,
+              prefix + formatContent(new Targets.Target(pushed, null)),
+              Link.toNode(pushed)));
     }
     return notices;
   }

@@ -11,6 +11,7 @@ import keel.core.NodeView;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class TargetIndex {
   private static final String DITA_KEY_PREFIX = "key ";
 
   private final Map<String, Id> nodesByKey = new HashMap<>();
+
+  /** The DITA elements that have a {@code conaction} and name its target. */
+  final List<Id> pushes = new ArrayList<>();
 
   private TargetIndex() {}
 
@@ -61,6 +65,10 @@ public final class TargetIndex {
               index.nodesByKey.put(key, node.id());
             }
           }
+          if (origins.getLast().vocabulary() == Vocabulary.DITA
+              && node.attributes().getOrDefault("conaction", "").matches("pushreplace|mark")) {
+            index.pushes.add(node.id());
+          }
           types.add(node.type());
           observer.accept(node);
           return true;
@@ -81,8 +89,8 @@ public final class TargetIndex {
     return createIdKey("", "", id);
   }
 
-  static String createDitaKey(SourceScope scope, String name) {
-    return DITA_KEY_PREFIX + scope.qualifyKey(name);
+  static String createDitaKey(String fullName) {
+    return DITA_KEY_PREFIX + fullName;
   }
 
   static String createAliasKey(String alias) {
@@ -118,7 +126,7 @@ public final class TargetIndex {
       keys.add(createIdKey(origin.scope(), "", ""));
     }
     for (String name : Whitespace.splitWords(attributes.getOrDefault("keys", ""))) {
-      keys.add(createDitaKey(origin.source(), name));
+      keys.add(createDitaKey(origin.source().keyScope() + origin.source().qualifyKey(name)));
     }
     if (node.type().endsWith("Ident") || ModuleCodes.IDENTS.contains(parentType)) {
       keys.add(ModuleCodes.createKey(node.type(), attributes));

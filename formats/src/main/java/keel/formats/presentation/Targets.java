@@ -1,8 +1,13 @@
 package keel.formats.presentation;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import keel.core.Blob;
 import keel.core.Id;
 import keel.core.Mark;
@@ -25,6 +30,7 @@ public final class Targets {
   private final ManualTree tree;
   private final Supplier<TargetIndex> index;
   private boolean hasMissedKey;
+  private @Nullable Map<Id, List<NodeView>> pushesByTarget;
 
   Targets(ManualTree tree, Supplier<TargetIndex> index) {
     this.tree = tree;
@@ -66,6 +72,48 @@ public final class Targets {
     return findByUri(reference, "conkeyref", "conref");
   }
 
+  /** Returns the elements whose {@code conaction} applies to {@code target} or its text. */
+  List<NodeView> listPushedNodes(NodeView target) {
+    if (pushesByTarget == null) {
+      pushesByTarget = new HashMap<>();
+      for (Id id : index.get().pushes) {
+        NodeView push = tree.findNode(id);
+        Target named =
+            push == null || push.state() == NodeState.DELETED
+                ? null
+                : findReused(new Markup(push.type(), push.attributes(), push, true));
+        if (push != null && named != null) {
+          pushesByTarget
+              .computeIfAbsent(named.node().id(), _ -> new ArrayList<>())
+              .addAll(listPushContent(push));
+        }
+      }
+    }
+    return pushesByTarget.getOrDefault(target.id(), List.of());
+  }
+
+  /** A mark stands for its neighbours. */
+  private List<NodeView> listPushContent(NodeView push) {
+    if (!"mark".equals(push.attributes().get("conaction")) || push.parent() == null) {
+      return List.of(push);
+    }
+    List<NodeView> siblings =
+        tree.getChildren(tree.getNode(push.parent())).stream()
+            .map(tree::getNode)
+            .filter(node -> !node.type().startsWith("#"))
+            .toList();
+    int markIndex = siblings.indexOf(push);
+    return IntStream.of(markIndex - 1, markIndex + 1)
+        .filter(
+            other ->
+                other >= 0
+                    && other < siblings.size()
+                    && (other < markIndex ? "pushbefore" : "pushafter")
+                        .equals(siblings.get(other).attributes().get("conaction")))
+        .mapToObj(siblings::get)
+        .toList();
+  }
+
   /** Returns the node whose id or alias is {@code name}. */
   public @Nullable NodeView findNamedNode(String name) {
     Id id = Id.parse(name);
@@ -94,7 +142,10 @@ public final class Targets {
     String value = reference.findAttribute(attribute);
     return value == null
         ? null
-        : findIndexed(TargetIndex.createDitaKey(findScope(reference), value.split("/", 2)[0]));
+        : findIndexed(
+            findScope(reference).listKeyNames(value.split("/", 2)[0]).stream()
+                .map(TargetIndex::createDitaKey)
+                .toArray(String[]::new));
   }
 
   /** Returns the URL of a link to the web. Any other scheme could run a script. */

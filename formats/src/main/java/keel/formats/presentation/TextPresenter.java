@@ -12,6 +12,7 @@ import keel.formats.xml.Reserved;
 import keel.formats.xml.TextRun;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
+import keel.formats.xml.XmlNode;
 
 /** Presents a text with its marks and objects. */
 final class TextPresenter {
@@ -90,6 +91,9 @@ final class TextPresenter {
                       new Markup(mark.type(), mark.attributes(), holder, false), vocabulary, false)
                   .after());
       content = PresentedText.fromString(Wording.formatWords(mark.type()));
+      if (mark.attributes().getOrDefault(XmlNode.TARGET, "").matches("(?i)br|lb|newline|.*break")) {
+        generated = generated.replaceWords("", " ");
+      }
     } else if (Profile.FOOTNOTES.contains(mark.type())) {
       content =
           ReferencePresenter.isReuse(element) ? references.presentReusedText(element) : content;
@@ -171,7 +175,7 @@ final class TextPresenter {
       return PresentedText.UNPRINTED_STYLE;
     } else if (mark.attributes().containsKey(Reserved.CONFLICT)) {
       return "conflict";
-    } else if (mark.type().equals("footnoteref")) {
+    } else if (mark.type().equalsIgnoreCase("footnoteref")) {
       return "superscript";
     } else if (!mark.type().equals("emphasis")) {
       return Profile.STYLES.getOrDefault(mark.type(), "");

@@ -58,7 +58,8 @@ final class Wording {
               && !element.isEmpty()
               && (!isContainer || "line".equals(Profile.STYLES.get(element.type())))) {
             after.append(' ').append(Profile.UNITS.getOrDefault(value, value)).append(' ');
-          } else if (!value.isBlank() && carriesValue(element.type(), declaration, name)) {
+          } else if (!value.isBlank()
+              && carriesValue(vocabulary, element.type(), declaration, name)) {
             values.add(formatWords(name) + ": " + value);
           }
         });
@@ -127,8 +128,18 @@ final class Wording {
     return Schema.hasSchema(vocabulary) ? Schema.getSchema(vocabulary).findType(type) : null;
   }
 
-  private static boolean carriesValue(String type, @Nullable ElementType declaration, String name) {
-    if (Profile.TECHNICAL_ATTRIBUTES.contains(name) || TECHNICAL_PREFIX.matcher(name).lookingAt()) {
+  private static boolean carriesValue(
+      Vocabulary vocabulary, String type, @Nullable ElementType declaration, String name) {
+    // On an element of an unknown vocabulary, a name such as frame or class may be a value.
+    boolean isUnknown =
+        vocabulary == Vocabulary.GENERIC
+            && Role.fromType(type) == Role.OTHER
+            && !isKnown(vocabulary, type)
+            && !Profile.SECTIONS.contains(type);
+    if ((isUnknown
+            ? name.equals("id") || name.equals("xmlns")
+            : Profile.TECHNICAL_ATTRIBUTES.contains(name))
+        || TECHNICAL_PREFIX.matcher(name).lookingAt()) {
       return false;
     }
     return declaration == null

@@ -90,6 +90,11 @@ public final class DitaReferences {
     return attributes.getOrDefault("processing-role", defaultRole).equals("resource-only");
   }
 
+  /** Returns whether a map element is printed even within a resource-only one. */
+  public static boolean isExplicitlyPrinted(Map<String, String> attributes) {
+    return "normal".equals(attributes.get("processing-role"));
+  }
+
   /** Returns the decoded part of {@code uri} before its fragment. */
   public static String getPath(String uri) {
     int fragmentIndex = uri.indexOf('#');

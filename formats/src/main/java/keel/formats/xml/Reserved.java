@@ -30,8 +30,8 @@ public final class Reserved {
   /** The scope of an imported element's ids, keys and paths, which a move does not change. */
   public static final String SCOPE = PREFIX + "scope";
 
-  /** On the S1000D reference after which an import put its module. */
-  public static final String MODULE_REFERENCE = PREFIX + "module-reference";
+  /** On the S1000D reference or DITA map entry at which an import put the file that it names. */
+  public static final String FILE_REFERENCE = PREFIX + "file-reference";
 
   /**
    * The element's content did not conform to its vocabulary in the source, so an export in that

@@ -8,6 +8,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.formats.NodeJson;
+import keel.formats.presentation.MovedScopes;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
@@ -120,7 +121,10 @@ public final class EditSubmissionResource implements Handler {
     long startNanos = System.nanoTime();
     return context
         .replica()
-        .submitEdit(request.author(), request.operations(), key)
+        .submitEdit(
+            request.author(),
+            MovedScopes.bindMovedNodes(context.replica().getDocument(), request.operations()),
+            key)
         .whenComplete(
             (_, error) ->
                 context.editMetrics().recordSave(System.nanoTime() - startNanos, error == null));
