@@ -106,11 +106,17 @@ final class FamilyVersions {
     for (Entry.WordChange change : family.<Entry.WordChange>getList(EntryKind.WORD_CHANGE)) {
       Change removal = getChange(change.id());
       if (!removal.isCommon()) {
-        gaps.add(
-            new Gap(
-                change.first(), change.last(), new Lifetime(change.id(), Change.COMMON, removal)));
         List<Entry.Tombstone> overlapping =
-            tombstones.listOverlapping(change.first(), change.last());
+            tombstones.listOverlapping(
+                change.first(),
+                FormatOneHead.findLastKey(family, change, heads.upgradedSites, sites));
+        if (FormatOneHead.mayHaveUnknownText(family, change, overlapping, heads, sites)) {
+          gaps.add(
+              new Gap(
+                  change.first(),
+                  change.last(),
+                  new Lifetime(change.id(), Change.COMMON, removal)));
+        }
         for (FormatOneHead.CodeUnit unit :
             FormatOneHead.findSharedRemovals(
                 family, change, overlapping, heads.upgradedSites, sites)) {

@@ -3,18 +3,24 @@ package keel.core.tree;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.state.Text;
 import keel.core.text.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -54,23 +60,142 @@ final class FormatOneHead {
       SiteTable sites) {
     NavigableMap<int[], CodeUnit> unitsByKey =
         new TreeMap<>((left, right) -> OrderKeys.compare(left, right, sites));
-    for (Entry.Tombstone tombstone : tombstones) {
-      for (int index = 0; index < tombstone.characters().length(); index++) {
-        unitsByKey.put(
-            tombstone.toRun().getKey(index),
-            new CodeUnit(tombstone.characters().charAt(index), tombstone, index));
+    List<Entry.Tombstone> seen =
+        tombstones.stream()
+            .filter(each -> !upgradedSites.contains(PackedIds.getSiteIndex(each.getInsertionId())))
+            .toList();
+    for (Entry.Tombstone tombstone : seen) {
+      listUnits(tombstone)
+          .forEach(unit -> unitsByKey.put(tombstone.toRun().getKey(unit.index), unit));
+    }
+    StringBuilder stored = new StringBuilder();
+    sliceText(family, change, sites)
+        .forEachRun(
+            (run, characters) -> {
+              if (hasOldCopy(run, upgradedSites)) {
+                stored.append(characters);
+                // The range includes white space that was typed around the word.
+                IntStream.range(0, run.length())
+                    .filter(index -> !Words.isSeparator(characters.charAt(index)))
+                    .forEach(
+                        index ->
+                            unitsByKey.put(
+                                run.getKey(index),
+                                new CodeUnit(characters.charAt(index), null, 0)));
+              }
+            });
+    List<CodeUnit> units =
+        List.copyOf(unitsByKey.subMap(change.first(), true, change.last(), true).values());
+    Set<CodeUnit> removals =
+        new LinkedHashSet<>(
+            stored.indexOf(change.word()) >= 0
+                ? units.stream().filter(unit -> unit.tombstone != null).toList()
+                : listUnmatched(units, change.word()));
+    // A change records no white space, so that shares the fate of the words in its tombstone.
+    for (Entry.Tombstone tombstone : seen) {
+      List<CodeUnit> all = listUnits(tombstone);
+      // The range may start at the last key of a removed word, and no part of that stayed.
+      for (int index = all.size() - 2; index >= 0; index--) {
+        int[] key = tombstone.toRun().getKey(index);
+        if (removals.contains(all.get(index + 1))
+            && Words.isInsideWord(tombstone.characters(), index + 1)
+            && OrderKeys.compare(key, change.first(), sites) < 0
+            && family.text.getRank(key, sites) == family.text.getRank(change.first(), sites)) {
+          removals.add(all.get(index));
+        }
+      }
+      boolean isRemoved =
+          all.stream().allMatch(unit -> Words.isSeparator(unit.value) || removals.contains(unit));
+      for (CodeUnit unit : all.stream().filter(each -> Words.isSeparator(each.value)).toList()) {
+        if (isRemoved
+            && !fusesWords(
+                family.text, tombstone.toRun().getKey(unit.index), upgradedSites, sites)) {
+          removals.add(unit);
+        } else if (tombstone.characters().substring(0, unit.index).equals(change.word())
+            && !isRemoved
+            && unit.index > 0) {
+          removals.remove(unit);
+        }
       }
     }
-    int end = family.text.getRankAfter(change.last(), sites);
-    for (int index = family.text.getRank(change.first(), sites); index < end; index++) {
-      unitsByKey.put(family.text.getKey(index), new CodeUnit(family.text.charAt(index), null, 0));
+    return List.copyOf(removals);
+  }
+
+  /** A removed last word also took the separator that was typed after it. */
+  static int[] findLastKey(
+      Node family, Entry.WordChange change, IntSet upgradedSites, SiteTable sites) {
+    Text text = sliceText(family, change, sites);
+    boolean isRemoved =
+        text.getCharacters().contains(change.word())
+            && Arrays.stream(text.getRuns())
+                .noneMatch(
+                    run ->
+                        hasOldCopy(run, upgradedSites)
+                            && Arrays.equals(run.getKey(run.length() - 1), change.last()));
+    return isRemoved ? OrderKeys.addOffset(change.last(), OrderKeys.OFFSET_STEP) : change.last();
+  }
+
+  private static boolean hasOldCopy(Run run, IntSet upgradedSites) {
+    return Arrays.stream(run.copies())
+        .map(copy -> copy == Run.ORIGINAL ? run.getNewestId() : copy)
+        .anyMatch(id -> !upgradedSites.contains(PackedIds.getSiteIndex(id)));
+  }
+
+  private static List<CodeUnit> listUnits(Entry.Tombstone tombstone) {
+    return IntStream.range(0, tombstone.characters().length())
+        .mapToObj(index -> new CodeUnit(tombstone.characters().charAt(index), tombstone, index))
+        .toList();
+  }
+
+  private static Text sliceText(Node family, Entry.WordChange change, SiteTable sites) {
+    return family.text.slice(
+        family.text.getRank(change.first(), sites), family.text.getRankAfter(change.last(), sites));
+  }
+
+  /** Returns whether no separator that format 1 saw is stored beside {@code key}. */
+  private static boolean fusesWords(Text text, int[] key, IntSet upgradedSites, SiteTable sites) {
+    int left = text.getRank(key, sites) - 1;
+    int right = text.getRankAfter(key, sites);
+    while (left >= 0 && !hasOldCopy(text.slice(left, left + 1).getRuns()[0], upgradedSites)) {
+      left--;
     }
-    // The range includes white space that was typed around the word.
-    unitsByKey.values().removeIf(unit -> unit.tombstone == null && Words.isSeparator(unit.value));
-    unitsByKey.keySet().removeIf(key -> upgradedSites.contains(OrderKeys.getSiteIndex(key)));
-    return listUnmatched(
-        List.copyOf(unitsByKey.subMap(change.first(), true, change.last(), true).values()),
-        change.word());
+    while (right < text.length()
+        && !hasOldCopy(text.slice(right, right + 1).getRuns()[0], upgradedSites)) {
+      right++;
+    }
+    return left >= 0
+        && right < text.length()
+        && !Words.isSeparator(text.charAt(left))
+        && !Words.isSeparator(text.charAt(right));
+  }
+
+  /**
+   * Returns false if the keys of {@code change} lie in one tombstone of whole words, or in one run
+   * that no recorded head has seen.
+   */
+  static boolean mayHaveUnknownText(
+      Node family,
+      Entry.WordChange change,
+      List<Entry.Tombstone> tombstones,
+      TextHeads heads,
+      SiteTable sites) {
+    Run[] runs = sliceText(family, change, sites).getRuns();
+    if (runs.length == 1 && hasBothKeys(runs[0], change)) {
+      return heads
+              .getChange(family, Run.getNewestId(change.first(), 1))
+              .getViewers(heads.size())
+              .cardinality()
+          > 1;
+    }
+    return fusesWords(family.text, change.first(), heads.upgradedSites, sites)
+        || tombstones.stream()
+            .filter(tombstone -> tombstone.characters().contains(" "))
+            .noneMatch(tombstone -> hasBothKeys(tombstone.toRun(), change));
+  }
+
+  private static boolean hasBothKeys(Run run, Entry.WordChange change) {
+    return Stream.of(change.first(), change.last())
+        .allMatch(key -> run.countSharedCharacters(new Run(key, 1, Run.ORIGINAL_ONLY)) == 1);
   }
 
   /** Returns units with a tombstone, without which {@code units} read {@code word}; or none. */

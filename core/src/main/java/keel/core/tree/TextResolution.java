@@ -131,6 +131,14 @@ public final class TextResolution {
   }
 
   private Patch mergeHeads(NodeSource nodes, List<Node> stored, TextHeads heads) {
-    return heads.needsMerge() ? new TextLayout(nodes, joins, stored, heads).merge() : Patch.EMPTY;
+    Patch patch =
+        heads.needsMerge() ? new TextLayout(nodes, joins, stored, heads).merge() : Patch.EMPTY;
+    if (heads.hasFormatOneHead && !patch.isEmpty()) {
+      // That head stands for several authors, so its text is no later version of one side.
+      patch
+          .removedEntries()
+          .removeIf(item -> item.content() instanceof Entry.TextSides sides && !sides.isClosed());
+    }
+    return patch;
   }
 }

@@ -90,7 +90,9 @@ final class WordChangeSides {
     boolean isFormatTwo = nodes.getRules() == MergeRules.FORMAT_2;
     merged = isFormatTwo ? merged : trimSeparators(merged);
     WordChangeVersions versions = new WordChangeVersions(family, merged, collision.changes, sites);
-    List<HiddenSide> sides = isFormatTwo ? listWordSides(collision, sites) : versions.listSides();
+    boolean isIntact = !isFormatTwo && hasOnlyWholeWords(family.text, merged, collision, sites);
+    List<HiddenSide> sides =
+        isFormatTwo || isIntact ? listWordSides(collision, sites) : versions.listSides();
     List<String> authored =
         sides.stream()
             .filter(side -> isFormatTwo || !side.text().contains(Words.UNKNOWN_TEXT))
@@ -100,7 +102,8 @@ final class WordChangeSides {
     int[] last = findLastKey(collision, sites);
     long winner = PackedIds.NONE;
     List<String> words = Words.split(merged.getCharacters());
-    if (!authored.containsAll(words)
+    if (!isIntact
+        && !authored.containsAll(words)
         && !(isFormatTwo && words.size() > 1 && family.hasKind(EntryKind.TEXT_HEAD))) {
       HiddenSide shown = sides.getFirst();
       if (shown.text().contains(Words.UNKNOWN_TEXT) && !isFormatTwo) {
@@ -222,6 +225,33 @@ final class WordChangeSides {
   private static Text getMergedText(Node family, Collision collision, SiteTable sites) {
     int start = TextSlice.of(family, collision.member, sites).start();
     return family.text.slice(start + collision.from, start + collision.to);
+  }
+
+  /** Returns whether each word is that of a change, or was typed in one run with a separator. */
+  private static boolean hasOnlyWholeWords(
+      Text text, Text merged, Collision collision, SiteTable sites) {
+    String characters = merged.getCharacters();
+    for (int start = 0, end; start < characters.length(); start = end + 1) {
+      end = Words.findEnd(characters, start);
+      String word = characters.substring(start, end);
+      int[] key = merged.getKey(start);
+      if (start == end
+          || collision.changes.stream().anyMatch(change -> change.word().equals(word))) {
+        continue;
+      }
+      int from = text.getRank(key, sites);
+      int to = from + word.length();
+      boolean isFragment =
+          collision.changes.stream().anyMatch(change -> change.word().contains(word));
+      if (isFragment || !(isOneRun(text, from - 1, to) || isOneRun(text, from, to + 1))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isOneRun(Text text, int from, int to) {
+    return from >= 0 && to <= text.length() && text.slice(from, to).getRuns().length == 1;
   }
 
   private static Text trimSeparators(Text text) {

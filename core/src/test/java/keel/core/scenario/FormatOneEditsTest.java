@@ -68,6 +68,35 @@ class FormatOneEditsTest {
   }
 
   @Test
+  void wordThatBothFormatsDeleteLeavesNoSpace() {
+    Peer peer = createPeer(1);
+    peer.replaceText("p", "bar ", "");
+    peer.receiveEdits(readEdits("deletion"));
+
+    assertThat(peer.getText("p")).isEqualTo("Set 10 to 345 now");
+    assertThat(peer.document.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void hiddenSideOutlastsALateEditOfFormatOne() {
+    for (Branch branch : readBranches("splice")) {
+      for (int offset : List.of(0, 4, 10, 14, 18)) {
+        Peer earlier = createPeer(1);
+        earlier.spliceText("p", offset, 0, "99 ");
+        Peer peer = createPeer(2);
+        peer.spliceText("p", offset, 0, "22 ");
+        peer.receiveEdits(earlier.log);
+        peer.replaceText("p", "22 ", "");
+        peer.receiveEdits(branch.edits);
+
+        assertThat(peer.getText("p") + listSides(peer))
+            .as("%s, offset %d", branch.text, offset)
+            .contains("99");
+      }
+    }
+  }
+
+  @Test
   void joinInSeveralBlocksKeepsAConcurrentPart() {
     Peer peer = createPeer(1);
     peer.receiveEdits(readEdits("split base"));
@@ -135,11 +164,7 @@ class FormatOneEditsTest {
 
   private static String findViolation(Peer peer, String first, String second) {
     String shown = peer.getText("p");
-    List<String> sides =
-        peer.document.listConflicts().stream()
-            .flatMap(conflict -> conflict.sides().stream())
-            .map(Conflict.Side::value)
-            .toList();
+    List<String> sides = listSides(peer);
     List<String> authored = Words.split(first + " " + second);
     for (String word : Words.split(shown)) {
       if (!authored.contains(word)) {
@@ -157,6 +182,13 @@ class FormatOneEditsTest {
       }
     }
     return null;
+  }
+
+  private static List<String> listSides(Peer peer) {
+    return peer.document.listConflicts().stream()
+        .flatMap(conflict -> conflict.sides().stream())
+        .map(Conflict.Side::value)
+        .toList();
   }
 
   private static List<String> listTexts(Peer peer, String parent) {

@@ -176,19 +176,26 @@ public final class Dialer {
   }
 
   /**
-   * An announced address that gossip does not confirm may belong to another overlay. Every peer hears
-   * the announcement, so each dials with a probability that gives a few links in all.
+   * An announced address that gossip does not confirm may belong to another overlay. Every peer
+   * hears the announcement, so each dials with a probability that gives a few links in all.
    */
   private void dialDiscoveredMembers(Transport transport) {
     long staleMillis = context.scheduler.getWallClockMillis() - STALE_SIGHTING_MILLIS;
     List<Member> announced =
         listCandidates(
-            member -> member.discoveredMillis > discoveryHandledMillis && isDiscovered(member) && member.lastSeenMillis < staleMillis,
+            member ->
+                member.discoveredMillis > discoveryHandledMillis
+                    && isDiscovered(member)
+                    && member.lastSeenMillis < staleMillis,
             true);
     for (Member member : announced) {
       discoveryHandledMillis = Math.max(discoveryHandledMillis, member.discoveredMillis);
       long recentCount =
-          overlay.table.getMembers().stream().filter(known -> known.lastSeenMillis >= staleMillis).mapToInt(known -> known.deviceId).distinct().count();
+          overlay.table.getMembers().stream()
+              .filter(known -> known.lastSeenMillis >= staleMillis)
+              .mapToInt(known -> known.deviceId)
+              .distinct()
+              .count();
       if (context.random.nextLong(recentCount + 1) < Overlay.MAX_NEIGHBOR_COUNT) {
         dial(transport, member);
       }
