@@ -16,12 +16,18 @@ def deletionCovers (markers : List Entry) (id : Id) : Bool := markers.any (cover
 def Entry.supersedes (target : Entry) (id : Id) : Bool :=
   if id.site = target.id.site then id.counter < target.id.counter else covers target.context id
 
+/-- A keep marker with a condition applies only to a join whose author had seen that id. The
+deletion of an empty node names that node, and a join does not. -/
+def Entry.overrides (keep marker : Entry) : Bool :=
+  !covers marker.context keep.id &&
+    keep.family.all fun id => covers marker.context id && marker.node ∉ marker.descendants
+
 /-- The delete markers among the entries of one node that none of its movers had seen. A weak one
-must also have seen each keep marker. -/
+must also be overridden by no keep marker. -/
 def listMarkers (entries : List Entry) : List Entry :=
   (listKind entries .delete).filter fun marker =>
     (marker.id = marker.node || !(listKind entries .target).any (·.supersedes marker.id)) &&
-      (!marker.isWeak || (listKind entries .keep).all (covers marker.context ·.id))
+      (!marker.isWeak || (listKind entries .keep).all (!·.overrides marker))
 
 /-- The deleters saw all moves among the entries of one node, and saw it under `placement`. -/
 def isObserved (entries markers : List Entry) (placement : Option Entry) : Bool :=

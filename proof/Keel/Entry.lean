@@ -40,7 +40,8 @@ structure Entry where
   kindOrdinal : Nat := 0
   timestamp : Nat := 0
   key : Key := []
-  /-- The family that a placement names, or `none` for the root. For a join, the next member. -/
+  /-- The family that a placement names, or `none` for the root. For a join, the next member.
+  For a keep marker, its condition. -/
   family : Option Id := none
   /-- The child family of an initial placement's node, the member of a boundary or join, the
   placement that a skip marker retires, the node of an undo marker, the origin of a value or

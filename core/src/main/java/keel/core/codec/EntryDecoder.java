@@ -117,7 +117,12 @@ abstract class EntryDecoder {
       case ATTRIBUTE -> new Entry.Value(id, kind, readTimestamp(id), readSymbol(), readContent());
       case DELETE -> new Entry.DeleteMarker(id, readTimestamp(id), readContext());
       case SKIP -> new Entry.Skip(id, readId(), Extent.UNBOUNDED);
-      case KEEP -> new Entry.KeepMarker(id, readId());
+      case KEEP -> {
+        long owner = readId();
+        yield owner == PackedIds.NONE
+            ? new Entry.KeepMarker(id, readId(), readId())
+            : new Entry.KeepMarker(id, owner);
+      }
       case UNDO -> new Entry.UndoMarker(id, readId(), Extent.UNBOUNDED);
       case NEXT_SIBLING -> new Entry.NextSibling(id, readKey());
       case CROSSING -> readCrossing(id);

@@ -8,6 +8,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Extent;
 import keel.core.state.HiddenSide;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 
 /**
  * Divides keys and entries into fields, for {@link EntryDecoder}. A key is written after the
@@ -157,7 +158,7 @@ abstract class EntryEncoder {
       case LABEL, ATTRIBUTE -> writeValue((Entry.Value) entry);
       case DELETE -> writeDeleteMarker((Entry.DeleteMarker) entry);
       case SKIP -> writeId(((Entry.Skip) entry).placementId());
-      case KEEP -> writeId(((Entry.KeepMarker) entry).owner());
+      case KEEP -> writeKeepMarker((Entry.KeepMarker) entry);
       case UNDO -> writeId(((Entry.UndoMarker) entry).node());
       case NEXT_SIBLING -> writeKey(((Entry.NextSibling) entry).key());
       case CROSSING -> writeCrossing((Entry.Crossing) entry);
@@ -346,6 +347,17 @@ abstract class EntryEncoder {
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
       writeSymbol(attribute.getKey());
       writeContent(attribute.getValue());
+    }
+  }
+
+  /** No owner is absent, so an absent id announces the longer form. */
+  private void writeKeepMarker(Entry.KeepMarker marker) {
+    if (marker.joinCondition() == PackedIds.NONE) {
+      writeId(marker.owner());
+    } else {
+      writeId(PackedIds.NONE);
+      writeId(marker.owner());
+      writeId(marker.joinCondition());
     }
   }
 }

@@ -4,6 +4,7 @@ import keel.core.Hashes;
 import keel.core.MalformedDataException;
 import keel.core.RecordScan;
 import keel.core.state.EntryKind;
+import keel.core.state.PackedIds;
 
 /**
  * Walks the layout that {@link NodeEncoder} and {@link RunEncoder} write, and names the column and
@@ -224,7 +225,9 @@ final class NodeTranscoder {
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
       case SPLIT, JOIN_MARKER, REPETITION -> fields.copyIds(otherIds, 2, id);
-      case SKIP, UNDO, KEEP, RETRACTION -> fields.copyId(otherIds, id);
+      case SKIP, UNDO, RETRACTION -> fields.copyId(otherIds, id);
+      case KEEP ->
+          fields.copyIds(otherIds, fields.copyId(otherIds, id) == PackedIds.NONE ? 2 : 0, id);
       case JOIN -> fields.copyIds(otherIds, 4, id);
       case RELEASE -> {
         fields.copyString();

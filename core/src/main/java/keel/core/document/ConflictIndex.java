@@ -15,6 +15,8 @@ import keel.core.Id;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.tree.ConflictFinder;
+import keel.core.tree.Joins;
+import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,14 +95,26 @@ final class ConflictIndex {
 
   private void repeatSearches(NodeSource source, long[] ids) {
     ReadRecorder nodes = new ReadRecorder(source);
+    LongSet searchedIds = new LongOpenHashSet(0);
     for (long id : ids) {
+      if (searchedIds.contains(id)) {
+        continue;
+      }
       nodes = nodes.createSuccessor();
-      LongSet former = results.removeKey(id);
+      LongSet former = new LongOpenHashSet(results.removeKey(id));
       Node node = nodes.findFetchedNode(id); // A state that is older than the index may lack it.
       LongSet candidates = LongSet.of();
       if (node != null && ConflictFinder.mayHaveConflict(node, nodes.sites)) {
         candidates = new LongOpenHashSet(2);
         StateView.addConflictCandidates(nodes, node, candidates);
+      }
+      if (node != null && Joins.hasJoinInFamily(nodes, node)) {
+        candidates = new LongOpenHashSet(candidates);
+        for (Node member : listConnectedMembers(nodes, node)) {
+          searchedIds.add(member.id);
+          former.addAll(results.removeKey(member.id));
+          StateView.addConflictCandidates(nodes, member, candidates);
+        }
       }
       for (long candidate : candidates.toLongArray()) {
         if (updateConflicts(nodes, source, candidate) && candidate != id) {
@@ -113,7 +127,7 @@ final class ConflictIndex {
         }
       }
       // If one of these still has a conflict, another search leads to it.
-      if (candidates.isEmpty() && conflictsById.containsKey(id)) {
+      if (!candidates.contains(id) && conflictsById.containsKey(id)) {
         updateConflicts(source, source, id);
       }
       for (long other : former.toLongArray()) {
@@ -122,6 +136,15 @@ final class ConflictIndex {
         }
       }
     }
+  }
+
+  /** The texts that joins connect are merged together, so one search covers all their nodes. */
+  private static List<Node> listConnectedMembers(NodeSource nodes, Node node) {
+    return Joins.listConnectedFamilies(nodes, node).stream()
+        .flatMapToLong(family -> TextSlice.listMembers(family).longStream())
+        .mapToObj(nodes::findFetchedNode)
+        .filter(member -> member != null && ConflictFinder.mayHaveConflict(member, nodes.sites))
+        .toList();
   }
 
   /** Returns whether the node {@code id} has a conflict. Both sources have the same state. */

@@ -31,6 +31,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.ConflictFinder;
 import keel.core.tree.Deletions;
+import keel.core.tree.JoinedChildren;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeLookup;
 import keel.core.tree.NodeViews;
@@ -238,6 +239,7 @@ abstract class StateView implements DocumentView {
     candidates.addAll(TextSlice.listMembers(node));
     node.getBoundaries(EntryKind.CHILD_BOUNDARY).forEach(end -> candidates.add(end.member()));
     UnseenCrossings.addCandidates(nodes, node, candidates);
+    JoinedChildren.addCandidates(nodes, node, candidates);
     if (node.state == NodeState.RETAINED) {
       candidates.addAll(ChildLists.getVisibleChildren(nodes, node));
     }

@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import java.util.List;
+import java.util.Objects;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -75,8 +76,10 @@ record ConflictOperations(
     Conflict.Side side = conflict.sides().get(sideIndex);
     String value = side.value();
     Node node = edit.getNode(conflict.node());
-    if (side.action() == Conflict.Action.CROSSING_MOVE
-        || (conflict.kind() == Conflict.Kind.CHANGED_ORDER && sideIndex == 0)) {
+    if (side.action() == Conflict.Action.CROSSING_MOVE) {
+      dismissConflict(conflictId);
+      moves.confirmMove(edit.getNode(Objects.requireNonNull(side.target())));
+    } else if (conflict.kind() == Conflict.Kind.CHANGED_ORDER && sideIndex == 0) {
       dismissConflict(conflictId);
     } else if (conflict.kind() == Conflict.Kind.CHANGED_ORDER
         && side.action() == Conflict.Action.INSERT) {

@@ -11,7 +11,6 @@ import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
-import org.jspecify.annotations.Nullable;
 
 /** Delete, its undo and redo, and the undos that delete. */
 final class DeleteOperations {
@@ -30,19 +29,22 @@ final class DeleteOperations {
   }
 
   void deleteNode(Node node) {
-    deleteNode(
-        node, node.placement.family() == PackedIds.NONE ? null : keeps.findNextSibling(node));
+    Node successor = node.placement.family() == PackedIds.NONE ? null : keeps.findNextSibling(node);
+    keeps.keepText(successor, hideNode(node));
   }
 
-  private void deleteNode(Node node, @Nullable Node successor) {
+  /** Returns the id of the delete marker. */
+  private long hideNode(Node node) {
     boolean wasLive = node.state == NodeState.LIVE;
-    keeps.keepText(successor, insertDeleteMarker(node, keeps.isEmpty(node)));
+    long markerId = entries.insertDeleteMarker(node, keeps.isEmpty(node), null);
+    tree.resolve();
     edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp, wasLive));
+    return markerId;
   }
 
   /** Returns the id of the marker. The caller adds the inverse. */
-  long insertDeleteMarker(Node node, boolean isWeak) {
-    long markerId = entries.insertDeleteMarker(node, isWeak);
+  long insertJoinMarker(Node node, Node target) {
+    long markerId = entries.insertDeleteMarker(node, true, target);
     tree.resolve();
     return markerId;
   }
@@ -57,7 +59,9 @@ final class DeleteOperations {
       copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
       keeps.releaseNode(keeps.findSuccessor(node), node.placement.id());
     }
-    deleteNode(node, null);
+    // A joiner who has not seen the insert has the predecessor that the successor now gets back.
+    Node successor = keeps.findNextSibling(node);
+    keeps.keepText(successor, hideNode(node), node.id);
     return true;
   }
 
@@ -144,7 +148,7 @@ final class DeleteOperations {
   void deleteUnlessHidden(Node node, Inverse.PriorState prior) {
     if (prior.state() == NodeState.DELETED
         && (node.state != NodeState.DELETED || hasChanged(node, prior))) {
-      deleteNode(node, null);
+      hideNode(node);
     }
   }
 

@@ -19,6 +19,8 @@ import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.table.EntryPinner;
+import keel.core.text.Words;
+import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -230,6 +232,12 @@ public final class EditBuilder {
   /** The typed characters take the first ids, by which a client finds them. */
   private void spliceText(Operation.Splice splice) {
     Node node = edit.getNode(splice.node());
+    if (splice.revision() != null
+        && node.textFamily != node.id
+        && revisions.openRevision(node, splice.revision()).parts().getFirst().range().isEmpty()) {
+      spliceUndonePart(node, splice);
+      return;
+    }
     // A revision of a paragraph names characters, which the undo of its split has not changed.
     if (splice.revision() == null || node.textFamily == node.id) {
       splits.activatePart(node);
@@ -242,6 +250,20 @@ public final class EditBuilder {
     new BoundaryCopies(edit).renewForText(node);
     if (isFirstText) {
       keeps.setKept(node, true);
+    }
+  }
+
+  /** The author saw {@code part} undone and empty, so a space keeps its own first word apart. */
+  private void spliceUndonePart(Node part, Operation.Splice splice) {
+    Arguments.checkRange("", splice.offset(), (long) splice.offset() + splice.deleteCount());
+    String insert = splice.insert();
+    String text = insert + NodeText.of(edit.nodes, splits.activatePart(part)).getCharacters();
+    boolean fusesWords =
+        Words.findStart(text, insert.length()) < insert.length()
+            && Words.findEnd(text, insert.length()) > insert.length();
+    spliceText(new Operation.Splice(splice.node(), 0, 0, insert, null));
+    if (fusesWords) {
+      spliceText(new Operation.Splice(splice.node(), insert.length(), 0, " ", null));
     }
   }
 

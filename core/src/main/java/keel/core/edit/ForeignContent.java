@@ -12,6 +12,7 @@ import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.tree.ChildLists;
 import keel.core.tree.NodeText;
+import keel.core.tree.TextConflicts;
 
 /**
  * Finds what other authors have added to a node, which the undo of its creation or restoration must
@@ -27,6 +28,10 @@ record ForeignContent(EditContext edit, long[] priorContext) {
    * cannot: a redo repeats a move or join under a new id.
    */
   boolean isInSubtree(Node root) {
+    return edit.nodes.queryFrozen(() -> searchSubtree(root));
+  }
+
+  private boolean searchSubtree(Node root) {
     NodeSource nodes = edit.nodes.createUncachedSource();
     LongSet subtreeFamilies = LongOpenHashSet.of(root.childFamily);
     LongSet initialFamilies = new LongOpenHashSet();
@@ -75,14 +80,20 @@ record ForeignContent(EditContext edit, long[] priorContext) {
         }
       }
     }
-    return false;
+    return TextConflicts.findOpen(edit.nodes, node).stream()
+        .flatMap(conflict -> conflict.versions().stream())
+        .anyMatch(side -> isForeign(side.author()));
   }
 
   /** Initial text has the author of its family, and is seen with the {@code member} that has it. */
   private boolean isForeign(Run run, Node member) {
+    boolean isInitial = run.getSiteIndex() == SiteTable.INITIAL_SITE;
+    if (priorContext.length == 0) { // Whoever restores erased characters has not written them.
+      return isForeign(isInitial ? member.textFamily : run.getNewestId());
+    }
     LongArrayList ids = new LongArrayList();
     run.forEachId(ids::add);
-    if (run.getSiteIndex() == SiteTable.INITIAL_SITE && !wasDeleted(member.id)) {
+    if (isInitial && !wasDeleted(member.id)) {
       ids.add(member.textFamily);
     }
     return ids.longStream().anyMatch(this::isForeign);

@@ -158,7 +158,7 @@ final class JoinOperations {
     moveChildren(node, target);
     new KeepMarkers(edit).removeNewMarkers(node);
     NodeText text = NodeText.of(nodes, target);
-    long markerId = deletes.insertDeleteMarker(node, true);
+    long markerId = deletes.insertJoinMarker(node, target);
     insertJoin(node, markerId, text);
     edit.texts.insertJoinContext(node, markerId);
     new Crossings(edit).markEarlierSplitsSeen(target);

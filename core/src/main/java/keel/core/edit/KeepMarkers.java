@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.Blob;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -22,7 +23,7 @@ record KeepMarkers(EditContext edit) {
    */
   private static final int MAX_COUNT = 2;
 
-  private void keepNode(Node node, long owner) {
+  private void keepNode(Node node, long owner, long joinCondition) {
     List<Entry.KeepMarker> markers = new ArrayList<>(node.getList(EntryKind.KEEP));
     // A marker for typed text does not give way to one for a new predecessor.
     markers.removeIf(marker -> (marker.owner() == node.id) != (owner == node.id));
@@ -43,7 +44,7 @@ record KeepMarkers(EditContext edit) {
     for (Entry marker : markers.subList(0, Math.max(0, markers.size() + 1 - MAX_COUNT))) {
       edit.removeEntry(node.id, marker.id());
     }
-    edit.insertEntry(node.id, new Entry.KeepMarker(edit.createId(), owner));
+    edit.insertEntry(node.id, new Entry.KeepMarker(edit.createId(), owner, joinCondition));
   }
 
   /**
@@ -70,7 +71,7 @@ record KeepMarkers(EditContext edit) {
   void setKept(Node node, boolean isKept) {
     for (Node kept : listWithWrappers(node)) {
       if (isKept) {
-        keepNode(kept, node.id);
+        keepNode(kept, node.id, PackedIds.NONE);
       } else if (kept.listOverriddenMarkers().isEmpty()) { // Markers of earlier typing stay.
         kept.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
             .filter(marker -> marker.owner() == node.id && edit.isByUndoingAuthor(marker.id()))
@@ -83,10 +84,17 @@ record KeepMarkers(EditContext edit) {
 
   /** Keeps the text of {@code node} from being joined to a predecessor that it no longer has. */
   void keepText(@Nullable Node node, long owner) {
+    if (node != null) {
+      keepText(node, owner, node.id);
+    }
+  }
+
+  /** As above, but only against a joiner who saw the node {@code seenNode}. */
+  void keepText(@Nullable Node node, long owner, long seenNode) {
     if (node != null
         && node.state == NodeState.LIVE
         && !NodeText.of(edit.nodes, node).getCharacters().isEmpty()) {
-      keepNode(node, owner);
+      keepNode(node, owner, seenNode);
     }
   }
 
@@ -96,8 +104,10 @@ record KeepMarkers(EditContext edit) {
    */
   void keepSuccessor(Node inserted) {
     Node sibling = findNextSibling(inserted);
-    if (sibling != null && sibling.state == NodeState.LIVE && !isEmpty(sibling)) {
-      keepNode(sibling, inserted.id);
+    if (sibling != null
+        && sibling.state == NodeState.LIVE
+        && (!isEmpty(sibling) || hasPicture(sibling))) {
+      keepNode(sibling, inserted.id, sibling.id);
     } else {
       keepText(findSuccessor(inserted), inserted.id);
     }
@@ -152,6 +162,15 @@ record KeepMarkers(EditContext edit) {
       node = edit.nodes.getNode(node.getChild(0));
     }
     return false;
+  }
+
+  /** {@code root} has at most one child on each level. */
+  private boolean hasPicture(Node root) {
+    Node leaf = root;
+    while (leaf.getChildCount() > 0) {
+      leaf = edit.nodes.getNode(leaf.getChild(0));
+    }
+    return NodeViews.getAttributes(leaf).containsKey(Blob.ATTRIBUTE);
   }
 
   private List<Node> listWithWrappers(Node innermost) {

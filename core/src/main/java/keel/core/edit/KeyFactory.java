@@ -27,6 +27,16 @@ public final class KeyFactory {
   static final int RECENT_KEY_COUNT = 16;
 
   private static final int MAX_EXTRA_LENGTH = 3 * OrderKeys.SEGMENT_LENGTH;
+
+  /** Each change of author among those who append to a text takes one such step. */
+  private static final int END_KEY_STEP_COUNT = 16;
+
+  /**
+   * Each key holds all its segments, so nested insertions need memory quadratic in their number. A
+   * paragraph that was rewritten 350 times has a sixth of this depth.
+   */
+  private static final int MAX_DEPTH = 1500;
+
   private static final int TEXT_BOUNDARY_DIGIT = -(1 << 13);
   private static final int[] NO_KEY = {};
 
@@ -44,6 +54,19 @@ public final class KeyFactory {
    */
   public int[] createKey(
       int @Nullable [] left, int @Nullable [] right, int counter, int count, KeyList list) {
+    int[] key = chooseKey(left, right, counter, count, list);
+    int depth = key.length / OrderKeys.SEGMENT_LENGTH;
+    if (depth > MAX_DEPTH) {
+      throw Arguments.createBadRequest(
+          "the position is inside "
+              + depth
+              + " nested insertions; insert at another position, or replace the content around it");
+    }
+    return key;
+  }
+
+  private int[] chooseKey(
+      int @Nullable [] left, int @Nullable [] right, int counter, int count, KeyList list) {
     int forward = OrderKeys.OFFSET_STEP * counter;
     int[] shortest = createShortestKey(left, right, forward);
     if (right != null
@@ -51,7 +74,9 @@ public final class KeyFactory {
         && (left == null || !isNewerOwn(getId(left), getId(right)))) {
       int backward = -OrderKeys.OFFSET_STEP * (counter + count - 1);
       int[] key = extendRun(right, backward);
-      boolean extendsRun = isOrdered(left, key) && isOrdered(key, right);
+      // Between a site's backward and forward keys lie those of a concurrent copy of its device.
+      boolean extendsRun =
+          OrderKeys.getOffset(right) < 0 && isOrdered(left, key) && isOrdered(key, right);
       if (!extendsRun) {
         key =
             OrderKeys.appendSegment(
@@ -62,7 +87,8 @@ public final class KeyFactory {
     }
     if (left != null && isOwn(getId(left))) {
       int[] key = extendRun(left, forward);
-      boolean extendsRun = isOrdered(left, key) && isOrdered(key, right);
+      boolean extendsRun =
+          OrderKeys.getOffset(left) > 0 && isOrdered(left, key) && isOrdered(key, right);
       if (!extendsRun) {
         key = OrderKeys.appendSegment(left, left.length, 0, siteIndex, forward);
       }
@@ -97,6 +123,22 @@ public final class KeyFactory {
     int[] key =
         OrderKeys.appendSegment(prefix, prefix.length, TEXT_BOUNDARY_DIGIT, siteIndex, offset);
     return isOrdered(key, right) ? key : shortest;
+  }
+
+  /** As {@link #createTextBoundaryKey}, but what others append to {@code left} precedes the key. */
+  int[] createTextEndKey(int @Nullable [] left, int @Nullable [] right, int counter) {
+    int offset = OrderKeys.OFFSET_STEP * counter;
+    int[] key = left;
+    if (right != null) {
+      int[] last =
+          OrderKeys.appendSegment(
+              OrderKeys.addOffset(right, -1), right.length, 0, siteIndex, offset);
+      key = isOrdered(left, last) ? last : left;
+    }
+    for (int step = 1; step < END_KEY_STEP_COUNT; step++) {
+      key = createShortestKey(key, right, offset);
+    }
+    return createShortestKey(key, right, offset);
   }
 
   int[] createShortestKey(int @Nullable [] left, int @Nullable [] right, int offset) {

@@ -3,6 +3,7 @@ package keel.core.edit;
 import java.util.List;
 import java.util.Objects;
 import keel.core.Conflict;
+import keel.core.NodeState;
 import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.Node;
@@ -50,6 +51,14 @@ record MoveConflictResolver(EditContext edit, MoveOperations moves) {
           run,
           edit.nodes.getOwner(neighbour.placement),
           new Position.After(edit.sites.unpack(neighbour.id)));
+    }
+  }
+
+  /** Repeats the move of {@code node}, so that a concurrent, opposite choice conflicts with it. */
+  void confirmMove(Node node) {
+    if (node.state == NodeState.LIVE) {
+      edit.runWithoutInverses(
+          () -> moves.placeNode(node, node.placement.family(), node.placement.key()));
     }
   }
 

@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import keel.core.InvalidOperationException;
@@ -17,6 +18,7 @@ import keel.core.tree.ChildLists;
 import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
+import keel.core.tree.Regroupings;
 import keel.core.tree.TreeResolver;
 
 /** Move and restore, and their undo and redo. */
@@ -121,9 +123,13 @@ final class MoveOperations {
    * if it would form a cycle, or if it would now change the order of an indented node.
    */
   boolean revertMove(Node node, Inverse.RevertMove move) {
+    if (node.state == NodeState.LIVE && withdrawLosingTarget(node, move)) {
+      return true;
+    }
     if (node.state != NodeState.LIVE
         || !canReturn(node, move.key(), move.previous())
-        || crossings.wouldReorder(node, node.placement, move.previous())) {
+        || crossings.wouldReorder(node, node.placement, move.previous())
+        || hasContentBetweenRegroupedParts(node)) {
       return false;
     }
     boolean hides = deletes.canHideAgain(node, move.prior());
@@ -131,18 +137,54 @@ final class MoveOperations {
     if (!hides && !isMoved) {
       return false;
     }
+    boolean isMovedByOther =
+        Candidates.listLatestTargets(node).stream()
+            .anyMatch(
+                target ->
+                    target.id() != node.placement.id()
+                        && !PackedIds.isCovered(target.id(), move.prior().context()));
     entries.skipRejectedCandidates();
     crossings.recordReturn(node, node.placement, move.previous());
     if (canWithdraw(node, move.previous()) && (hides || move.prior().state() == NodeState.LIVE)) {
 
       withdrawTarget(node, isMoved, hides);
     } else if (isMoved) {
-      returnNode(node, move.previous());
+      Entry.Placement undone = node.placement;
+      edit.runWithoutInverses(() -> returnNode(node, move.previous()));
+      edit.inverses.add(new Inverse.RepeatMove(node.id, node.placement.key(), undone, node.state));
+      entries.removeReplacedTarget(node, undone); // The next undo can then withdraw the new one.
     }
-    if (hides && move.joinFamily() == PackedIds.NONE) {
+    if (hides && move.joinFamily() == PackedIds.NONE && !isMovedByOther) {
       deletes.deleteUnlessHidden(node, move.prior());
     }
     return true;
+  }
+
+  /** Withdraws {@code move} if a concurrent one has won, whose undo would otherwise apply it. */
+  private boolean withdrawLosingTarget(Node node, Inverse.RevertMove move) {
+    for (Entry.Placement target : Candidates.listLatestTargets(node)) {
+      if (node.findPlacement(target.id()) > node.findPlacement(node.placement.id())
+          && Arrays.equals(target.key(), move.key())
+          && edit.isByUndoingAuthor(target.id())
+          && move.joinFamily() == PackedIds.NONE
+          && node.findEntry(target.id()) >= 0
+          && entries.listAffectedNodes(node, target).size() == 1) {
+        entries.withdrawEntry(node, target);
+        tree.resolve();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The parts would return with {@code node}, and so pass that content. */
+  private boolean hasContentBetweenRegroupedParts(Node node) {
+    List<Node> parts = entries.listAffectedNodes(node, node.placement);
+    parts.removeIf(
+        part -> part.state != NodeState.LIVE || part.placement.id() != node.placement.id());
+    return parts.size() > 1
+        && Regroupings.isRegrouping(nodes, node, node.placement)
+        && parts.stream().skip(1).anyMatch(part -> !parts.contains(keys.findPreviousSibling(part)));
   }
 
   /** Returns false in the same cases as {@link #revertMove}. */

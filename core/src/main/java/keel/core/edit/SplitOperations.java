@@ -92,9 +92,18 @@ final class SplitOperations {
   void splitText(TextCursor cursor) {
     Node node = nodes.getNode(Joins.findHost(nodes, cursor.member()));
     checkSplittable(node);
+    int counter = PackedIds.getCounter(edit.createId());
+    // The paragraphs that one site writes in a row stay in its block of keys, and so together.
+    boolean continuesRun =
+        cursor.member() != cursor.slice().family().id && edit.isOwnSite(cursor.member());
+    boolean isAtEnd =
+        !continuesRun
+            && cursor.index() == cursor.slice().end()
+            && Joins.listMembers(nodes, node).getLast().id == cursor.member();
     int[] boundary =
-        edit.keys.createTextBoundaryKey(
-            cursor.getLeftKey(), cursor.getRightKey(), PackedIds.getCounter(edit.createId()));
+        isAtEnd
+            ? edit.keys.createTextEndKey(cursor.getLeftKey(), cursor.getRightKey(), counter)
+            : edit.keys.createTextBoundaryKey(cursor.getLeftKey(), cursor.getRightKey(), counter);
     Node family = cursor.slice().family();
     insertBoundary(
         family,

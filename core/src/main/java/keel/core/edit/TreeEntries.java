@@ -18,12 +18,13 @@ import keel.core.tree.Candidates;
 import keel.core.tree.DeleteContext;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and withdraws targets and delete markers. The callers resolve the tree, and add inverses.
  */
 final class TreeEntries {
-  /** A move keeps this many of the latest placements, so as many undos in a row need no target. */
+  /** A move keeps this many of the latest placements, so as many undos in a row write no target. */
   private static final int RECENT_PLACEMENT_COUNT = 2;
 
   /** The number of earlier parents that a rejected move can fall back to. */
@@ -85,8 +86,36 @@ final class TreeEntries {
     }
   }
 
-  /** Deletes what the author saw in the subtree of {@code node}. Returns the id of the marker. */
-  long insertDeleteMarker(Node node, boolean isWeak) {
+  /**
+   * Deletes what the author saw in the subtree of {@code node}. Returns the id of the marker.
+   *
+   * @param joinTarget the node to which {@code node} is being joined, or null
+   */
+  long insertDeleteMarker(Node node, boolean isWeak, @Nullable Node joinTarget) {
+    Entry.DeleteMarker marker = createDeleteMarker(node, isWeak);
+    if (!isWeak) {
+      return insertMarker(node, marker);
+    }
+    LongList context = new LongArrayList(marker.context());
+    LongList named = new LongArrayList(marker.nodes());
+    if (joinTarget == null) {
+      named.add(node.id);
+    } else {
+      context.add(joinTarget.id);
+    }
+    named.sort(null);
+    return insertMarker(
+        node,
+        new Entry.DeleteMarker(
+            marker.id(),
+            marker.timestamp(),
+            PackedIds.createContext(context),
+            marker.extent(),
+            named.toLongArray(),
+            true));
+  }
+
+  private Entry.DeleteMarker createDeleteMarker(Node node, boolean isWeak) {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
@@ -98,14 +127,11 @@ final class TreeEntries {
         && !(Arrays.stream(contentIds).allMatch(base::containsId)
             && copies.getExtent(node).contains(extent, edit.sites))) {
       long[] seenIds = base.createDeleteContext(contentIds);
-      return insertMarker(
-          node,
-          new Entry.DeleteMarker(
-              edit.createId(), edit.timestamp, seenIds, extent, LongArrays.EMPTY_ARRAY, isWeak));
+      return new Entry.DeleteMarker(
+          edit.createId(), edit.timestamp, seenIds, extent, LongArrays.EMPTY_ARRAY, isWeak);
     }
     DeleteContext context = tree.prepareDelete(node);
-    return insertMarker(
-        node, context.createMarker(edit.createId(), edit.timestamp, extent, isWeak));
+    return context.createMarker(edit.createId(), edit.timestamp, extent, isWeak);
   }
 
   /** Deletes what the withdrawn marker {@code earlier} had deleted of {@code node}. */
@@ -125,6 +151,15 @@ final class TreeEntries {
   /** Removes a target or delete marker of {@code node}, as if it had never been written. */
   void withdrawEntry(Node node, Entry.Ranged entry) {
     copies.removeEntry(node, entry);
+  }
+
+  /** Removes the undone {@code target}, which a later one has replaced, if no part needs it. */
+  void removeReplacedTarget(Node node, Entry.Placement target) {
+    if (target.kind() == EntryKind.TARGET
+        && edit.isByUndoingAuthor(target.id())
+        && isRemovable(node, target, copies.getExtent(node))) {
+      copies.removeEntry(node, target);
+    }
   }
 
   /** Returns {@code holder} and the parts that have inherited its {@code entry}. */
@@ -171,6 +206,7 @@ final class TreeEntries {
     LongSet parents = LongOpenHashSet.of(newParent);
     List<Entry.Placement> outdated = new ArrayList<>(1);
     Entry[] entries = node.getEffectiveEntries();
+    int otherSiteCount = 0;
     for (int index = 0; entries[index].kind() != EntryKind.INITIAL; index++) {
       Entry.Placement placement = (Entry.Placement) entries[index];
       boolean isOrigin =
@@ -180,7 +216,10 @@ final class TreeEntries {
       boolean isCurrent =
           placement.id() == node.placement.id()
               || (placement.kind() == EntryKind.TARGET && !node.isSuperseded(placement.id()));
+      // The undos of all this site's moves return to the latest one of another site.
+      boolean isBase = !edit.isOwnSite(placement.id()) && otherSiteCount++ == 0;
       if (index >= RECENT_PLACEMENT_COUNT
+          && !isBase
           && !isOrigin
           && !isCurrent
           && isRemovable(node, placement, extent)) {

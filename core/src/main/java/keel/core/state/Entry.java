@@ -132,7 +132,8 @@ public sealed interface Entry {
    *
    * @param timestamp orders the listing of the memory area; no merge rule reads it
    * @param context for each site, the highest id that the deleter saw there; ascending
-   * @param nodes the descendants that the deleter saw, or none if they are many; ascending
+   * @param nodes the descendants that the deleter saw, or none if they are many; ascending. The
+   *     deletion of an empty node also names that node, unlike a join
    * @param isWeak whether the deletion removes no content: a join, or the deletion of an empty
    *     node. It then yields to a concurrent {@link KeepMarker}, and no part inherits it
    */
@@ -186,8 +187,21 @@ public sealed interface Entry {
    * text, and when a node with content gets another predecessor.
    *
    * @param owner the entry whose undo removes this one
+   * @param joinCondition none, or else it overrides only a join whose marker covers this id
    */
-  record KeepMarker(long id, long owner) implements Entry {
+  record KeepMarker(long id, long owner, long joinCondition) implements Entry {
+    public KeepMarker(long id, long owner) {
+      this(id, owner, PackedIds.NONE);
+    }
+
+    /** Both entries are those of {@code node}. */
+    public boolean overridesMarker(DeleteMarker marker, long node) {
+      return marker.isWeak()
+          && !marker.covers(id)
+          && (joinCondition == PackedIds.NONE
+              || (marker.covers(joinCondition) && !marker.namesNode(node)));
+    }
+
     @Override
     public EntryKind kind() {
       return EntryKind.KEEP;

@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The keys between two bounds, such as those of one member of a family; null is unbounded. */
@@ -53,5 +54,10 @@ public record KeyRange(int @Nullable [] lower, int @Nullable [] upper) {
   public boolean contains(int[] key, SiteTable sites) {
     return (lower == null || OrderKeys.compare(lower, key, sites) < 0)
         && (upper == null || OrderKeys.compare(key, upper, sites) < 0);
+  }
+
+  /** Returns whether this is the range of an undone part. */
+  public boolean isEmpty() {
+    return Arrays.equals(lower, MAX_KEY);
   }
 }

@@ -415,10 +415,11 @@ public final class Node {
     return selectDeleteMarkers(true);
   }
 
-  /** Returns whether {@code marker} is weak, and has not seen a keep marker of this node. */
+  /** Returns whether {@code marker} is weak, and a keep marker of this node overrides it. */
   private boolean overrides(Entry.DeleteMarker marker) {
     return marker.isWeak()
-        && getList(EntryKind.KEEP).stream().anyMatch(keep -> !marker.covers(keep.id()));
+        && this.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
+            .anyMatch(keep -> keep.overridesMarker(marker, id));
   }
 
   private List<Entry.DeleteMarker> selectDeleteMarkers(boolean isOverridden) {

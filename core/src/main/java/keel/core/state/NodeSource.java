@@ -1,6 +1,9 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
 import keel.core.MalformedDataException;
@@ -18,6 +21,7 @@ public abstract class NodeSource {
 
   private final Long2ObjectLinkedOpenHashMap<Object> derivedTexts =
       new Long2ObjectLinkedOpenHashMap<>(1);
+  private Long2LongMap textHosts = new Long2LongOpenHashMap(0);
   private long derivedVersion;
   private MergeRules rules = MergeRules.CURRENT;
 
@@ -52,26 +56,48 @@ public abstract class NodeSource {
 
   /**
    * Returns the result of {@code derivation} for the text of {@code family}, which must be the same
-   * function at each call. Reading the many paragraphs of one family thus derives it once.
+   * function at each call. Reading many paragraphs thus derives it once.
+   *
+   * @param coversFamily whether the result for another family is also that for {@code family}
    */
   @SuppressWarnings("unchecked")
-  public final <T> T deriveText(long family, Supplier<T> derivation) {
+  public final <T> T deriveText(long family, Predicate<T> coversFamily, Supplier<T> derivation) {
+    boolean isStable = discardOutdatedCaches();
+    T derived = (T) derivedTexts.getAndMoveToLast(family);
+    if (derived != null) {
+      return derived;
+    }
+    for (Object other : derivedTexts.values()) {
+      if (coversFamily.test((T) other)) {
+        return (T) other;
+      }
+    }
+    derived = derivation.get();
+    if (isStable) {
+      derivedTexts.put(family, derived);
+    }
+    if (derivedTexts.size() > MAX_DERIVED_TEXT_COUNT) {
+      derivedTexts.removeFirst();
+    }
+    return derived;
+  }
+
+  /** Returns a cache of the node that shows each joined node's text, valid for this state. */
+  public final Long2LongMap getTextHosts() {
+    return discardOutdatedCaches() ? textHosts : new Long2LongOpenHashMap(0);
+  }
+
+  /** Returns whether the present state can be cached. */
+  private boolean discardOutdatedCaches() {
     long version = getStateVersion();
     if (version != derivedVersion) {
       derivedTexts.clear();
+      if (!textHosts.isEmpty()) {
+        textHosts = new Long2LongOpenHashMap(0);
+      }
       derivedVersion = version;
     }
-    T derived = (T) derivedTexts.getAndMoveToLast(family);
-    if (derived == null) {
-      derived = derivation.get();
-      if (version != CHANGING) {
-        derivedTexts.put(family, derived);
-      }
-      if (derivedTexts.size() > MAX_DERIVED_TEXT_COUNT) {
-        derivedTexts.removeFirst();
-      }
-    }
-    return derived;
+    return version != CHANGING;
   }
 
   /** Returns the node that an entry or a child list names. */

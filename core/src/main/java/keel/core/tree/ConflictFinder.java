@@ -1,7 +1,9 @@
 package keel.core.tree;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import keel.core.Conflict;
 import keel.core.Hashes;
 import keel.core.Id;
@@ -27,6 +29,7 @@ public final class ConflictFinder {
   private final boolean isJoined;
 
   private final List<Conflict> conflicts = new ArrayList<>();
+  private final Map<String, Integer> idCounts = new HashMap<>(0);
 
   private ConflictFinder(NodeSource nodes, Node node) {
     this.nodes = nodes;
@@ -62,6 +65,9 @@ public final class ConflictFinder {
     }
     if (node.state.isVisible()) {
       tree.addChangedOrderConflicts();
+    }
+    if (!finder.isJoined) {
+      tree.addUnseenRegroupingConflict();
     }
     return finder.conflicts;
   }
@@ -206,10 +212,9 @@ public final class ConflictFinder {
             + ID_SEPARATOR
             + Long.toString(computeFingerprint(kind, sides), Character.MAX_RADIX);
     // The same changes can conflict in several ranges of a text.
-    while (kind == Conflict.Kind.CONCURRENT_TEXT
-        && conflicts.stream().map(Conflict::id).anyMatch(id::equals)) {
-      id += "0";
-    }
+    int repeatCount =
+        kind == Conflict.Kind.CONCURRENT_TEXT ? idCounts.merge(id, 1, Integer::sum) - 1 : 0;
+    id += "0".repeat(repeatCount);
     conflicts.add(new Conflict(id, kind, nodeId, attribute, from, to, List.copyOf(sides)));
   }
 

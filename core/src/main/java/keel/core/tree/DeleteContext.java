@@ -78,8 +78,7 @@ public final class DeleteContext {
 
   /** Also covers the nodes that are joined to {@code node}, and the members of its families. */
   void addNode(NodeSource nodes, Node node) {
-    for (NodeText.Segment segment : NodeText.of(nodes, node).segments()) {
-      Node member = segment.member();
+    for (Node member : Joins.listMembers(nodes, node)) {
       addDescendant(member.id);
       for (Entry entry : member.getEffectiveEntries()) {
         if (!isContentOnly

@@ -2,6 +2,7 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import keel.core.Conflict;
@@ -22,9 +23,9 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
   /** Returns the displacement by the farthest neighbour that has passed {@code node}, or null. */
   public static @Nullable Displacement find(NodeSource nodes, Node node) {
     Displacement farthest = null;
-    for (Entry.Crossing crossing :
-        Regroupings.selectUnreverted(UnseenCrossings.listAll(nodes, node))) {
+    for (Entry.Crossing crossing : listCandidates(nodes, node)) {
       Node neighbour = Regroupings.findContent(nodes, crossing);
+
       if (neighbour != null
           && isOnOtherSide(nodes, node, crossing, neighbour)
           && (farthest == null
@@ -36,11 +37,35 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
     return farthest != null ? farthest : findByFormerChild(nodes, node);
   }
 
+  /** Returns the crossings that may have left their node on the other side of {@code node}. */
+  private static List<Entry.Crossing> listCandidates(NodeSource nodes, Node node) {
+    List<Entry.Crossing> unseen = UnseenCrossings.listAll(nodes, node);
+    if (unseen.size() < 2) {
+      return unseen;
+    }
+    List<Entry.Crossing> candidates = new ArrayList<>(Regroupings.selectUnreverted(unseen));
+    // A concurrent indent or outdent can override the move that has crossed back.
+    for (Entry.Crossing crossing :
+        unseen.stream().sorted(Comparator.comparingInt(Entry.Crossing::generation)).toList()) {
+      Node moved =
+          crossing.isMove()
+                  && candidates.stream().noneMatch(other -> other.node() == crossing.node())
+              ? nodes.findVisibleNode(crossing.node())
+              : null;
+      if (moved != null && Regroupings.isRegrouping(nodes, moved, moved.placement)) {
+        candidates.add(crossing);
+      }
+    }
+    candidates.addAll(
+        Regroupings.selectUnreverted(UnseenCrossings.listBoundaryCrossings(nodes, node)));
+    return candidates;
+  }
+
   /**
    * Returns the node before which the author saw the displaced one, if a crossing has moved that.
    */
   public @Nullable Node findFormerSuccessor(NodeSource nodes) {
-    return Regroupings.selectUnreverted(UnseenCrossings.listAll(nodes, node)).stream()
+    return listCandidates(nodes, node).stream()
         .filter(each -> !each.isForward())
         .map(each -> Regroupings.findContent(nodes, each))
         .filter(Objects::nonNull)
@@ -99,17 +124,18 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
   }
 
   /**
-   * The author of {@code part} saw {@code neighbour} in it, wherever the parts have been moved
-   * since.
+   * The author of {@code part} saw {@code neighbour} on the other side of its boundary, wherever
+   * the parts have been moved since.
    */
-  private static boolean isInEarlierMember(
+  private static boolean isInOtherMember(
       NodeSource nodes, Node part, Entry.Crossing crossing, Node neighbour) {
-    if (crossing.isForward() || !isOverBoundary(nodes, part, crossing)) {
+    if (!isOverBoundary(nodes, part, crossing)) {
       return false;
     }
     Node child = DocumentOrder.findAncestorIn(nodes, neighbour, part.childFamily);
     return child != null
-        && OrderKeys.compare(child.placement.key(), part.getBoundaryKey(), nodes.sites) < 0;
+        && (OrderKeys.compare(child.placement.key(), part.getBoundaryKey(), nodes.sites) > 0)
+            == crossing.isForward();
   }
 
   private static boolean isOverBoundary(NodeSource nodes, Node part, Entry.Crossing crossing) {
@@ -133,7 +159,7 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
     return !isPartOfNeighbour
         && ((DocumentOrder.isBefore(nodes, node, neighbour) == crossing.isForward()
                 && !DocumentOrder.isInside(nodes, neighbour, node))
-            || isInEarlierMember(nodes, node, crossing, neighbour));
+            || isInOtherMember(nodes, node, crossing, neighbour));
   }
 
   /**
@@ -156,7 +182,8 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
             && exit.parent() == carrier.id
             && exit.placementId() != carrier.placement.id()
             && Regroupings.isRegrouping(nodes, child, child.placement)
-            && Placements.wasBefore(nodes, child, node)
+            && (Placements.wasBefore(nodes, child, node)
+                || child.getInitialPlacement().family() == carrier.childFamily)
             && isOnOtherSide(nodes, node, crossing, child)) {
           return new Displacement(node, crossing, child);
         }

@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -119,6 +120,11 @@ public final class Joins {
     return end == null ? PackedIds.NONE : end.member();
   }
 
+  /** As {@link NodeText#listMembers}, without merging their text. */
+  public static List<Node> listMembers(NodeSource nodes, Node node) {
+    return hasJoinInFamily(nodes, node) ? new Joins(nodes).listMembers(node) : List.of(node);
+  }
+
   /** Returns {@code node}, and in preorder the nodes that are joined to it. */
   List<Node> listMembers(Node node) {
     List<Node> members = new ArrayList<>();
@@ -229,15 +235,19 @@ public final class Joins {
   }
 
   private long followJoins(long member) {
-    long host = member;
-    for (LongSet visited = new LongOpenHashSet(); visited.add(host); ) {
-      Node node = findRecord(nodes, host);
+    Long2LongMap hosts = nodes.getTextHosts();
+    long current = member;
+    for (LongSet visited = new LongOpenHashSet(); visited.add(current); ) {
+      Node node = hosts.containsKey(current) ? null : findRecord(nodes, current);
       Entry.Join join = node == null ? null : findJoin(node);
-      if (join != null) {
-        host = getIndex(join.family()).getTarget(join);
+      if (join == null) { // On a cycle, the result depends on the start and is not cached.
+        long host = hosts.getOrDefault(current, current);
+        visited.forEach(id -> hosts.put(id, host));
+        return host;
       }
+      current = getIndex(join.family()).getTarget(join);
     }
-    return host;
+    return current;
   }
 
   private Entry.@Nullable Join findJoin(Node member) {

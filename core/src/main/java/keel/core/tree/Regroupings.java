@@ -48,8 +48,8 @@ public final class Regroupings {
   }
 
   /**
-   * Returns a side for each node that was indented into the visible {@code parent}, or outdented
-   * from it, while a concurrent move or undo took {@code parent} elsewhere.
+   * Returns a side for each node that was indented into {@code parent}, or outdented from it, while
+   * a concurrent move or undo took {@code parent} elsewhere.
    */
   static List<Conflict.Side> findUnseenByMover(NodeSource nodes, Node parent) {
     List<Entry.Crossing> crossings =

@@ -19,6 +19,47 @@ record SplitConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
       sink.addConflict(Conflict.Kind.CONCURRENT_SPLIT, sides);
     }
     addSeparatedInsertConflict();
+    addOverriddenUndoConflict();
+  }
+
+  /**
+   * A concurrent edit has kept the next text part, whose split was undone. A child whose author did
+   * not rely on that boundary now lies between the halves.
+   */
+  private void addOverriddenUndoConflict() {
+    Node node = text.getNode();
+    Entry.Boundary end =
+        node.state.isVisible()
+            ? text.segments().getLast().slice().findEndBoundary(nodes.sites)
+            : null;
+    if (end == null || node.getChildCount() == 0 || nodes.findVisibleNode(end.member()) == null) {
+      return;
+    }
+    List<Long> owners =
+        nodes
+            .getTextFamily(text.listMembers().getLast())
+            .<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY)
+            .stream()
+            .filter(copy -> copy.member() == end.member())
+            .map(Entry.Boundary::owner)
+            .toList();
+    if (end.isPermanent() || owners.contains(end.member())) {
+      return;
+    }
+    ChildLists.getVisibleChildren(nodes, node)
+        .longStream()
+        .mapToObj(nodes::getNode)
+        .filter(
+            child ->
+                !owners.contains(child.placement.id()) && Displacement.find(nodes, child) == null)
+        .findFirst()
+        .ifPresent(
+            child ->
+                sink.addConflict(
+                    Conflict.Kind.CONCURRENT_SPLIT,
+                    List.of(
+                        createSide(Conflict.Action.SPLIT, end.member(), end.member()),
+                        createSide(Conflict.Action.INSERT, child.placement.id(), child.id))));
   }
 
   /** A move removes the split markers that it saw, and a deletion's context covers those it saw. */

@@ -143,11 +143,11 @@ public final class TextConflicts {
     int[] lower = OrderKeys.getBoundAfter(side.lower());
     long first = findMember(item.family(), lower);
     long last = findMember(side.upperFamily(), side.upper());
-    LongList hosts = listHosts(Joins.findHost(nodes, first), Joins.findHost(nodes, last));
+    LongList hosts = listHosts(findHost(first), findHost(last));
     List<Node> shown = new ArrayList<>();
     for (long host : hosts) {
-      Node visible = nodes.findVisibleNode(host);
-      if (visible != null) {
+      Node visible = host == node.id ? node : nodes.findVisibleNode(host);
+      if (visible != null && visible.state.isVisible()) {
         shown.add(visible);
       }
     }
@@ -168,6 +168,11 @@ public final class TextConflicts {
       spans.removeFirst();
     }
     return new Located(item, side.sides(), spans, renderSpans(spans));
+  }
+
+  /** Does not decode the record of {@link #node} again for each of its sides. */
+  private long findHost(long member) {
+    return member == node.id ? Joins.findHost(nodes, node) : Joins.findHost(nodes, member);
   }
 
   private TextConflict createConflict(List<Located> group) {

@@ -87,7 +87,10 @@ public final class TextResolution {
 
   public static TextResolution of(NodeSource nodes, Node family) {
     return family.hasDerivedText()
-        ? nodes.deriveText(family.id, () -> new TextResolution(nodes, family))
+        ? nodes.deriveText(
+            family.id,
+            other -> other.families.containsKey(family.id),
+            () -> new TextResolution(nodes, family))
         : new TextResolution(nodes, family);
   }
 

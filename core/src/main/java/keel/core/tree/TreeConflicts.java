@@ -34,7 +34,8 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     for (Entry.Placement target : Candidates.listLatestTargets(node)) {
       if (node.findPlacement(target.id()) < node.findPlacement(node.placement.id())) {
         rejected.add(target);
-      } else if (!target.hasSamePosition(node.placement)) {
+      } else if (!target.hasSamePosition(node.placement)
+          && !JoinedChildren.isEqualMove(nodes, node, target)) {
         others.add(target); // Two restorations to the same position agree.
       }
     }
@@ -53,6 +54,10 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
           .distinct()
           .forEach(sides::add);
       sink.addConflict(Conflict.Kind.REJECTED_MOVE, sides);
+    }
+    Entry.Placement origin = JoinedChildren.findOverriddenOrigin(nodes, node);
+    if (origin != null) {
+      others.add(origin);
     }
     if (others.size() > 1) {
       sink.addConflict(Conflict.Kind.CONCURRENT_MOVE, createMoveSides(others));
@@ -112,6 +117,11 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     if (displacement != null && !displacement.isListedElsewhere(nodes)) {
       sink.addConflict(Conflict.Kind.CHANGED_ORDER, displacement.createSides(nodes));
     }
+  }
+
+  /** Also applies to a deleted node, as one that was outdented from it has stayed behind. */
+  void addUnseenRegroupingConflict() {
+    Node node = text.getNode();
     List<Conflict.Side> regroupings = Regroupings.findUnseenByMover(nodes, node);
     if (!regroupings.isEmpty()) {
       sink.addConflict(

@@ -30,9 +30,22 @@ public final class UnseenCrossings {
     Node family = nodes.getNode(node.placement.family());
     List<Entry.Crossing> crossings = listCrossingsOver(nodes, family, node.placement.key());
     crossings.addAll(listSplitsOfEarlierMember(nodes, nodes.getOwner(node.placement)));
-    crossings.removeIf(crossing -> Regroupings.isSeen(node, node.placement.key(), crossing));
+    List<Entry.Crossing> seen =
+        crossings.stream()
+            .filter(crossing -> Regroupings.isSeen(node, node.placement.key(), crossing))
+            .toList();
+    crossings.removeIf(crossing -> seen.stream().anyMatch(other -> areEqual(crossing, other)));
     crossings.addAll(listBoundaryCrossings(nodes, node));
     return crossings;
+  }
+
+  /** Two concurrent joins of one text pass its host's children once. */
+  private static boolean areEqual(Entry.Crossing first, Entry.Crossing second) {
+    return first.id() == second.id()
+        || (first.cause() == Entry.Crossing.Cause.TEXT_JOIN
+            && first.cause() == second.cause()
+            && first.node() == second.node()
+            && first.generation() == second.generation());
   }
 
   /** Returns those of {@link #listAll} that are over the boundary. */

@@ -210,6 +210,7 @@ record LeanEncoder(SiteTable sites) {
         fields.descendants = marker.nodes();
         fields.isWeak = marker.isWeak();
       }
+      case Entry.KeepMarker keep -> fields.family = keep.joinCondition();
       case Entry.Retraction retraction -> fields.reference = retraction.origin();
       case Entry.Skip skip -> fields.reference = skip.placementId();
       case Entry.UndoMarker marker -> fields.reference = marker.node();

@@ -21,6 +21,7 @@ public final class IntentionChecker {
     STRUCTURE,
     NESTING,
     TABLES,
+    SPANS,
     CHARACTERS,
     WORDS,
     REPLACEMENTS,
@@ -37,6 +38,7 @@ public final class IntentionChecker {
             case STRUCTURE -> new StructureWorkload();
             case NESTING -> new NestingWorkload();
             case TABLES -> new TableWorkload();
+            case SPANS -> new SpanWorkload();
             case CHARACTERS -> new CharacterWorkload();
             case WORDS -> new WordWorkload();
             case REPLACEMENTS -> new ReplacementWorkload();

@@ -336,6 +336,10 @@ final class RecomputedTree {
   private boolean isKept(long node, Entry.DeleteMarker marker) {
     return marker.isWeak()
         && getEntries(node, Entry.KeepMarker.class).stream()
+            .filter(
+                keep ->
+                    keep.joinCondition() == PackedIds.NONE
+                        || (marker.covers(keep.joinCondition()) && !marker.namesNode(node)))
             .anyMatch(keep -> !marker.covers(keep.id()));
   }
 

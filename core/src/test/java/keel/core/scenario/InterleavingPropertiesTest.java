@@ -24,19 +24,25 @@ class InterleavingPropertiesTest {
 
   @Test
   void runsOfWordsStayWhole() {
-    assertRunsStayWhole(true);
+    assertRunsStayWhole(true, false);
+  }
+
+  @Test
+  void runsOfCopiesOfOneDeviceStayWhole() {
+    assertRunsStayWhole(true, true);
+    assertRunsStayWhole(false, true);
   }
 
   @Test
   void runsOfChildrenStayWhole() {
-    assertRunsStayWhole(false);
+    assertRunsStayWhole(false, false);
   }
 
-  private static void assertRunsStayWhole(boolean isText) {
+  private static void assertRunsStayWhole(boolean isText, boolean areCopies) {
     Map<Direction, List<Integer>> failedSeeds = new TreeMap<>();
     for (Direction direction : Direction.values()) {
       for (int seed = 0; seed < SEED_COUNT; seed++) {
-        if (!checkRuns(isText, direction, new Random(seed))) {
+        if (!checkRuns(isText, areCopies, direction, new Random(seed))) {
           failedSeeds.computeIfAbsent(direction, _ -> new ArrayList<>()).add(seed);
         }
       }
@@ -53,7 +59,8 @@ class InterleavingPropertiesTest {
         .isEmpty();
   }
 
-  private static boolean checkRuns(boolean isText, Direction direction, Random random) {
+  private static boolean checkRuns(
+      boolean isText, boolean areCopies, Direction direction, Random random) {
     List<Peer> peers = Scenario.createPeers("p'o o o '(o o o)", 3);
     for (int step = random.nextInt(20); step > 0; step--) {
       Peer peer = peers.get(random.nextInt(3));
@@ -75,8 +82,12 @@ class InterleavingPropertiesTest {
     int start = random.nextInt(readList(peers.getFirst(), isText).length() + 1);
     List<String> runs = new ArrayList<>();
     for (Peer peer : peers) {
+      if (areCopies) {
+        peer.deviceId = peers.getFirst().deviceId;
+        peer.restart();
+      }
       for (int count = 0; count < 6; count++) {
-        if (random.nextInt(5) == 0) {
+        if (!areCopies && random.nextInt(5) == 0) {
           peer.restart();
         }
         int index =

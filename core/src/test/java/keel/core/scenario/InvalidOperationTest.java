@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.InvalidOperationException.Code;
@@ -99,5 +100,18 @@ class InvalidOperationTest {
               error -> assertThat(error.getCode()).as("%s", operation).isEqualTo(expected));
       assertThat(peer.describeState()).isEqualTo(before);
     }
+  }
+
+  @Test
+  void thousandsOfNestedInsertionsAreRefused() {
+    Peer typist = Scenario.createPeers("P(p'a')", 1).getFirst();
+    List<Operation> splices =
+        IntStream.range(0, 4000)
+            .<Operation>mapToObj(
+                offset -> new Operation.Splice(typist.getId("p"), offset, 0, "()", null))
+            .toList();
+    assertThatThrownBy(() -> typist.commitEdit(splices)).hasMessageContaining("nested insertions");
+    typist.commitEdit(splices.subList(0, 1000));
+    assertThat(typist.getText("p")).hasSize(2001);
   }
 }

@@ -34,6 +34,9 @@ final class Peer {
   final Random random;
   Document document;
 
+  /** A change takes effect at the next restart. */
+  int deviceId;
+
   private final Map<String, Id> ids;
   private final int rank;
   private final Set<Id> heldEdits = new HashSet<>();
@@ -44,6 +47,7 @@ final class Peer {
   Peer(Map<String, Id> ids, int rank) {
     this.ids = ids;
     this.rank = rank;
+    deviceId = rank + 1;
     random = new Random(rank);
     document = openDocument();
   }
@@ -242,7 +246,7 @@ final class Peer {
 
   private Document openDocument() {
     long site = 1000L * (rank + 1) + startCount++;
-    return Document.open(store, rank + 1, () -> site << 1);
+    return Document.open(store, deviceId, () -> site << 1);
   }
 
   private Position getPosition(String parent, int index) {

@@ -12,8 +12,9 @@ import keel.core.Id;
 /**
  * Structural edits in one line, separated by semicolons: {@code split NODE AT PART}, {@code enter
  * NODE TAIL PART}, {@code join NODE TARGET}, {@code insert PARENT INDEX NOTATION}, {@code move NODE
- * PARENT INDEX}, {@code delete NODE}, {@code restore NODE}, {@code relabel NODE LABEL}, {@code type
- * NODE TEXT} and {@code undo}, which reverts the script's latest edit that is not undone.
+ * PARENT INDEX}, {@code delete NODE}, {@code erase NODE}, {@code restore NODE}, {@code relabel NODE
+ * LABEL}, {@code type NODE TEXT} and {@code undo}, which reverts the script's latest edit that is
+ * not undone.
  */
 final class Script {
   private final Deque<Id> undoStack = new ArrayDeque<>();
@@ -72,6 +73,7 @@ final class Script {
       case "delete" -> peer.deleteNode(words[1]);
       case "restore" -> peer.restoreNode(words[1]);
       case "relabel" -> peer.relabelNode(words[1], words.length > 2 ? words[2] : "");
+      case "erase" -> peer.replaceText(words[1], peer.getText(words[1]), "");
       case "type" -> peer.spliceText(words[1], 0, 0, words[2]);
       default -> throw new IllegalArgumentException("unknown command " + words[0]);
     };

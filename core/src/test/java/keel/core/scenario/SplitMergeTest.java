@@ -173,7 +173,8 @@ class SplitMergeTest {
 
   @Test
   void equalJoinsOfAStepWithAChildStayInEffect() {
-    assertMerge("P(s'E ' t'F '(c))", "join t s", "join t s", "P(s'E F '(c))", "concurrent_move:c");
+    assertThat(Script.assertMerge("P(s'E ' t'F '(c))", "join t s", "join t s", "P(s'E F '(c))"))
+        .isEmpty();
   }
 
   @Test

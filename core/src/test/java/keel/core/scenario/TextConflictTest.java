@@ -355,7 +355,7 @@ class TextConflictTest {
     Peer peer = peers.getFirst();
     assertThat(peer.document.getChildren(peer.getId("P")))
         .extracting(id -> peer.document.getNode(id).text())
-        .containsExactly("A. B. ", "x. ", "y. ", "C. ", "D. ");
+        .containsExactly("A. B. ", "C. ", "D. ", "x. ", "y. ");
   }
 
   @Test

@@ -1,0 +1,11 @@
+# A split at the end of a step took a colleague's appended text
+
+- **Found by:** an independent tester of the merge rules (a model).
+- **Symptom:** " Lock it.", appended to the step about valve A, was shown in the new step about valve B.
+- **Cause:** A boundary preceded other devices' keys even if no text followed it.
+- **Fix:** At the end of a text it follows them (`KeyFactory.createTextEndKey`).
+- **Test:** `OverriddenEditTest.splitAtTheEndLeavesAppendedText`. `TextConflictTest.paragraphsThatTwoAuthorsAppendDoNotInterleave`
+  now expects the two unbroken runs in the other order.
+- **Attempts:** Using that key always interleaved the paragraphs that two authors append.
+- **Open:** A paragraph that the same process has split off keeps the former key. The editor is not affected, as it sends `insert`
+  there.
