@@ -139,8 +139,8 @@ paths:
       operationId: replaceText
       summary: Replace a text in all labels and texts of a subtree, as one edit
       description: >-
-        It changes visible nodes only, and keeps their marks. No match is 409 `unchanged`, and over 200,000 matches are
-        413.
+        It changes visible nodes and their footnotes, and keeps their marks. An occurrence never spans generated words, such as a
+        quantity's unit. No match is 409 `unchanged`, and over 200,000 matches are 413.
       parameters:
         - { $ref: "#/components/parameters/IdempotencyKey" }
       requestBody:
@@ -168,8 +168,9 @@ paths:
       operationId: listUnreadChanges
       summary: What others have changed since the reader's mark, by section
       description: >-
-        Sections in which a change affects the reader's own edits (`affectsReader`) come first. Pass the reply's
-        `listing` with the cursor to keep the order while edits arrive. It covers the latest 1,000,000 edits.
+        Sections in which a change affects the reader's own edits (`affectsReader`) come first. A cursor keeps the
+        order of its `listing`; after 10 minutes, it may give the first page of a new one. The `readToken` is refused if
+        `node` has left out unread changes. It covers the latest 1,000,000 edits.
       parameters:
         - { name: reader, in: query, schema: { type: string } }
         - { $ref: "#/components/parameters/Subtree" }
@@ -354,7 +355,8 @@ paths:
       operationId: compareStates
       summary: The changes since a release or a time, in document order
       description: >-
-        A page has about `limit` changes. A split or join at the end of a page may be on the next one too.
+        All pages show the state of the first. The peer retains that for 10 minutes; if it has changed after that, a
+        cursor is 409 `stale_cursor`. A split or join at the end of a page may be on the next one too.
       parameters:
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
@@ -1426,6 +1428,7 @@ components:
         items: { type: array, items: { $ref: "#/components/schemas/Conflict" } }
         next: { type: [string, "null"] }
         totalCount: { type: integer }
+        complete: { type: boolean, description: "False if `by` has also selected conflicts whose authors a history gap hides" }
     ConflictGroupPage:
       type: object
       required: [items, next, totalCount, conflictCount, authors, kinds]
@@ -1433,6 +1436,7 @@ components:
         items: { type: array, items: { $ref: "#/components/schemas/ConflictGroup" } }
         next: { type: [string, "null"] }
         totalCount: { type: integer }
+        complete: { type: boolean, description: "False if `by` has also selected conflicts whose authors a history gap hides" }
         conflictCount: { type: integer }
         authors: { type: object, description: The subtree's conflict count by author, additionalProperties: { type: integer } }
         kinds: { type: object, description: The same by kind, additionalProperties: { type: integer } }

@@ -171,6 +171,10 @@ final class ReviewCommands {
             Map.of("reader", reader, "node", subtree.node, "nodeLimit", "100"),
             page);
       }
+      if (!subtree.node.equals("root")) {
+        throw new IOException(
+            "--mark-read marks the whole manual, so it cannot have --node " + subtree.node);
+      }
       JsonFields body =
           json -> {
             json.writeStringField("reader", reader);

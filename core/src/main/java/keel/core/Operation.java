@@ -84,7 +84,7 @@ public sealed interface Operation {
   record Revert(byte[] inverses, int inverseCount, Predicate<Id> isReverted) implements Operation {}
 
   /** Replaces the occurrences that the label and the text of {@code node} have at this point. */
-  record Replace(Id node, Replacement replacement) implements Operation {}
+  record Replace(Id node, NodePlanner replacement) implements Operation {}
 
   /** Accepts the current outcome of a conflict. */
   record Dismiss(String conflict) implements Operation {}

@@ -4,14 +4,27 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /**
  * Replaces each occurrence of {@code find}, which is not empty, in labels and texts.
  *
  * @param isWholeWord whether to skip an occurrence that is part of a longer word or number
  */
-public record Replacement(String find, String replace, boolean matchesCase, boolean isWholeWord) {
+public record Replacement(String find, String replace, boolean matchesCase, boolean isWholeWord)
+    implements NodePlanner {
+  /** What belongs to a number besides its digits, as in 1.5, 1/2, -.5, 1 500 and 1 1/2. */
+  private static final Pattern NUMBER_PUNCTUATION =
+      Pattern.compile(
+          "(?<=\\d)[.,/⁄'’](?=\\d)"
+              + "|(?<![\\p{L}\\p{N}])[-−.](?=\\.?\\d)"
+              + "|(?<=(?<![\\p{L}\\p{N}])\\d{1,3})\\h(?=\\d{3}(?!\\d)|\\d+[/⁄]\\d|[¼-¾⅐-⅞])");
+
+  /** Returns whether {@code text} has {@code find}, even as part of a word. */
+  public boolean occursIn(String text) {
+    return findNext(text, 0) >= 0;
+  }
+
   /** Returns the ascending offsets of the occurrences that differ from {@link #replace}. */
   public IntList listMatches(String text) {
     IntList offsets = new IntArrayList(0);
@@ -26,63 +39,33 @@ public record Replacement(String find, String replace, boolean matchesCase, bool
     return offsets;
   }
 
-  public int countMatches(NodeView node) {
-    return listMatches(node.label()).size() + listMatches(node.text()).size();
-  }
-
-  /** Returns what {@link #planOperations} changes. */
-  public List<Change> listChanges(NodeView node) {
-    return Stream.of(
-            new Change(
-                node.id(), Change.Kind.RENAMED, null, node.label(), replaceAll(node.label()), null),
-            new Change(
-                node.id(), Change.Kind.TEXT, null, node.text(), replaceAll(node.text()), null))
-        .filter(change -> !change.before().equals(change.after()))
-        .toList();
-  }
-
   /**
    * Returns the operations for {@code node}. New text gets the marks of the first old character.
    */
+  @Override
   public List<Operation> planOperations(NodeView node) {
     List<Operation> operations = new ArrayList<>();
-    String label = replaceAll(node.label());
+    String label = replaceMatches(node.label(), listMatches(node.label()));
     if (!label.equals(node.label())) {
       operations.add(new Operation.Relabel(node.id(), label, node.label()));
     }
     IntList offsets = listMatches(node.text());
     for (int index = offsets.size() - 1; index >= 0; index--) {
-      planSplice(node, offsets.getInt(index), operations);
+      createRange(offsets.getInt(index)).planOperations(node, operations);
     }
     return operations;
   }
 
-  /** A mark does not cover what is inserted before its first character. */
-  private void planSplice(NodeView node, int offset, List<Operation> operations) {
-    Id id = node.id();
-    List<Mark> marks =
-        replace.isEmpty() || node.marks().isEmpty()
-            ? List.of()
-            : node.marks().stream().filter(mark -> mark.from() == offset).toList();
-    int firstLength = Character.charCount(find.codePointAt(0));
-    if (!marks.isEmpty() && find.length() > firstLength) {
-      operations.add(
-          new Operation.Splice(
-              id, offset + firstLength, find.length() - firstLength, replace, null));
-      operations.add(new Operation.Splice(id, offset, firstLength, "", null));
-      return;
-    }
-    operations.add(new Operation.Splice(id, offset, find.length(), replace, null));
-    for (Mark mark : marks) {
-      Mark copy = new Mark(offset, offset + replace.length(), mark.type(), mark.attributes());
-      operations.add(new Operation.AddMark(id, copy, null));
-    }
+  /** Returns the change of the occurrence at {@code offset}. */
+  public RangeReplacement createRange(int offset) {
+    return new RangeReplacement(offset, offset + find.length(), replace);
   }
 
-  private String replaceAll(String text) {
+  /** Replaces the occurrences at the ascending {@code offsets}. */
+  public String replaceMatches(String text, IntList offsets) {
     StringBuilder result = new StringBuilder();
     int end = 0;
-    for (int offset : listMatches(text).toIntArray()) {
+    for (int offset : offsets.toIntArray()) {
       result.append(text, end, offset).append(replace);
       end = offset + find.length();
     }
@@ -101,7 +84,6 @@ public record Replacement(String find, String replace, boolean matchesCase, bool
     return -1;
   }
 
-  /** A point or comma between two digits is part of a number. */
   private static boolean isWordEdge(String text, int offset) {
     return offset == 0
         || offset == text.length()
@@ -111,14 +93,19 @@ public record Replacement(String find, String replace, boolean matchesCase, bool
 
   private static boolean isInWord(String text, int index) {
     char character = text.charAt(index);
-    if ((character == '.' || character == ',') && index > 0 && index + 1 < text.length()) {
-      return Character.isDigit(text.charAt(index - 1)) && Character.isDigit(text.charAt(index + 1));
+    if (NUMBER_PUNCTUATION
+        .matcher(text)
+        .region(index, index + 1)
+        .useTransparentBounds(true)
+        .matches()) {
+      return true;
     }
     int codePoint =
         Character.isLowSurrogate(character)
             ? text.codePointBefore(index + 1)
             : text.codePointAt(index);
     return Character.isLetterOrDigit(codePoint)
+        || Character.getType(codePoint) == Character.OTHER_NUMBER
         || Character.getType(codePoint) == Character.NON_SPACING_MARK;
   }
 }

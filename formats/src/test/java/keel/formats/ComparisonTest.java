@@ -2,6 +2,8 @@ package keel.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -45,6 +47,39 @@ class ComparisonTest {
       checkChanges(first, second, "seed " + seed);
       checkChanges(second, first, "seed " + seed + ", reversed");
     }
+  }
+
+  @Test
+  void allocationIsLinearInTheRowsOfANewTable() {
+    assertThat(measureAllocation(8000)).isLessThan(16 * measureAllocation(1000));
+  }
+
+  private static long measureAllocation(int rowCount) {
+    Document document = Document.open(EmptyNodeStore.INSTANCE, 1, new SplittableRandom(1));
+    document
+        .prepareEdit(
+            "",
+            List.of(new Operation.Insert(null, Position.LAST, NodeContent.of("book", "", ""))),
+            1)
+        .commit();
+    DocumentSnapshot before = document.createSnapshot();
+    NodeContent table =
+        new NodeContent(
+            "table",
+            "",
+            "",
+            Map.of(),
+            List.of(),
+            Collections.nCopies(rowCount, NodeContent.of("row", "", "")));
+    document
+        .prepareEdit(
+            "", List.of(new Operation.Insert(document.getRootId(), Position.LAST, table)), 1)
+        .commit();
+    DocumentSnapshot after = document.createSnapshot();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    assertThat(listChanges(before, after, Integer.MAX_VALUE)).hasSize(1);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private static void checkChanges(

@@ -27,6 +27,7 @@ import keel.peer.link.Addresses;
 import keel.peer.link.DeviceKey;
 import keel.peer.link.Invitation;
 import keel.peer.link.NettyTransport;
+import keel.peer.past.StateReader;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
@@ -131,10 +132,14 @@ public final class Manuals {
     DataDirectory directory = new DataDirectory(source);
     List<String> sideFileNames = new ArrayList<>(StoredAccess.listFileNames(directory));
     sideFileNames.add(Synchronizer.ADDRESS_FILE_NAME);
-    return directory.copyTo(
-        new DataDirectory(target),
-        sideFileNames,
-        () -> new BlobStore(source).copyTo(new BlobStore(target)));
+    DataDirectory copy = new DataDirectory(target);
+    VerificationReport report =
+        directory.copyTo(
+            copy, sideFileNames, () -> new BlobStore(source).copyTo(new BlobStore(target)));
+    if (!copy.openReadOnly().hasHistory()) { // No replay rebuilds a release across a history gap.
+      StateReader.createReadOnly(source).copyReleases(target);
+    }
+    return report;
   }
 
   /** Returns the devices that the peer knew when it stopped. */

@@ -7,10 +7,19 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import keel.peer.past.PastStates;
+import keel.peer.past.StateSelector;
+import keel.storage.Replica;
+import keel.storage.directory.DataDirectory;
+import keel.storage.past.History;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +106,37 @@ class ReleaseApiTest {
       assertThat(receipt.get("conflictCount").asInt()).isEqualTo(1);
       assertThat(receipt.get("warning").asText()).contains("open conflicts");
       assertThat(renderSection(ids.get(0), "release=C")).contains("CONFLICT: also written as");
+    }
+  }
+
+  @Test
+  void buildNeedsNoneOfTheWorkersThatWaitForIt() throws Exception {
+    StateSelector date = new StateSelector.Dated(OffsetDateTime.now(ZoneOffset.UTC));
+    Path data = directory.resolve("copy");
+    Manuals.copyManual(directory.resolve("first"), data);
+    PeerThreads threads = new PeerThreads();
+    try {
+      Replica replica =
+          CompletableFuture.supplyAsync(
+                  () -> new DataDirectory(data).open(threads.getStorageEnvironment()), threads)
+              .join();
+      PastStates states =
+          new PastStates(
+              data,
+              replica,
+              _ -> {
+                throw new RejectedExecutionException("every worker is waiting");
+              });
+      try {
+        History history = CompletableFuture.supplyAsync(states::captureHistory, threads).join();
+        assertThat(states.openState(date, history).snapshot().getNodeCount())
+            .isEqualTo(1 + ids.size());
+      } finally {
+        states.close();
+        CompletableFuture.completedFuture(replica).thenComposeAsync(Replica::close, threads).join();
+      }
+    } finally {
+      threads.stopThreads();
     }
   }
 

@@ -196,6 +196,51 @@ class ReviewApiTest {
   }
 
   @Test
+  void groupCursorSkipsNothingAfterResolutionsAndHistoriesHaveBothTitles() throws Exception {
+    List<String> ids = insertChapter("Hull", 3);
+    first.waitUntilIdentical(second);
+    second.setOnline(false);
+    for (String id : ids) {
+      submitEdit(second, "Ben", "{'op':'relabel','node':'%s','label':'Bow'}", id);
+      submitEdit(first, "Ada", "{'op':'relabel','node':'%s','label':'Stern'}", id);
+    }
+    second.setOnline(true);
+    first.waitUntilIdentical(second);
+    for (PeerFixture peer : List.of(first, second)) {
+      PeerFixture.waitUntil("the history", () -> peer.getStatus().get("hasHistory").asBoolean());
+      assertThat(
+              peer.sendGet("/nodes/" + ids.getFirst() + "/history")
+                  .getJson()
+                  .findValuesAsText("label"))
+          .contains("Bow", "Stern");
+    }
+    JsonNode page = first.sendGet("/conflicts/groups?limit=2").getJson();
+    for (JsonNode group : page.get("items")) {
+      first.applyEdit("{'op':'resolve','conflict':%s,'side':0}", group.get("id"));
+    }
+    assertThat(
+            first
+                .sendGet("/conflicts/groups?cursor=" + page.get("next").asText())
+                .getJson()
+                .get("items"))
+        .hasSize(2);
+  }
+
+  @Test
+  void runOfTypingOmitsAnotherAuthorsChangeInBetween() throws Exception {
+    String paragraph = insertChapter("Hull", 1).getLast();
+    submitEdit(first, "Ada", "{'op':'text','node':'%s','offset':0,'insert':'O '}", paragraph);
+    first.waitUntilIdentical(second);
+    submitEdit(
+        second, "Ben", "{'op':'text','node':'%s','offset':20,'delete':1,'insert':'9'}", paragraph);
+    first.waitUntilIdentical(second);
+    submitEdit(first, "Ada", "{'op':'text','node':'%s','offset':1,'insert':'K'}", paragraph);
+    JsonNode page = first.sendGet("/edits?by=Ada").getJson();
+    assertThat(page.findValuesAsText("before")).containsExactly("Check the pump at 90 bar");
+    assertThat(page.findValuesAsText("after")).containsExactly("OK Check the pump at 90 bar");
+  }
+
+  @Test
   void invalidRequestsChangeNothing() throws Exception {
     insertChapter("Hull", 1);
     JsonNode version = first.getStatus().get("version");

@@ -90,6 +90,42 @@ class ReviewHistoryGapTest {
     peer.sendPost("/reverts", "{'by':'Ben'}").assertError(503, "history_unavailable", "filter");
   }
 
+  @Test
+  void releaseSurvivesLaterReleasesAndABackup() throws Exception {
+    String expected = peer.getExport("manual");
+    for (int index = 0; index < 22; index++) {
+      peer.sendPost("/releases", "{'name':'R" + index + "'}").getJson();
+      assertThat(peer.sendGet("/export?release=R" + index).status()).isEqualTo(200);
+      setAttribute("Ada", affectedNode, "issue" + index);
+    }
+    stopAndArchiveLog(directory.resolve("data"));
+    Manuals.copyManual(directory.resolve("data"), directory.resolve("backup"));
+    peer = PeerFixture.startPeer(directory.resolve("backup"), null);
+    assertThat(peer.sendGet("/export?release=R0").body()).isEqualTo(expected);
+  }
+
+  @Test
+  void authorFilterListsAConflictWhoseEditsAreMissing() throws Exception {
+    Path data = directory.resolve("data");
+    try (PeerFixture laptop =
+        PeerFixture.startPeer(directory.resolve("laptop"), peer.getInvitation())) {
+      laptop.setOnline(false);
+      laptop.applyEdit("{'op':'relabel','node':'%s','label':'Bow'}", unaffectedNode);
+      peer.applyEdit("{'op':'relabel','node':'%s','label':'Stern'}", unaffectedNode);
+      laptop.setOnline(true);
+      laptop.waitUntilIdentical(peer);
+    }
+    stopAndArchiveLog(data);
+    for (Path file : listArchiveFiles(data)) {
+      Files.write(file, new byte[0]);
+    }
+    Files.createFile(data.resolve("repair-requested"));
+    peer = PeerFixture.startPeer(data, null);
+    JsonNode page = peer.sendGet("/conflicts?by=Ada").getJson();
+    assertThat(page.get("items")).hasSize(1);
+    assertThat(page.get("complete").asBoolean()).isFalse();
+  }
+
   /** Sets the attribute {@code name} to {@code author}, and returns the id of the edit. */
   private String setAttribute(String author, String node, String name) throws Exception {
     String body =

@@ -52,7 +52,10 @@ public final class DocumentSnapshot extends StateView {
   /** A power of 2. A parent has its whole child list, and often many deleted children. */
   private static final int CACHED_PARENT_COUNT = 256;
 
-  private static final int CACHED_TEXT_FAMILY_COUNT = 64;
+  private static final int CACHED_LARGE_NODE_COUNT = 64;
+
+  /** A node with this many children is not decoded again for each of them. */
+  private static final int MIN_CACHED_CHILD_COUNT = 256;
 
   final NodeRecords records;
 
@@ -76,7 +79,7 @@ public final class DocumentSnapshot extends StateView {
     nodes =
         new NodeSource(header.sites) {
           private final @Nullable Node[] parents = new Node[CACHED_PARENT_COUNT];
-          private final Long2ObjectLinkedOpenHashMap<Node> textFamilies =
+          private final Long2ObjectLinkedOpenHashMap<Node> largeNodes =
               new Long2ObjectLinkedOpenHashMap<>(1);
 
           @Override
@@ -101,14 +104,15 @@ public final class DocumentSnapshot extends StateView {
 
           @Override
           public @Nullable Node findNode(long id) {
-            Node node = textFamilies.getAndMoveToLast(id);
+            Node node = largeNodes.getAndMoveToLast(id);
             if (node == null) {
               node = records.loadNode(id);
-              if (node != null && node.isLargeTextFamily()) {
-                textFamilies.put(id, node);
+              if (node != null
+                  && (node.isLargeTextFamily() || node.getChildCount() >= MIN_CACHED_CHILD_COUNT)) {
+                largeNodes.put(id, node);
               }
-              if (textFamilies.size() > CACHED_TEXT_FAMILY_COUNT) {
-                textFamilies.removeFirst();
+              if (largeNodes.size() > CACHED_LARGE_NODE_COUNT) {
+                largeNodes.removeFirst();
               }
             }
             return node;

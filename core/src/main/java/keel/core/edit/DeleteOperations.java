@@ -52,7 +52,7 @@ final class DeleteOperations {
   /** Reverts an insert. Returns false, and keeps the subtree, if it has {@link ForeignContent}. */
   boolean revertInsert(Node node) {
     if (node.state != NodeState.LIVE
-        || new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInSubtree(node)) {
+        || new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInInsertedSubtree(node)) {
       return false;
     }
     if (copies.getExtent(node).isUnbounded()) { // Otherwise a part of it stays at its key.

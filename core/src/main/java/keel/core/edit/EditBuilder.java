@@ -5,9 +5,9 @@ import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.NodePlanner;
 import keel.core.NodeState;
 import keel.core.Operation;
-import keel.core.Replacement;
 import keel.core.codec.InverseDecoder;
 import keel.core.codec.InverseEncoder;
 import keel.core.history.Releases;
@@ -20,6 +20,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.table.EntryPinner;
 import keel.core.text.Words;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
@@ -168,7 +169,7 @@ public final class EditBuilder {
       case Operation.IssueRelease release -> issueRelease(release, author);
       case Operation.Undo undo -> undoEdit(undo.edit(), author);
       case Operation.Revert revert -> revertEdits(revert);
-      case Operation.Replace(Id node, Replacement replacement) ->
+      case Operation.Replace(Id node, NodePlanner replacement) ->
           replacement
               .planOperations(NodeViews.createView(edit.nodes, edit.getNode(node), null))
               .forEach(step -> applyOperation(author, step));
@@ -322,7 +323,10 @@ public final class EditBuilder {
       case Inverse.RevertDelete delete -> reportUndo(node, deletes.revertDelete(node, delete));
       case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
       case Inverse.RepeatMove move -> reportUndo(node, moves.repeatMove(node, move));
-      case Inverse.SeparateText _ -> joins.separateText(node);
+      case Inverse.SeparateText _ -> {
+        joins.separateText(node);
+        reportUndo(node, !Joins.isJoined(edit.nodes, node));
+      }
       case Inverse.RevertMove move -> revertMove(node, move);
       case Inverse.RemoveSplit _ -> reportUndo(node, revertSplit(node));
       case Inverse.RepeatSplit _ -> reportUndo(node, splits.repeatSplit(node));

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -28,10 +29,44 @@ record ForeignContent(EditContext edit, long[] priorContext) {
    * cannot: a redo repeats a move or join under a new id.
    */
   boolean isInSubtree(Node root) {
-    return edit.nodes.queryFrozen(() -> searchSubtree(root));
+    return isInSubtree(root, this::isInNode);
   }
 
-  private boolean searchSubtree(Node root) {
+  /** As {@link #isInSubtree(Node)}, or others have moved, split or shortened the content. */
+  boolean isInInsertedSubtree(Node root) {
+    return (isForeign(root.placement.id())
+            && !root.placement.hasSamePosition(root.getInitialPlacement()))
+        || isInSubtree(root, node -> isInNode(node) || isRevised(node));
+  }
+
+  private boolean isRevised(Node node) {
+    return Arrays.stream(node.getEntries())
+        .anyMatch(
+            entry ->
+                switch (entry) {
+                  case Entry.Boundary boundary ->
+                      isForeign(boundary.member())
+                          && edit.nodes.findVisibleNode(boundary.member()) != null;
+                  case Entry.Tombstone tombstone ->
+                      isForeign(tombstone.id()) && isOwnTextMissing(node, tombstone);
+                  default -> false;
+                });
+  }
+
+  private boolean isOwnTextMissing(Node family, Entry.Tombstone tombstone) {
+    Run run = tombstone.toRun();
+    return run.length() > 0
+        && !isForeign(run, family)
+        && family.text.getRankAfter(run.getKey(run.length() - 1), edit.sites)
+                - family.text.getRank(run.key(), edit.sites)
+            < run.length();
+  }
+
+  private boolean isInSubtree(Node root, Predicate<Node> isChanged) {
+    return edit.nodes.queryFrozen(() -> searchSubtree(root, isChanged));
+  }
+
+  private boolean searchSubtree(Node root, Predicate<Node> isChanged) {
     NodeSource nodes = edit.nodes.createUncachedSource();
     LongSet subtreeFamilies = LongOpenHashSet.of(root.childFamily);
     LongSet initialFamilies = new LongOpenHashSet();
@@ -40,7 +75,7 @@ record ForeignContent(EditContext edit, long[] priorContext) {
     ChildLists.pushChildren(root, ids);
     while (!ids.isEmpty()) {
       Node node = nodes.getNode(ids.popLong());
-      if (isForeign(node.id) || isForeign(node.placement.id()) || isInNode(node)) {
+      if (isForeign(node.id) || isForeign(node.placement.id()) || isChanged.test(node)) {
         return true;
       }
       subtreeFamilies.add(node.childFamily);
@@ -48,7 +83,7 @@ record ForeignContent(EditContext edit, long[] priorContext) {
       addJoinedFamilies(node, initialFamilies);
       ChildLists.pushChildren(node, ids);
     }
-    return isInNode(root)
+    return isChanged.test(root)
         || (priorContext.length == 0 && !subtreeFamilies.containsAll(initialFamilies));
   }
 

@@ -48,8 +48,8 @@ final class JoinOperations {
   }
 
   /**
-   * Reverts a split or repeats a join. Returns false unless the node before {@code node} still
-   * shows text of {@code family}, so it keeps what others have moved or inserted between them.
+   * Reverts a split or repeats a join. Returns false unless the node before {@code node} still ends
+   * with text of {@code family}, so it keeps what others have moved or inserted between them.
    */
   boolean rejoinText(Node node, long family) {
     if (node.state != NodeState.LIVE) {
@@ -59,12 +59,20 @@ final class JoinOperations {
     boolean isAdjacent =
         target.state == NodeState.LIVE
             && !new Crossings(edit).hasChildBefore(target, node)
-            && NodeText.of(nodes, target).listMembers().stream()
-                .anyMatch(member -> member.textFamily == family);
+            && endsWithFamily(target, family);
     if (isAdjacent) {
       applyJoin(node, target);
     }
     return isAdjacent;
+  }
+
+  private boolean endsWithFamily(Node host, long family) {
+    for (Segment segment : NodeText.of(nodes, host).segments().reversed()) {
+      if (segment.member().textFamily == family || segment.slice().length() > 0) {
+        return segment.member().textFamily == family;
+      }
+    }
+    return false;
   }
 
   /** Reverts a join. Does nothing if it is no longer in effect, or someone has deleted its text. */

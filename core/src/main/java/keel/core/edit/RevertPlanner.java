@@ -5,9 +5,12 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -20,8 +23,12 @@ import keel.core.codec.EditDecoder;
 import keel.core.codec.InverseEncoder;
 import keel.core.history.EditSubjects;
 import keel.core.history.NodeReplay;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
+import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 
 /**
@@ -32,16 +39,22 @@ public final class RevertPlanner {
   /** The splices of different nodes are independent, so a bulk edit can finish them in parts. */
   private static final int PART_SIZE = 256;
 
+  private final NodeSource current;
   private final SiteTable sites;
   private final Version version;
   private final EditSubjects subjects;
   private final NodeReplay replay;
+  private final RepeatedDeletions repeatedDeletions;
+  private final ConcurrentSplices concurrentSplices;
 
-  /** By the id of each edit to revert, its first counter. */
+  /** By the id of each edit or repeated delete marker to revert, its first counter. */
   private final NavigableMap<Id, Integer> firstCounters = new TreeMap<>();
 
   private final List<Inverse> inverses = new ArrayList<>();
   private final List<Inverse> latestSplices = new ArrayList<>();
+
+  /** For each of {@link #inverses}, the timestamp of its edit. */
+  private final IdentityHashMap<Inverse, Long> timestamps = new IdentityHashMap<>();
 
   /** The nodes whose inverses need the replay, and the edits of them that it has yet to reach. */
   private final LongSet replayedIds;
@@ -51,6 +64,7 @@ public final class RevertPlanner {
   /** The state {@code current}, which has {@code version}, must hold {@code edits}. */
   public RevertPlanner(
       NodeSource current, Version version, EditSubjects subjects, Collection<Edit> edits) {
+    this.current = current;
     sites = current.sites;
     this.version = version;
     this.subjects = subjects;
@@ -72,6 +86,16 @@ public final class RevertPlanner {
             .map(Edit::getId)
             .collect(Collectors.toCollection(HashSet::new));
     replay = new NodeReplay(current, replayedIds, false);
+    repeatedDeletions =
+        new RepeatedDeletions(
+            sites, id -> firstCounters.put(sites.unpack(id), PackedIds.getCounter(id)));
+    Predicate<Id> isReverted = createRevertedTest(firstCounters);
+    concurrentSplices =
+        new ConcurrentSplices(
+            current,
+            edits.stream().filter(edit -> remainingEdits.contains(edit.getId())).toList(),
+            replayedIds,
+            id -> isReverted.test(sites.unpack(id)));
   }
 
   /** Returns the nodes whose edits {@link #addEdit} needs. */
@@ -81,7 +105,11 @@ public final class RevertPlanner {
 
   /** Replays the next edit in causal order. */
   public void addEdit(Edit edit) {
-    if (isComplete() || !version.contains(edit.getId())) {
+    if (!version.contains(edit.getId())) {
+      return;
+    }
+    repeatedDeletions.addEdit(edit, firstCounters.containsKey(edit.getId()));
+    if (isComplete()) {
       return;
     }
     EditOutline outline =
@@ -89,10 +117,16 @@ public final class RevertPlanner {
     if (outline == null) {
       EditDecoder.inspect(edit, sites, replay);
     } else if (outline.canReplayOn(replay.getNodes())) {
-      inverses.addAll(InverseRecorder.replayEdit(replay, edit, outline));
+      List<Inverse> recorded = InverseRecorder.replayEdit(replay, edit, outline);
+      recorded.forEach(inverse -> addInverse(inverse, edit.timestamp()));
+      recorded.forEach(inverse -> revertDeletionsFirst(inverse, edit));
       remainingEdits.remove(edit.getId());
     }
     replay.finishEdit();
+    concurrentSplices.addEdit(edit);
+    if (isComplete()) {
+      combineConcurrentSplices();
+    }
   }
 
   /** Returns false until each edit to revert has been added, after the creation of its nodes. */
@@ -118,25 +152,96 @@ public final class RevertPlanner {
     return List.copyOf(operations.reversed());
   }
 
-  /** Limits the revert to the changes of the nodes that pass {@code isSelected}. */
-  public void retainNodes(Predicate<Id> isSelected) {
-    Predicate<Inverse> isExcluded = inverse -> !isSelected.test(sites.unpack(findSubject(inverse)));
+  /** Limits the revert to the {@link RevertScope} of {@code root}; returns a test for its edits. */
+  public Predicate<Edit> retainSubtree(Id root) {
+    RevertScope scope = new RevertScope(current, subjects, sites.pack(root));
+    inverses.forEach(inverse -> scope.addInverse(inverse, getTimestamp(inverse)));
+    Predicate<Inverse> isExcluded =
+        inverse -> !scope.containsChange(findSubject(inverse), getTimestamp(inverse));
     inverses.removeIf(isExcluded);
     latestSplices.removeIf(isExcluded);
+    return edit ->
+        subjects.listSubjects(edit).stream()
+            .anyMatch(id -> scope.containsChange(sites.pack(id), edit.timestamp()));
+  }
+
+  private void addInverse(Inverse inverse, long timestamp) {
+    inverses.add(inverse);
+    timestamps.put(inverse, timestamp);
+  }
+
+  /** The edit of one of the {@link #latestSplices} has written the only head of its text. */
+  private long getTimestamp(Inverse inverse) {
+    return timestamps.computeIfAbsent(
+        inverse,
+        _ ->
+            current
+                .getNode(inverse.node())
+                .<Entry.TextHead>getList(EntryKind.TEXT_HEAD)
+                .getFirst()
+                .timestamp());
+  }
+
+  /**
+   * The replay can reach a split or join after a concurrent deletion of its node. The revert must
+   * withdraw that deletion first, as it leaves deleted nodes alone.
+   */
+  private void revertDeletionsFirst(Inverse inverse, Edit edit) {
+    if (!(inverse instanceof Inverse.RemoveSplit || inverse instanceof Inverse.RevertBreak)) {
+      return;
+    }
+    Node node = replay.getNodes().getNode(inverse.node());
+    for (Entry.DeleteMarker marker : node.getDeleteMarkers()) {
+      if (sites.unpack(marker.id()).site() != edit.site()) {
+        List<Inverse> deletions =
+            inverses.stream()
+                .filter(
+                    other ->
+                        other instanceof Inverse.RevertDelete delete
+                            && delete.timestamp() == marker.timestamp()
+                            && replay.getNodes().getNode(delete.node()).findEntry(marker.id()) >= 0)
+                .toList();
+        inverses.removeAll(deletions);
+        inverses.addAll(deletions);
+      }
+    }
+  }
+
+  private void combineConcurrentSplices() {
+    Map<Long, Long> timestampsByFamily = new LinkedHashMap<>();
+    for (Inverse inverse : inverses) {
+      if (inverse instanceof Inverse.RevertSplice splice
+          && UnseenText.UNKNOWN_WORD.equals(splice.before())) {
+        timestampsByFamily.put(splice.node(), getTimestamp(splice));
+      }
+    }
+    List<Inverse> combined = new ArrayList<>();
+    LongSet combinedIds = new LongLinkedOpenHashSet();
+    for (long family : timestampsByFamily.keySet()) {
+      List<Inverse> own = concurrentSplices.findInverses(family);
+      if (own != null) {
+        combined.addAll(own);
+        combinedIds.add(family);
+      }
+    }
+    inverses.removeIf(
+        inverse -> inverse instanceof Inverse.RevertSplice && combinedIds.contains(inverse.node()));
+    combined.forEach(
+        inverse ->
+            addInverse(inverse, Objects.requireNonNull(timestampsByFamily.get(inverse.node()))));
   }
 
   private Operation createOperation(List<Inverse> selected) {
-    NavigableMap<Id, Integer> edits =
-        firstCounters; // The operation must not keep the replay alive.
     return new Operation.Revert(
-        InverseEncoder.encode(selected, sites),
-        selected.size(),
-        id -> {
-          Map.Entry<Id, Integer> edit = edits.ceilingEntry(id);
-          return edit != null
-              && edit.getKey().site() == id.site()
-              && edit.getValue() <= id.counter();
-        });
+        InverseEncoder.encode(selected, sites), selected.size(), createRevertedTest(firstCounters));
+  }
+
+  /** Static, because an operation must not keep the replay alive. */
+  private static Predicate<Id> createRevertedTest(NavigableMap<Id, Integer> firstCounters) {
+    return id -> {
+      Map.Entry<Id, Integer> edit = firstCounters.ceilingEntry(id);
+      return edit != null && edit.getKey().site() == id.site() && edit.getValue() <= id.counter();
+    };
   }
 
   private long findSubject(Inverse inverse) {

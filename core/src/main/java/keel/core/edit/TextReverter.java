@@ -132,8 +132,14 @@ final class TextReverter {
     return first.range.adjoins(second.range, edit.nodes)
         || first.range.sharesWord(second.range, edit.nodes)
         || (first.range.family().id == second.range.family().id
+            && !(isReplacement(first.splice) && isReplacement(second.splice))
             && (Objects.equals(first.splice.before(), second.splice.before())
                 || Objects.equals(first.splice.after(), second.splice.after())));
+  }
+
+  /** Two replacements at one point overlap, so equal words beside them prove nothing. */
+  private static boolean isReplacement(Inverse.RevertSplice splice) {
+    return splice.removed().length() > 0 && splice.inserted().length() > 0;
   }
 
   private boolean adjoinsSkipped(SplicedRange range) {

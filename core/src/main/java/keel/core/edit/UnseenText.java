@@ -20,7 +20,7 @@ import keel.core.tree.Joins;
  */
 record UnseenText(NodeSource nodes, Long2ObjectMap<Entry.TextHead> heads) {
   /** Equals no word, so an undo applies only where it is safe whatever the surroundings were. */
-  private static final String UNKNOWN_WORD = "\uffff";
+  static final String UNKNOWN_WORD = "\uffff";
 
   /** Returns {@code words}, which surround a range of indexes, if the author has seen them. */
   Surroundings checkWords(Node family, int start, int end, Surroundings words) {

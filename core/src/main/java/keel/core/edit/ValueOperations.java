@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -61,6 +62,11 @@ final class ValueOperations {
     if (!hasOthers) {
       result.addAll(subtractValues(change.before(), change.after()));
     }
+    // A redo retracts the values that it replaces, which nobody has thereby rejected.
+    if (current.stream()
+        .noneMatch(value -> value.id() == value.origin() && hasOrigin(added, value.origin()))) {
+      removeRetractions(node, result, _ -> true);
+    }
     replaceValues(node, sample.kind(), sample.name(), result);
     return true;
   }
@@ -81,12 +87,16 @@ final class ValueOperations {
         insertValue(node, value);
       }
     }
+    removeRetractions(node, values, edit::isByUndoingAuthor);
+    edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
+  }
+
+  private void removeRetractions(Node node, List<Entry.Value> values, LongPredicate isSelected) {
     for (Entry.Retraction retraction : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
-      if (hasOrigin(values, retraction.origin()) && edit.isByUndoingAuthor(retraction.id())) {
+      if (hasOrigin(values, retraction.origin()) && isSelected.test(retraction.id())) {
         edit.removeEntry(node.id, retraction.id());
       }
     }
-    edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
   }
 
   private static boolean hasOrigin(List<Entry.Value> values, long origin) {

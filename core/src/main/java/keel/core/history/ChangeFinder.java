@@ -1,7 +1,9 @@
 package keel.core.history;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,12 +17,14 @@ import keel.core.Change;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
+import keel.core.Position;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.table.ColumnPins;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
+import keel.core.tree.Placements;
 import org.jspecify.annotations.Nullable;
 
 /** Names the differences of nodes between two states. Used by one thread. */
@@ -96,6 +100,7 @@ public final class ChangeFinder {
     if (origin != null) {
       compareNode(origin);
       addChange(id, Change.Kind.SPLIT, origin);
+      comparePartPosition(id, old, node, origin);
     } else if (old == null || old.isUndonePart()) {
       addChange(id, Change.Kind.INSERTED, null);
       // A part may have taken text that has been deleted or replaced since.
@@ -107,7 +112,7 @@ public final class ChangeFinder {
     } else {
       comparePosition(id, old, node);
       compareValues(id, old, node);
-      compareText(id, old, node);
+      compareText(id);
       before.listUnsharedSuccessors(id, EntryKind.CHILD_BOUNDARY, after).forEach(this::compareNode);
     }
     before.listTextMembers(id).forEach(this::compareNode);
@@ -169,6 +174,22 @@ public final class ChangeFinder {
     return predecessor == null ? null : before.findHost(predecessor);
   }
 
+  /** A new part has moved if its own target differs from the position at which it was split off. */
+  private void comparePartPosition(Id id, @Nullable Node old, Node part, Id origin) {
+    if (old != null
+        || !part.isPart()
+        || part.findEntry(part.placement.id()) < 0
+        || part.placement.hasSamePosition(part.getInitialPlacement())) {
+      return;
+    }
+    // The split of joined text itself gives the part a target, directly after its origin.
+    if (!Placements.findPosition(after.tree(), part, part.placement)
+        .equals(new Position.After(origin))) {
+      addChange(
+          id, Change.Kind.MOVED, after.getId(after.tree().getOwner(part.getInitialPlacement()).id));
+    }
+  }
+
   private void comparePosition(Id id, Node old, Node node) {
     boolean isMoved = isMoved(old, node);
     if (node.state != NodeState.LIVE && hasUnsharedMarker(node, after, before)) {
@@ -222,7 +243,7 @@ public final class ChangeFinder {
   }
 
   /** Text that a split or join has only carried to another node is no change. */
-  private void compareText(Id id, Node old, Node node) {
+  private void compareText(Id id) {
     List<Node> oldPieces =
         listPieces(id, before, after, piece -> after.findHost(before.getId(piece.id)));
     List<Node> pieces =
@@ -231,7 +252,7 @@ public final class ChangeFinder {
     String text = concatenateTexts(after, pieces);
     if (!oldText.replace(BREAK, "").equals(text.replace(BREAK, ""))) {
       addIfDifferent(id, Change.Kind.TEXT, null, oldText, text);
-    } else if (oldText.equals(text) && !listMarks(before, old).equals(listMarks(after, node))) {
+    } else if (!mapMarkedOffsets(before, oldPieces).equals(mapMarkedOffsets(after, pieces))) {
       addChange(id, Change.Kind.FORMATTED, null);
     }
     oldPieces.forEach(piece -> compareNode(before.getId(piece.id)));
@@ -267,8 +288,20 @@ public final class ChangeFinder {
         .collect(Collectors.joining(BREAK));
   }
 
-  private static Set<Mark> listMarks(ComparedState state, Node node) {
-    return Set.copyOf(NodeText.of(state.nodes(), node).getMarks(state.nodes().sites));
+  /** Returns, by type and attributes, the marked offsets in the concatenation of {@code pieces}. */
+  private static Map<Mark, BitSet> mapMarkedOffsets(ComparedState state, List<Node> pieces) {
+    Map<Mark, BitSet> offsets = new HashMap<>();
+    int start = 0;
+    for (Node piece : pieces) {
+      NodeText text = NodeText.of(state.nodes(), piece);
+      for (Mark mark : text.getMarks(state.nodes().sites)) {
+        offsets
+            .computeIfAbsent(new Mark(0, 0, mark.type(), mark.attributes()), _ -> new BitSet())
+            .set(start + mark.from(), start + mark.to());
+      }
+      start += text.getCharacters().length();
+    }
+    return offsets;
   }
 
   private void addChange(Id id, Change.Kind kind, @Nullable Id source) {

@@ -83,10 +83,15 @@ public final class ChangeHistory {
     if (!hasSources(node)) {
       return List.of(createUnknownChange(node));
     }
-    ComparedState before = replayEdits(node, edit -> edit.timestamp() < first.timestamp());
-    ComparedState after =
+    // Both states have what other sites changed between the two edits.
+    Predicate<Edit> isEarlier = edit -> edit.timestamp() < last.timestamp();
+    ComparedState before =
         replayEdits(
-            node, edit -> edit.timestamp() < last.timestamp() || edit.getId().equals(last.getId()));
+            node,
+            isEarlier.and(
+                edit -> edit.site() != first.site() || edit.lastCounter() < first.firstCounter()));
+    ComparedState after =
+        replayEdits(node, isEarlier.or(edit -> edit.getId().equals(last.getId())));
     Node present = Objects.requireNonNull(current.findNode(node));
     // Text that has been split off since was in an earlier member.
     Id owner = after.findNode(node) == null ? current.findSharedPredecessor(present, after) : node;

@@ -2,21 +2,26 @@ package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeState;
+import keel.core.Version;
 import keel.core.codec.EditDecoder;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -28,6 +33,7 @@ import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.tree.Joins;
+import keel.core.tree.Parts;
 import keel.core.tree.TextResolution;
 
 /**
@@ -44,6 +50,9 @@ public final class EditSubjects {
           EntryKind.RETRACTION,
           EntryKind.DELETE,
           EntryKind.UNDO);
+
+  /** A node with up to this many placements has one in each parent that a move took it from. */
+  private static final int MAX_UNPRUNED_PLACEMENT_COUNT = 4;
 
   private final NodeSource current;
   private final long rootId;
@@ -117,6 +126,10 @@ public final class EditSubjects {
       return id; // Another node shows its content, or has shown it.
     }
     while (isDeleted && !node.hasDeleteMarker() && node.state != NodeState.LIVE) {
+      if (isNew.test(current.sites.unpack(node.placement.id()))
+          && !isNew.test(current.sites.unpack(node.id))) {
+        break; // The reader has not seen it in the deleted subtree.
+      }
       node = current.getOwner(node.placement);
     }
     while (isNew.test(current.sites.unpack(node.id))) {
@@ -127,6 +140,94 @@ public final class EditSubjects {
       node = parent;
     }
     return current.sites.unpack(node.id);
+  }
+
+  /** Returns the nodes that a split or move after {@code version} has taken {@code id} from. */
+  public List<Id> listFormerHolders(Id id, Version version) {
+    return listFormerHolders(
+        id,
+        !version.contains(id),
+        placement -> !version.contains(current.sites.unpack(placement.id())));
+  }
+
+  /** Returns the nodes that a split or move in {@code edit} has taken {@code id} from. */
+  public List<Id> listFormerHolders(Id id, Edit edit) {
+    LongPredicate isInEdit =
+        packedId -> {
+          Id spent = current.sites.unpack(packedId);
+          return spent.site() == edit.site()
+              && edit.firstCounter() <= spent.counter()
+              && spent.counter() <= edit.lastCounter();
+        };
+    Node node = current.getNode(current.sites.pack(id));
+    boolean isMoved = listPlacements(node).stream().mapToLong(Entry::id).anyMatch(isInEdit);
+    return listFormerHolders(
+        id,
+        isInEdit.test(node.id),
+        placement -> isMoved && placement.timestamp() >= edit.timestamp());
+  }
+
+  private List<Id> listFormerHolders(
+      Id id, boolean isNewNode, Predicate<Entry.Placement> isNewPlacement) {
+    Node node = current.getNode(current.sites.pack(id));
+    LongSet holders = new LongLinkedOpenHashSet();
+    if (isNewNode && node.isPart()) {
+      holders.add(findSplitSource(node));
+    } else if (!isNewNode && isNewPlacement.test(node.placement) && node.id != rootId) {
+      listPlacements(node).stream()
+          .filter(isNewPlacement.negate())
+          .findFirst()
+          .ifPresent(placement -> holders.add(current.getOwner(placement).id));
+    }
+    return unpackIds(holders);
+  }
+
+  /**
+   * Returns a test for at least the nodes that a revert of moves and splits can bring into the
+   * subtree of {@code root}.
+   */
+  public Predicate<Id> createCandidateFilter(Id root) {
+    long subtreeId = current.sites.pack(root);
+    LongSet outsideIds = new LongOpenHashSet();
+    return id -> {
+      LongSet visited = new LongOpenHashSet();
+      for (LongArrayList pending = LongArrayList.of(current.sites.pack(id)); !pending.isEmpty(); ) {
+        long nodeId = pending.popLong();
+        if (outsideIds.contains(nodeId) || !visited.add(nodeId)) {
+          continue;
+        }
+        Node node = current.getNode(nodeId);
+        List<Entry.Placement> placements = listPlacements(node);
+        // An undo withdraws a placement, and further moves remove old ones.
+        if (nodeId == subtreeId
+            || node.hasKind(EntryKind.UNDO)
+            || placements.size() > MAX_UNPRUNED_PLACEMENT_COUNT) {
+          return true;
+        }
+        if (nodeId != rootId) {
+          placements.forEach(placement -> pending.add(current.getOwner(placement).id));
+        }
+        if (node.isPart()) {
+          pending.add(findSplitSource(node));
+        }
+      }
+      outsideIds.addAll(visited);
+      return false;
+    };
+  }
+
+  /** Returns the member that would have the content of {@code part} without its split. */
+  public long findSplitSource(Node part) {
+    Boundaries boundaries = Parts.getBoundaries(current, part);
+    return boundaries.getMember(boundaries.countBefore(part.getBoundaryKey(), current.sites));
+  }
+
+  /** Returns the placements that {@code node} retains, the latest first. */
+  private static List<Entry.Placement> listPlacements(Node node) {
+    return Arrays.stream(node.getEffectiveEntries())
+        .takeWhile(Entry.Placement.class::isInstance)
+        .map(Entry.Placement.class::cast)
+        .toList();
   }
 
   /** Returns the member of the text family {@code familyId} that owns {@code key}. */

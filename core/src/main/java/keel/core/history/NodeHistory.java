@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import keel.core.Edit;
 import keel.core.Id;
@@ -72,7 +73,8 @@ public final class NodeHistory {
       return null;
     }
     NodeText shown = NodeText.of(replayed, node);
-    String label = NodeViews.getLabel(node);
+    String label =
+        findWrittenValues(node, EntryKind.LABEL, edit).getOrDefault("", NodeViews.getLabel(node));
     TextConflict.Version authored =
         new TextConflict.Version(
             sites.pack(edit.getId()), shown.getCharacters(), shown.getMarks(sites));
@@ -90,7 +92,8 @@ public final class NodeHistory {
       }
     }
     String text = authored.text();
-    Map<String, String> attributes = NodeViews.getAttributes(node);
+    Map<String, String> attributes = new TreeMap<>(NodeViews.getAttributes(node));
+    attributes.putAll(findWrittenValues(node, EntryKind.ATTRIBUTE, edit));
     List<Mark> marks = authored.marks();
     Entry.Placement placement = Candidates.getFirst(node);
     boolean isDeleted = node.hasDeleteMarker();
@@ -111,6 +114,7 @@ public final class NodeHistory {
       addChange(
           changes, isDeleted ? Change.DELETED : Change.RESTORED, latest.isDeleted(), isDeleted);
     }
+
     if (changes.isEmpty()) {
       return null;
     }
@@ -142,9 +146,26 @@ public final class NodeHistory {
             current.getOwner(FormatOneSplits.resolvePlacement(current, earlier.placement())).id);
   }
 
+  /** Returns whether another node shows the content, because the split of this one is undone. */
+  public boolean isUndonePart() {
+    return currentNode.isUndonePart();
+  }
+
   /** Returns the operations that give the node the selected values of an earlier version. */
   public Reversion createReversion(NodeVersion earlier) {
     return new Reversion(current, currentNode, earlier);
+  }
+
+  /** Returns, by name, the values that {@code edit} wrote, which a concurrent one may hide. */
+  private Map<String, String> findWrittenValues(Node node, EntryKind kind, Edit edit) {
+    Map<String, String> values = new TreeMap<>();
+    for (Entry.Value value : node.getValues(kind)) {
+      Id origin = sites.unpack(value.origin());
+      if (origin.site() == edit.site() && origin.counter() >= edit.firstCounter()) {
+        values.put(value.name(), value.value());
+      }
+    }
+    return values;
   }
 
   /** Returns whether a replayed join names a node whose creation is in a gap of the history. */

@@ -15,6 +15,7 @@ import keel.core.state.NodeSource;
 import keel.core.table.ColumnPins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the ordinary operations that return a node to an earlier version. Used by one thread. */
 public final class Reversion {
@@ -40,11 +41,12 @@ public final class Reversion {
   }
 
   /**
-   * Returns the operations, which are none if {@code fields} do not differ.
+   * Returns the operations, which are none if {@code fields} do not differ. An undone part is only
+   * restored, and needs a second plan.
    *
    * @param revision names the text of this state, so that later typing is kept
    */
-  public List<Operation> planOperations(Set<Field> fields, String revision) {
+  public List<Operation> planOperations(Set<Field> fields, @Nullable String revision) {
     if (node.isUndonePart()) { // Its content is in another node, from which a restore splits it.
       return List.of(new Operation.Restore(view.id()));
     }
@@ -84,7 +86,7 @@ public final class Reversion {
     Position position = Placements.findPosition(nodes, node, placement);
     if (!parentId.equals(view.parent())
         || !position.equals(Placements.findPosition(nodes, node, node.placement))
-        || (node.hasDeleteMarker() && !earlier.isDeleted())) {
+        || ((node.hasDeleteMarker() || !node.state.isVisible()) && !earlier.isDeleted())) {
       operations.add(new Operation.Move(view.id(), parentId, position));
     }
   }

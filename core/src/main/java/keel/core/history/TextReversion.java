@@ -25,6 +25,7 @@ import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.Placements;
 import keel.core.tree.TextSlice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the return of a node's text to an earlier version. Splits and joins since then have moved
@@ -46,7 +47,7 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
   }
 
   /** {@code revision} names the node's text in this state, so that later typing is kept. */
-  void planText(String revision) {
+  void planText(@Nullable String revision) {
     List<Piece> pieces = listPieces();
     List<Operation> joins = new ArrayList<>();
     for (int index = 0; index < pieces.size(); index++) {
@@ -59,7 +60,10 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
       if (index > 0) {
         joins.add(new Operation.JoinText(getId(piece.host), getId(node)));
       }
-      if (!planPiece(piece, shown, index == 0 ? revision : shown.getRevision(nodes.sites))) {
+      if (!planPiece(
+          piece,
+          shown,
+          index == 0 || revision == null ? revision : shown.getRevision(nodes.sites))) {
         break;
       }
     }
@@ -132,7 +136,7 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
   }
 
   /** Returns false if it separates text that has been joined since, which then follows the host. */
-  private boolean planPiece(Piece piece, NodeText shown, String revision) {
+  private boolean planPiece(Piece piece, NodeText shown, @Nullable String revision) {
     int length = shown.segments().getFirst().slice().length();
     for (NodeText.Segment segment : shown.listJoinedSegments()) {
       if (!piece.members.contains(segment.member().id)) {
@@ -188,7 +192,11 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
    * precedes the insertion, which at the end would go into the text that it separates.
    */
   private void planReplacement(
-      Piece piece, NodeText shown, int length, String revision, List<Operation> separation) {
+      Piece piece,
+      NodeText shown,
+      int length,
+      @Nullable String revision,
+      List<Operation> separation) {
     Id id = getId(piece.host);
     String from = shown.getCharacters().substring(0, length);
     String to = piece.text.toString();

@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 /**
  * Matching for search: a term matches anywhere in a text, ignoring case, accents and typographic
  * variants such as × for x. Folding maps one code unit to one, and a match skips combining accents
- * and invisible characters, and the spaces in "M16 × 1.5". A term spells ½ as 1/2, and matches
- * both.
+ * and invisible characters, repeated spaces, and the spaces in "M16 × 1.5". A term spells ½ as 1/2,
+ * and matches both.
  */
 public final class SearchText {
   private static final String FRACTIONS = "¼½¾⅐⅑⅒⅓⅔⅕⅖⅗⅘⅙⅚⅛⅜⅝⅞";
@@ -67,7 +67,7 @@ public final class SearchText {
       length += matchedCount;
       if (matchedCount == 0
           && !isIgnored(character)
-          && !(foldCharacter(character) == ' ' && isInProduct(term, length))) {
+          && !(foldCharacter(character) == ' ' && allowsSpace(term, length))) {
         break;
       }
     }
@@ -87,6 +87,12 @@ public final class SearchText {
     return length > fraction.indexOf('/') && term.regionMatches(offset, fraction, 0, length)
         ? length
         : 0;
+  }
+
+  /** Returns whether a match may have a further space at {@code offset} of {@code term}. */
+  private static boolean allowsSpace(String term, int offset) {
+    return (offset < term.length() && term.startsWith(" ", offset - 1))
+        || isInProduct(term, offset);
   }
 
   /**

@@ -20,6 +20,9 @@ public final class TermFilter {
   private final long startBits;
   private final long endBits;
 
+  /** The states after a space, which a further space keeps. */
+  private final long spaceBits;
+
   /** {@code terms} are as {@link SearchText#parseTerms} returns them, and at least one. */
   public TermFilter(List<String> terms) {
     List<String> literals = SearchText.listLiterals(terms);
@@ -38,6 +41,7 @@ public final class TermFilter {
     }
     startBits = starts;
     endBits = ends;
+    spaceBits = getMask(' ');
     for (char character = 0; character < ASCII_COUNT; character++) {
       asciiMasks[character] = getMask(character);
     }
@@ -72,7 +76,7 @@ public final class TermFilter {
           index += Utf8.getSequenceLength(bytes[index]) - 1;
         }
       }
-      state = (state << 1 | startBits) & mask;
+      state = (state << 1 | startBits | (state & spaceBits)) & mask;
       reached |= state;
     }
     return reached & endBits;

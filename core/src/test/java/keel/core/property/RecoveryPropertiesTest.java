@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import keel.core.Conflict;
@@ -103,6 +105,34 @@ class RecoveryPropertiesTest {
         });
   }
 
+  /** Returns the node with the sides of its value conflicts that the edit of a version wrote. */
+  private static NodeView readAuthoredValues(
+      Document document, Id id, NodeVersion version, Replica replica) {
+    Edit edit =
+        replica.log.stream()
+            .map(Replica.Message::edit)
+            .filter(each -> each.getId().equals(version.edit()))
+            .findFirst()
+            .orElseThrow();
+    NodeView node = document.getNode(id);
+    String label = node.label();
+    Map<String, String> attributes = new TreeMap<>(node.attributes());
+    for (Conflict conflict : document.getValueConflicts(id)) {
+      for (Conflict.Side side : conflict.sides()) {
+        if (side.entry().site() != edit.site() || side.entry().counter() < edit.firstCounter()) {
+          continue;
+        }
+        if (conflict.attribute() != null) {
+          attributes.put(conflict.attribute(), side.value());
+        } else if (conflict.kind() != Conflict.Kind.CONCURRENT_TEXT) {
+          label = side.value();
+        }
+      }
+    }
+    return new NodeView(
+        id, node.parent(), node.type(), label, node.text(), attributes, node.marks(), node.state());
+  }
+
   private static void checkVersions(RandomHistory history, Replica replica, Id id) {
     NodeHistory replay = replica.document.createSnapshot().startHistory(id);
     Document stepwise = Document.open(MemoryNodeStore.EMPTY, 0, history.random);
@@ -127,7 +157,8 @@ class RecoveryPropertiesTest {
                                 || new TextComposition(new CachingView(stepwise))
                                     .listRelatedTextNodes(id)
                                     .contains(conflict.node())));
-        assertSameLabelAndAttributes(stepwise.getNode(id), versions.getLast());
+        assertSameLabelAndAttributes(
+            readAuthoredValues(stepwise, id, versions.getLast(), replica), versions.getLast());
         if (!hasTextConflict) {
           assertThat(stepwise.getNode(id).text()).isEqualTo(versions.getLast().text());
         }

@@ -29,6 +29,7 @@ import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
 import keel.core.search.SearchText;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reverts and lists of changes on random concurrent histories. */
 class ReviewPropertiesTest {
@@ -169,8 +170,23 @@ class ReviewPropertiesTest {
     assertThat(checkUnreadChanges(new RandomHistory(196, true))).isTrue();
   }
 
-  /** Returns false, without a check, if {@code history} leads to a retained node. */
+  @Test
+  @ExpectedToFail(
+      value = "A replay has no tree, so it misses that a node is retained",
+      withExceptions = AssertionError.class)
+  void unreadChangesCoverRetainedNodes() {
+    RandomHistory.forEachSeed(100, history -> checkUnreadChanges(history, true));
+  }
+
   private static boolean checkUnreadChanges(RandomHistory history) {
+    return checkUnreadChanges(history, false);
+  }
+
+  /**
+   * Returns false, without a check, if {@code history} leads to a retained node that is not
+   * allowed.
+   */
+  private static boolean checkUnreadChanges(RandomHistory history, boolean allowsRetained) {
     history.runSteps(40);
     history.synchronizeAll();
     Replica replica = history.replicas.getFirst();
@@ -178,7 +194,7 @@ class ReviewPropertiesTest {
     history.runSteps(12);
     history.synchronizeAll();
     DocumentSnapshot after = replica.document.createSnapshot();
-    if (hasRetainedNode(before) || hasRetainedNode(after)) {
+    if (!allowsRetained && (hasRetainedNode(before) || hasRetainedNode(after))) {
       return false;
     }
 

@@ -77,6 +77,19 @@ class ChangeFinderTest {
   }
 
   @Test
+  void splitHidesNoMoveOrMark() {
+    assertChanges(
+        peer -> {
+          peer.addMark("p", "one", "bold");
+          peer.splitText("p", "two", "r");
+          peer.moveNode("r", "B", 0);
+        },
+        "SPLIT two p",
+        "MOVED two A",
+        "FORMATTED p");
+  }
+
+  @Test
   void undoneEditsAreNoChange() {
     assertChanges(peer -> peer.undoEdit(peer.moveNode("p", "B", 0)));
     assertChanges(peer -> peer.undoEdit(peer.splitText("p", "two", "r")));

@@ -2,6 +2,7 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
@@ -35,6 +36,37 @@ class ReplacementTest {
     assertThat(peer.describeMarks("oil")).containsExactly("bold:and", "italic:sand", "code:16");
     peer.revertEdits(peer.log.reversed().stream().limit(2).map(Edit::getId).toArray(Id[]::new));
     assertThat(peer.describeMarks("oil")).containsExactly("bold:oil", "italic:soil", "code:5");
+  }
+
+  @Test
+  void wholeWordsExcludePartsOfFractionsAndGroupedNumbers() {
+    Replacement replacement = new Replacement("500", "650", true, true);
+    assertThat(
+            replacement
+                .listMatches("1/500, .500, -500, 1 500, 1\u202f500, 500 000, 500½, 500 1/2")
+                .toIntArray())
+        .isEmpty();
+    assertThat(replacement.listMatches("500. M12 500, (500), 400-500").toIntArray()).hasSize(4);
+  }
+
+  @Test
+  void marksInsideAnOccurrenceStay() {
+    peer.insertNode("M", 0, "p'5 x 106, see Annex C, 75'");
+    peer.addMark("p", "6", "superscript");
+    peer.addMark("p", "Annex C", "link");
+    peer.addMark("p", "75", "value");
+    for (List<String> pair :
+        List.of(
+            List.of("5 x 106", "4 x 106"),
+            List.of("see Annex C,", "refer to Annex C;"),
+            List.of("7", "9"))) {
+      peer.apply(
+          new Operation.Replace(
+              peer.getId("p"), new Replacement(pair.getFirst(), pair.getLast(), true, false)));
+    }
+    assertThat(peer.getText("p")).isEqualTo("4 x 106, refer to Annex C; 95");
+    assertThat(peer.describeMarks("p"))
+        .containsExactly("superscript:6", "link:Annex C", "value:95");
   }
 
   private String applyReplacement(

@@ -8,12 +8,17 @@ import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer reverts the edits of another one from the history alone. */
 class RevertTest {
-  private final List<Peer> peers =
-      Scenario.createPeers("M(A(p'Torque to 50 Nm now' q'Check it') B)", 2);
+  private static final String TREE = "M(A(p'Torque to 50 Nm now' q'Check it') B)";
+
+  private final List<Peer> peers = Scenario.createPeers(TREE, 2);
   private final Peer author = peers.getFirst();
   private final Peer reverter = peers.getLast();
 
@@ -111,6 +116,110 @@ class RevertTest {
     Id pin = shareEdit(author.setAttribute("p", "keel-column", "2"));
     reverter.revertEdits(pin);
     assertThat(reverter.getNode("p").attributes()).containsEntry("keel-column", "2");
+  }
+
+  @Test
+  void restoresValuesAfterAnUndoAndRedo() {
+    author.setAttribute("B", "condition", "hull-7");
+    Id mistake =
+        author.apply(
+            new Operation.Relabel(author.getId("B"), "X"),
+            new Operation.SetAttribute(author.getId("B"), "condition", null));
+    shareEdit(author.undoEdit(author.undoEdit(mistake)));
+    reverter.revertEdits(reverter.revertEdits(mistake));
+    assertReverted(mistake, TREE);
+    assertThat(reverter.getNode("B").attributes()).containsEntry("condition", "hull-7");
+  }
+
+  @Test
+  void keepsAnInsertedNodeThatAnotherAuthorHasMovedSplitOrShortened() {
+    Id moved = author.insertNode("B", 0, "m");
+    Id split = author.insertNode("B", 1, "S(a b)");
+    Id shortened = shareEdit(author.insertNode("B", 2, "N(n'150 Nm')"));
+    reverter.moveNode("m", "A", 0);
+    reverter.splitNode("S", "b", "T");
+    reverter.replaceText("n", "1", "");
+    String expected = reverter.renderTree();
+    assertReverted(moved, expected, "m");
+    assertReverted(split, expected, "S");
+    assertReverted(shortened, expected, "N");
+  }
+
+  @Test
+  void revertsTheReplacementsThatAreNotBesideLaterTyping() {
+    author.replaceText("q", "it", "the pump and the pump.");
+    Id mistake =
+        shareEdit(
+            author.apply(
+                new Operation.Replace(
+                    author.getId("q"), new Replacement("pump", "fan", true, false))));
+    reverter.spliceText("q", reverter.getText("q").length() - 1, 0, "s");
+    assertReverted(mistake, TREE.replace("it'", "the pump and the fans.'"), "q");
+  }
+
+  @Test
+  void revertsARepeatedDeletionButNoNewOne() {
+    Id mistake = shareEdit(author.deleteNode("A"));
+    reverter.undoEdit(reverter.revertEdits(mistake));
+    assertReverted(mistake, TREE);
+    reverter.deleteNode("A");
+    assertReverted(mistake, "M(B)", "A");
+  }
+
+  @Test
+  void doesNotRejoinAPartBehindTextThatWasJoinedSince() {
+    Id split = author.splitText("p", "now", "r");
+    Id move = shareEdit(author.moveNode("r", "B", 0));
+    reverter.spliceText("q", 8, 0, " ");
+    reverter.joinText("q", "p");
+    Id revert = reverter.revertEdits(split, move);
+    assertThat(reverter.getText("p")).isEqualTo("Torque to 50 Nm Check it ");
+    assertThat(reverter.document.listSkippedNodes(revert)).contains(reverter.getId("r"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertsConcurrentEditsInEitherStoredOrder(boolean isDeletionFirst) {
+    Peer deleter = isDeletionFirst ? reverter : author;
+    Peer other = isDeletionFirst ? author : reverter;
+    shareEdit(author.insertNode("B", 0, "C(J(a'Open. ' b'Start.') S(c d))"));
+    shareEdit(author.splitText("p", "now", "r"));
+    String expected = author.renderTree();
+    Id[] edits = {
+      other.replaceText("p", "50", "70"),
+      other.joinText("b", "a"),
+      other.splitNode("S", "d", "T"),
+      other.replaceText("q", "Check", "Test"),
+      deleter.replaceText("p", "50", "90"),
+      deleter.deleteNode("b"),
+      deleter.deleteNode("S"),
+      shareEdit(deleter.replaceText("q", "it", "all"))
+    };
+    Id revert = shareEdit(reverter.revertEdits(edits));
+    assertThat(author.renderTree()).isEqualTo(expected);
+    assertThat(author.describeConflicts()).isEmpty();
+    assertThat(reverter.document.listSkippedNodes(revert)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Concurrent splices are combined only within one text family",
+      withExceptions = AssertionError.class)
+  void revertsConcurrentEditsOfJoinedParagraphs() {
+    shareEdit(author.joinText("q", "p"));
+    reverter.revertEdits(
+        author.replaceText("p", "50", "70"), shareEdit(reverter.replaceText("p", "50", "90")));
+    assertThat(reverter.getText("p")).startsWith("Torque to 50 Nm");
+  }
+
+  @Test
+  void keepsWorkThatFollowsConcurrentEdits() {
+    Id[] edits = {
+      author.replaceText("p", "50", "70"), shareEdit(reverter.replaceText("p", "50", "90"))
+    };
+    reverter.replaceText("p", "Torque", "Tighten");
+    reverter.revertEdits(edits);
+    assertThat(reverter.getText("p")).isIn("Tighten to 50 Nm now", "Tighten to 90 Nm now");
   }
 
   private Id shareEdit(Id edit) {

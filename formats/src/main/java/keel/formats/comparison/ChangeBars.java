@@ -38,6 +38,16 @@ public final class ChangeBars {
 
   /** Marks all changes of {@code comparison}. */
   public ChangeBars(Comparison comparison, String baselineTitle) {
+    this(
+        comparison,
+        baselineTitle,
+        createPresenter(comparison.before),
+        createPresenter(comparison.after));
+  }
+
+  /** {@code baseline} and {@code presenter} present the two states of {@code comparison}. */
+  public ChangeBars(
+      Comparison comparison, String baselineTitle, Presenter baseline, Presenter presenter) {
     this(baselineTitle);
     Set<Id> joinedNodes = new HashSet<>();
     Id root = comparison.root;
@@ -55,10 +65,7 @@ public final class ChangeBars {
                 default -> classes.putIfAbsent(change.node(), CHANGED);
               }
             });
-    if (Comparison.findVisibleNode(comparison.before, root) == null) {
-      classes.putIfAbsent(root, ADDED); // The change names an ancestor.
-    }
-    Presenter baseline = new Presenter(new ManualTree(comparison.before), () -> TargetIndex.EMPTY);
+    markPrintedDifferences(comparison, baseline, presenter);
     comparison.removedChildren.forEach(
         (gap, children) ->
             addNotice(
@@ -87,6 +94,27 @@ public final class ChangeBars {
   /** Returns what {@code parent} has lost before {@code child} or at its end, or null. */
   public @Nullable String findNotice(Id parent, @Nullable Id child) {
     return notices.isEmpty() ? null : notices.get(new Comparison.Gap(parent, child));
+  }
+
+  /** Only a manual with imported references needs the index. */
+  private static Presenter createPresenter(DocumentView state) {
+    Map<DocumentView, TargetIndex> indexes = new HashMap<>();
+    return new Presenter(
+        new ManualTree(state), () -> indexes.computeIfAbsent(state, TargetIndex::build));
+  }
+
+  private void markPrintedDifferences(
+      Comparison comparison, Presenter baseline, Presenter presenter) {
+    PrintedDifferences differences = new PrintedDifferences(baseline, presenter);
+    comparison.after.walkSubtree(
+        comparison.root,
+        (node, _) -> {
+          NodeView former = Comparison.findVisibleNode(comparison.before, node.id());
+          if (former != null && differences.hasDifference(former, node)) {
+            classes.putIfAbsent(presenter.findTitleOwner(node).id(), CHANGED);
+          }
+          return comparison.entersNode.test(node);
+        });
   }
 
   private void addNotice(

@@ -36,9 +36,10 @@ public final class Comparison {
   /** By their former position, the children that the walked nodes no longer have. */
   final Map<Gap, List<Id>> removedChildren = new HashMap<>();
 
-  private final Predicate<NodeView> entersNode;
+  final Predicate<NodeView> entersNode;
   private final Predicate<Id> isInSubtree;
   private final Set<Id> reorderedNodes = new HashSet<>();
+  private final Map<Id, Set<Id>> reorderedChildrenByParent = new HashMap<>();
   private final Set<ChangeKey> reportedKeys = new HashSet<>();
 
   /**
@@ -66,7 +67,11 @@ public final class Comparison {
    */
   public @Nullable Id reportChanges(Id start, int limit, Consumer<Change> consumer) {
     Walk walk = new Walk(start, limit, consumer);
-    after.walkSubtree(root, walk);
+    if (findVisibleNode(after, root) != null) {
+      after.walkSubtree(root, walk);
+    } else if (findVisibleNode(before, root) != null) {
+      walk.reportNode(root, before.getNode(root), null);
+    }
     return walk.next;
   }
 
@@ -142,6 +147,7 @@ public final class Comparison {
     /** The changes of a node include those of the nodes that it was split from or joined to. */
     private void reportNode(Id id, @Nullable NodeView former, @Nullable NodeView node) {
       List<Change> changes = new ArrayList<>(after.listChangesSince(before, List.of(id)));
+      changes.removeIf(Comparison.this::isMoveWithoutEffect);
       Change remainder = findRemainder(id, former, node, changes);
       if (remainder != null) {
         changes.add(remainder);
@@ -173,7 +179,7 @@ public final class Comparison {
           ? null
           : new Change(id, Change.Kind.TEXT, null, former.text(), node.text(), null);
     }
-    Id parent = node == null ? null : node.parent();
+    Id parent = node == null || id.equals(root) ? null : node.parent();
     boolean isInNewSubtree =
         parent != null && findVisibleNode(before, parent) == null && !isSplitOrJoined(parent);
     return isInNewSubtree || changes.stream().anyMatch(change -> id.equals(change.node()))
@@ -198,21 +204,53 @@ public final class Comparison {
       return;
     }
     Set<Id> remaining = new HashSet<>(children);
-    List<Id> formerOrder = new ArrayList<>();
+
     List<Id> removed = new ArrayList<>();
     for (Id child : formerChildren) {
       if (remaining.contains(child)) {
-        formerOrder.add(child);
+
         moveRemovals(removed, new Gap(parent, child));
       } else {
         removed.add(child);
       }
     }
     moveRemovals(removed, new Gap(parent, null));
-    if (!formerOrder.equals(
-        children.stream().filter(new HashSet<>(formerOrder)::contains).toList())) {
-      reorderedNodes.addAll(formerOrder);
+    reorderedNodes.addAll(findReorderedChildren(parent));
+  }
+
+  /** A node that was moved away and back has another key, but the same position. */
+  private boolean isMoveWithoutEffect(Change change) {
+    NodeView former =
+        change.kind() == Change.Kind.MOVED ? findVisibleNode(before, change.node()) : null;
+    Id parent = former == null ? null : former.parent();
+    return parent != null
+        && parent.equals(after.findParent(change.node()))
+        && !reorderedChildrenByParent
+            .computeIfAbsent(parent, this::findReorderedChildren)
+            .contains(change.node());
+  }
+
+  /** Of the children that {@code parent} has in both states, returns those that passed another. */
+  private Set<Id> findReorderedChildren(Id parent) {
+    List<Id> children = after.getChildren(parent);
+    Map<Id, Integer> formerIndexes = new HashMap<>();
+    before.getChildren(parent).stream()
+        .filter(new HashSet<>(children)::contains)
+        .forEachOrdered(child -> formerIndexes.put(child, formerIndexes.size()));
+    Set<Id> reordered = new HashSet<>();
+    int index = 0;
+    int maxFormerIndex = 0;
+    for (Id child : children) {
+      Integer formerIndex = formerIndexes.get(child);
+      if (formerIndex != null) {
+        maxFormerIndex = Math.max(maxFormerIndex, formerIndex);
+        if (formerIndex != index || maxFormerIndex != index) {
+          reordered.add(child);
+        }
+        index++;
+      }
     }
+    return reordered;
   }
 
   private void moveRemovals(List<Id> removed, Gap gap) {

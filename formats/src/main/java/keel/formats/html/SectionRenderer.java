@@ -11,6 +11,7 @@ import keel.formats.comparison.ChangeBars;
 import keel.formats.comparison.Comparison;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.picture.BlobSource;
+import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.TextOutput;
@@ -31,9 +32,13 @@ public final class SectionRenderer {
     index = ManualIndex.indexSection(document, section, targets);
   }
 
-  public ChangeBars findChangeBars(DocumentSnapshot baseline, String baselineTitle) {
+  public ChangeBars findChangeBars(
+      DocumentSnapshot baseline, String baselineTitle, Presenter baselinePresenter) {
     return new ChangeBars(
-        new Comparison(baseline, document, section, node -> !isSubsection(node)), baselineTitle);
+        new Comparison(baseline, document, section, node -> !isSubsection(node)),
+        baselineTitle,
+        baselinePresenter,
+        index.presenter);
   }
 
   /** Returns a style element and a body. */

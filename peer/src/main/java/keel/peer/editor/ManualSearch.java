@@ -73,11 +73,7 @@ final class ManualSearch {
    */
   List<Hit> findHits(DocumentSnapshot snapshot, List<GeneratedText> generatedTexts, int limit) {
     terms.forEach(this::addNumberedNodes);
-    for (NodeView node :
-        NodeSearch.findNodes(
-            snapshot, terms, limit, node -> isMatch(presentHit(presenter, node, "")))) {
-      addIfMatch(node, "");
-    }
+    addStoredTexts(snapshot, limit);
     int generatedCount = 0;
     for (GeneratedText entry : terms.isEmpty() ? List.<GeneratedText>of() : generatedTexts) {
       if (generatedCount < limit
@@ -94,6 +90,19 @@ final class ManualSearch {
                 Collectors.partitioningBy(
                     hit -> SearchText.containsTerms(hit.name, hit.title, terms)));
     return Stream.of(true, false).map(byTitle::get).flatMap(List::stream).limit(limit).toList();
+  }
+
+  /** A section and its title nodes are one hit, so {@code limit} nodes may give too few. */
+  private void addStoredTexts(DocumentSnapshot snapshot, int limit) {
+    for (int nodeLimit = limit; ; nodeLimit *= 2) {
+      List<NodeView> nodes =
+          NodeSearch.findNodes(
+              snapshot, terms, nodeLimit, node -> isMatch(presentHit(presenter, node, "")));
+      nodes.forEach(node -> addIfMatch(node, ""));
+      if (hits.size() >= limit || nodes.size() < nodeLimit) {
+        return;
+      }
+    }
   }
 
   /** A letter by itself is more likely the start of a word than the number of an appendix. */

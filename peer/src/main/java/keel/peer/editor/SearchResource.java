@@ -64,7 +64,7 @@ final class SearchResource implements Handler {
         exchange,
         snapshot,
         (json, presenter) -> {
-          if (generatedTexts.isAwaited(snapshot)) {
+          if (BackgroundIndex.isBuildShort(snapshot)) {
             generatedTexts.buildValue(snapshot);
           }
           writeResult(json, presenter, terms, limit, snapshot, null);

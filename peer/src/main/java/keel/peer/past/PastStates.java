@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,10 @@ public final class PastStates extends StateReader {
 
   /** While the history has gaps, a release is attempted once in this many maintenance calls. */
   private static final int GAP_RETRY_INTERVAL = 30;
+
+  /** Queries can occupy every worker while they wait for a build, so that has its own thread. */
+  private static final Executor BUILD_EXECUTOR =
+      task -> Thread.ofPlatform().daemon().name("keel-replay").start(task);
 
   /** Answers a request that may name an earlier state. */
   public interface Query {
@@ -78,11 +83,16 @@ public final class PastStates extends StateReader {
 
   /**
    * Stores the present state of {@code history}, which the caller no longer uses, as a release. The
-   * issuer can then read it even if its history has gaps.
+   * issuer can then read it even if its history has gaps. In that case no replay can replace the
+   * state, so this blocks until it is durable.
    */
   public void storeRelease(History history, String sha256) {
     Version version = history.present().getVersion();
-    var _ = startBuild(formatKey(version.getDigest(), sha256), version, history, _ -> {});
+    CompletableFuture<PastState> build =
+        startBuild(formatKey(version.getDigest(), sha256), version, history, _ -> {});
+    if (history.hasGap()) {
+      build.join();
+    }
   }
 
   /** Has a worker answer {@code exchange}. Call it on the event loop. */
@@ -176,7 +186,9 @@ public final class PastStates extends StateReader {
     builds.values().removeIf(CompletableFuture::isDone);
     CompletableFuture<PastState> build = builds.get(key);
     if (build == null) {
-      build = lastBuild.handleAsync((_, _) -> runBuild(key, version, history, verifier), worker);
+      build =
+          lastBuild.handleAsync(
+              (_, _) -> runBuild(key, version, history, verifier), BUILD_EXECUTOR);
       builds.put(key, build);
       lastBuild = build;
     }
@@ -192,7 +204,10 @@ public final class PastStates extends StateReader {
     Set<String> pinnedKeys =
         listPrepared(history.present().getReleases()).stream()
             .map(StateReader::formatKey)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    if (history.hasGap()) { // A stored release may then be the only copy.
+      pinnedKeys.addAll(listReleaseKeys());
+    }
     return cache.buildState(key, version, history, verifier, pinnedKeys);
   }
 }

@@ -6,11 +6,11 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import keel.core.FixedVersion;
 import keel.core.Release;
 import keel.core.Version;
 import keel.core.document.DocumentSnapshot;
@@ -26,6 +26,7 @@ import keel.storage.past.StateCache;
 /** Opens the state that a selector names. Thread-safe; its methods block. */
 public abstract class StateReader {
   private static final int MAX_DATED_VERSION_COUNT = 16;
+  private static final String RELEASE_KEY_PREFIX = "release-";
 
   final StateCache cache;
   private final Map<Long, DatedVersion> versionsByTime = new ConcurrentHashMap<>();
@@ -72,16 +73,24 @@ public abstract class StateReader {
 
   /** Returns whether this peer holds all that it needs to open {@code release}. */
   public final boolean isAvailable(Release release, History history) {
-    if (history.edits().hasEdits(FixedVersion.EMPTY, history.present().getVersion())
-        || cache.listKeys().contains(formatKey(release))) {
+    if (!history.hasGap() || cache.listKeys().contains(formatKey(release))) {
       return true;
     }
     Version version = history.findVersion(release);
     return version != null && cache.canBuild(version, history);
   }
 
+  /** Copies the intact stored releases to the data directory {@code target}, and verifies them. */
+  public final void copyReleases(Path target) {
+    cache.copyStates(listReleaseKeys(), openCacheDisk(target));
+  }
+
+  final List<String> listReleaseKeys() {
+    return cache.listKeys().stream().filter(key -> key.startsWith(RELEASE_KEY_PREFIX)).toList();
+  }
+
   static String formatKey(long versionDigest, String sha256) {
-    return "release-"
+    return RELEASE_KEY_PREFIX
         + HexFormat.of().toHexDigits(versionDigest)
         + "-"
         + HexFormat.of().toHexDigits(sha256.hashCode());

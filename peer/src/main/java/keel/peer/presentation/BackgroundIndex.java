@@ -46,7 +46,12 @@ public final class BackgroundIndex<T> {
 
   /** Returns whether there is no value yet, and a request should wait for {@link #buildValue}. */
   public boolean isAwaited(DocumentView document) {
-    return latest == null && document.getNodeCount() <= MAX_AWAITED_NODE_COUNT;
+    return latest == null && isBuildShort(document);
+  }
+
+  /** Returns whether a request can afford to wait for {@link #buildValue} of {@code document}. */
+  public static boolean isBuildShort(DocumentView document) {
+    return document.getNodeCount() <= MAX_AWAITED_NODE_COUNT;
   }
 
   /** Builds the value on this thread, unless it is current. */

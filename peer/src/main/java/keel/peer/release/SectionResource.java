@@ -64,7 +64,8 @@ final class SectionResource implements Handler {
               renderer.renderSection(
                   earlier == null
                       ? ChangeBars.NONE
-                      : renderer.findChangeBars(earlier.snapshot(), earlier.title()),
+                      : renderer.findChangeBars(
+                          earlier.snapshot(), earlier.title(), queries.createPresenter(earlier)),
                   blobs);
           exchange.sendJson(
               json -> {

@@ -10,14 +10,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import keel.core.Change;
 import keel.core.Id;
 import keel.core.Version;
 import keel.core.history.ChangeHistory;
+import keel.core.history.EditSubjects;
 import keel.formats.Json;
 import keel.formats.JsonReader;
 import keel.formats.presentation.Presenter;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.ListingCache;
 import keel.peer.api.context.Paging;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.edit.EditRequest;
@@ -34,37 +38,60 @@ final class ChangeResource {
   private static final int MAX_SECTION_COUNT = 100;
   private static final int MAX_NODE_COUNT = 2000;
 
-  private record Query(String reader, Id root, int offset, int limit, int nodeLimit) {}
+  private static final Pattern CURSOR_FORMAT = Pattern.compile("(\\p{XDigit}+)\\.(\\d{1,9})");
+
+  /**
+   * The token of a listing that omits unread changes. A mark is a version, so it has no subtree.
+   */
+  private static final String PARTIAL_TOKEN = "subtree.only";
+
+  private record ListingKey(String reader, @Nullable String listing) {}
+
+  private record Query(ListingKey key, Id root, int offset, int limit, int nodeLimit) {}
 
   private final ApiContext context;
   private final PresentationQueries queries;
   private final ReadMarks marks;
 
-  /** Serves the further pages of a listing, and spares the next one the edits that it has read. */
+  /** Spares the next listing the edits that the last one has read. */
   private final ExpiringValue<UnreadEdits> cache;
+
+  private final ListingCache<ListingKey, UnreadEdits> pagedListings;
 
   ChangeResource(ApiContext context, PresentationQueries queries, DataDirectory directory) {
     this.context = context;
     this.queries = queries;
     marks = ReadMarks.open(directory, context.replica().getDocument().getVersion());
     cache = new ExpiringValue<>(context.network());
+    pagedListings = new ListingCache<>(context.network());
   }
 
   /** {@code GET /changes}. */
   void listChanges(Exchange exchange) {
     StoredHistory history = StoredHistory.open(context.replica());
+    String listing = exchange.getQueryParameter("listing");
+    int offset = 0;
+    String cursor = exchange.getQueryParameter("cursor");
+    if (cursor != null && !cursor.isEmpty()) {
+      Matcher fields = CURSOR_FORMAT.matcher(cursor);
+      if (!fields.matches()) {
+        throw Paging.createCursorError(cursor);
+      }
+      listing = fields.group(1);
+      offset = Integer.parseInt(fields.group(2));
+    }
     Query query =
         new Query(
-            Objects.requireNonNullElse(exchange.getQueryParameter("reader"), ""),
+            new ListingKey(
+                Objects.requireNonNullElse(exchange.getQueryParameter("reader"), ""), listing),
             RequestIds.getSubtreeRoot(exchange, history.snapshot().getRootId()),
-            Paging.getOffset(exchange),
+            offset,
             exchange.getIntParameter("limit", 20, 1, MAX_SECTION_COUNT),
             exchange.getIntParameter("nodeLimit", 10, 1, MAX_NODE_COUNT));
-    String listing = exchange.getQueryParameter("listing");
     queries.answerOnWorker(
         exchange,
         history.snapshot(),
-        (json, presenter) -> writeListing(json, query, listing, history, presenter));
+        (json, presenter) -> writeListing(json, query, history, presenter));
   }
 
   /** {@code POST /changes/read}. */
@@ -78,7 +105,12 @@ final class ChangeResource {
         switch (field) {
           case "reader" -> name = EditRequest.readAuthor(body);
           case "readToken" -> {
-            version = ReadMarks.decodeToken(body.readString());
+            String token = body.readString();
+            if (token.equals(PARTIAL_TOKEN)) {
+              throw body.createError(
+                  "is that of a listing which omits the unread changes outside its node, expected that of a listing without node");
+            }
+            version = ReadMarks.decodeToken(token);
             if (version == null) {
               throw body.createError("is malformed, expected the readToken of a listing");
             }
@@ -99,16 +131,25 @@ final class ChangeResource {
   }
 
   private synchronized void writeListing(
-      JsonGenerator json,
-      Query query,
-      @Nullable String listing,
-      StoredHistory history,
-      Presenter presenter)
+      JsonGenerator json, Query query, StoredHistory history, Presenter presenter)
       throws IOException {
-    UnreadEdits unread = readEdits(query.reader, listing, history, presenter);
+    UnreadEdits unread = readEdits(query.key, history, presenter);
+    String listing = getListingId(unread);
+    Predicate<Id> isInSubtree = history.snapshot().createSubtreeFilter(query.root);
+    EditSubjects subjects = history.snapshot().createEditSubjects();
+    List<UnreadEdits.Section> sections =
+        unread.selectSections(
+            node ->
+                isInSubtree.test(node)
+                    || subjects.listFormerHolders(node, unread.mark).stream()
+                        .anyMatch(isInSubtree));
     json.writeBooleanField("complete", unread.missingCounterCount == 0);
-    json.writeStringField("listing", getListingId(unread));
-    json.writeStringField("readToken", ReadMarks.encodeToken(unread.mark, unread.version));
+    json.writeStringField("listing", listing);
+    json.writeStringField(
+        "readToken",
+        sections.equals(unread.getSections())
+            ? ReadMarks.encodeToken(unread.mark, unread.version)
+            : PARTIAL_TOKEN);
     json.writeNumberField("editCount", unread.editCount);
     json.writeNumberField("ownEditCount", unread.ownEditCount);
     json.writeNumberField("authorCount", unread.authors.size());
@@ -117,35 +158,43 @@ final class ChangeResource {
         "affectedSectionCount",
         unread.getSections().stream().filter(UnreadEdits.Section::affectsReader).count());
     json.writeBooleanField("isTruncated", unread.isTruncated);
-    Predicate<Id> isInSubtree = history.snapshot().createSubtreeFilter(query.root);
-    List<UnreadEdits.Section> sections =
-        unread.getSections().stream().filter(section -> isInSubtree.test(section.id())).toList();
-    int start = Math.min(query.offset, sections.size());
+    // The offset of an expired listing could skip a section of this one.
+    int start =
+        unread.equals(pagedListings.findValue(query.key))
+            ? Math.min(query.offset, sections.size())
+            : 0;
     int end =
         start
             + writeSections(
                 json, sections.subList(start, sections.size()), query, unread, history, presenter);
-    Json.writeNullableField(json, "next", end < sections.size() ? end : null);
+    Json.writeNullableField(json, "next", end < sections.size() ? listing + "." + end : null);
+    if (end < sections.size()) {
+      pagedListings.putValue(new ListingKey(unread.reader, listing), unread.copyResult());
+    }
   }
 
-  /** Returns the result for the present state, or that of {@code listing} while it is cached. */
-  private UnreadEdits readEdits(
-      String reader, @Nullable String listing, StoredHistory history, Presenter presenter) {
-    Version mark = marks.getVersion(reader);
-    UnreadEdits unread = cache.takeValue(); // An exception leaves it incomplete.
-    if (unread == null
-        || !unread.reader.equals(reader)
-        || unread.mark.getDigest() != mark.getDigest()
-        || !SiteRanges.subtract(unread.version, history.snapshot().getVersion()).isEmpty()
-        || unread.missingCounterCount
-            != history.edits().countMissingCounters(mark, unread.version)) {
-      unread = new UnreadEdits(reader, mark);
+  /** Returns the result for the present state, or that of {@code key} while it is cached. */
+  private UnreadEdits readEdits(ListingKey key, StoredHistory history, Presenter presenter) {
+    UnreadEdits retained = pagedListings.findValue(key);
+    if (retained != null && isValid(retained, history)) {
+      return retained;
     }
-    if (!getListingId(unread).equals(listing)) {
+    UnreadEdits unread = cache.takeValue(); // An exception leaves it incomplete.
+    if (unread == null || !unread.reader.equals(key.reader) || !isValid(unread, history)) {
+      unread = new UnreadEdits(key.reader, marks.getVersion(key.reader));
+    }
+    if (!getListingId(unread).equals(key.listing)) {
       unread.advanceTo(history, presenter);
     }
     cache.setValue(unread);
     return unread;
+  }
+
+  private boolean isValid(UnreadEdits unread, StoredHistory history) {
+    return unread.mark.getDigest() == marks.getVersion(unread.reader).getDigest()
+        && SiteRanges.subtract(unread.version, history.snapshot().getVersion()).isEmpty()
+        && unread.missingCounterCount
+            == history.edits().countMissingCounters(unread.mark, unread.version);
   }
 
   /** Writes the first sections that have a net change, and returns how many it has examined. */

@@ -31,6 +31,30 @@ final class ConflictResource {
   /** One edit settles a group, on the event loop, so a larger one is listed in parts. */
   private static final int MAX_GROUP_SIZE = 1000;
 
+  /** The sort key of a conflict in the listing of groups. A group has that of its first member. */
+  private record GroupCursor(int priorityIndex, Paging.Cursor conflict) {
+    static final Comparator<GroupCursor> ORDER =
+        Comparator.comparingInt(GroupCursor::priorityIndex).thenComparing(GroupCursor::conflict);
+
+    static GroupCursor of(RankedConflict ranked) {
+      return new GroupCursor(
+          List.of(RankedConflict.Priority.values()).indexOf(ranked.priority()),
+          getCursor(ranked.conflict()));
+    }
+
+    static GroupCursor parse(String text) {
+      if (!text.matches("\\d\\..+")) {
+        throw Paging.createCursorError(text);
+      }
+      return new GroupCursor(text.charAt(0) - '0', Paging.Cursor.parse(text.substring(2)));
+    }
+
+    @Override
+    public String toString() {
+      return priorityIndex + "." + conflict;
+    }
+  }
+
   private final ApiContext context;
   private final PresentationQueries queries;
   private final ConflictRanker ranker;
@@ -50,12 +74,18 @@ final class ConflictResource {
     Paging.Cursor cursor = text == null || text.isEmpty() ? null : Paging.Cursor.parse(text);
     int limit = Paging.getPageSize(exchange);
     Query query = new Query(exchange);
-    sendFromWorker(exchange, json -> writePage(json, query.listConflicts(), cursor, limit));
+    sendFromWorker(
+        exchange,
+        json -> {
+          writePage(json, query.listConflicts(), cursor, limit);
+          json.writeBooleanField("complete", query.isExact);
+        });
   }
 
   /** {@code GET /conflicts/groups}: one item for each cause, the most urgent first. */
   void listGroups(Exchange exchange) {
-    int start = Paging.getOffset(exchange);
+    String text = exchange.getQueryParameter("cursor");
+    GroupCursor cursor = text == null || text.isEmpty() ? null : GroupCursor.parse(text);
     int limit = Paging.getPageSize(exchange);
     Query query = new Query(exchange);
     sendFromWorker(
@@ -71,12 +101,8 @@ final class ConflictResource {
           json.writeNumberField("conflictCount", selected.size());
           List<List<RankedConflict>> groups = groupByCause(selected);
           json.writeNumberField("totalCount", groups.size());
-          List<List<RankedConflict>> page = Paging.selectPage(json, groups, start, limit);
-          json.writeArrayFieldStart("items");
-          for (List<RankedConflict> group : page) {
-            writeGroup(json, group);
-          }
-          json.writeEndArray();
+          json.writeBooleanField("complete", query.isExact);
+          writeGroupPage(json, groups, cursor, limit);
         });
   }
 
@@ -115,6 +141,30 @@ final class ConflictResource {
     json.writeNumberField("totalCount", conflicts.size());
   }
 
+  private static void writeGroupPage(
+      JsonGenerator json,
+      List<List<RankedConflict>> groups,
+      @Nullable GroupCursor cursor,
+      int limit)
+      throws IOException {
+    List<List<RankedConflict>> remaining =
+        groups.stream()
+            .filter(
+                group ->
+                    cursor == null
+                        || GroupCursor.ORDER.compare(GroupCursor.of(group.getFirst()), cursor) > 0)
+            .toList();
+    Json.writeNullableField(
+        json,
+        "next",
+        remaining.size() > limit ? GroupCursor.of(remaining.get(limit - 1).getFirst()) : null);
+    json.writeArrayFieldStart("items");
+    for (List<RankedConflict> group : remaining.subList(0, Math.min(limit, remaining.size()))) {
+      writeGroup(json, group);
+    }
+    json.writeEndArray();
+  }
+
   private static Paging.Cursor getCursor(Conflict conflict) {
     return new Paging.Cursor(conflict.node(), conflict.id());
   }
@@ -135,7 +185,9 @@ final class ConflictResource {
     Map<Object, List<RankedConflict>> openGroups = new HashMap<>();
     List<List<RankedConflict>> groups = new ArrayList<>();
     for (RankedConflict conflict :
-        conflicts.stream().sorted(Comparator.comparing(RankedConflict::priority)).toList()) {
+        conflicts.stream()
+            .sorted(Comparator.comparing(GroupCursor::of, GroupCursor.ORDER))
+            .toList()) {
       List<RankedConflict> group = openGroups.get(conflict.cause());
       if (group == null || group.size() == MAX_GROUP_SIZE) {
         group = new ArrayList<>(1);
@@ -182,6 +234,9 @@ final class ConflictResource {
     private final @Nullable String author;
     private final Conflict.@Nullable Kind kind;
 
+    /** False once a conflict has been selected only because its authors are not all known. */
+    boolean isExact = true;
+
     Query(Exchange exchange) {
       root = RequestIds.getSubtreeRoot(exchange, snapshot.getRootId());
       author = exchange.getQueryParameter("by");
@@ -206,8 +261,14 @@ final class ConflictResource {
     }
 
     boolean selects(RankedConflict ranked) {
-      return (author == null || ranked.authors().stream().anyMatch(author::equalsIgnoreCase))
-          && (kind == null || ranked.conflict().kind() == kind);
+      if (kind != null && ranked.conflict().kind() != kind) {
+        return false;
+      }
+      if (author == null || ranked.authors().stream().anyMatch(author::equalsIgnoreCase)) {
+        return true;
+      }
+      isExact &= ranked.hasAllAuthors();
+      return !ranked.hasAllAuthors();
     }
   }
 }

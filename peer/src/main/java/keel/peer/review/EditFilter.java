@@ -2,6 +2,7 @@ package keel.peer.review;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
@@ -27,9 +28,27 @@ record EditFilter(@Nullable String author, long sinceMillis, long untilMillis, I
         root);
   }
 
+  /** Selects the edits of the nodes in the subtree, and those that took a node out of it. */
   Predicate<Edit> createPredicate(DocumentSnapshot snapshot) {
     EditSubjects subjects = snapshot.createEditSubjects();
     Predicate<Id> isInSubtree = snapshot.createSubtreeFilter(root);
+    return createPredicate(
+        snapshot,
+        (edit, node) ->
+            isInSubtree.test(node)
+                || subjects.listFormerHolders(node, edit).stream().anyMatch(isInSubtree));
+  }
+
+  /** Selects at least the edits that a revert in the subtree covers. */
+  Predicate<Edit> createRevertPredicate(DocumentSnapshot snapshot) {
+    Predicate<Id> isCandidate =
+        snapshot.createEditSubjects().createCandidateFilter(snapshot.getNode(root).id());
+    return createPredicate(snapshot, (_, node) -> isCandidate.test(node));
+  }
+
+  private Predicate<Edit> createPredicate(
+      DocumentSnapshot snapshot, BiPredicate<Edit, Id> isSelected) {
+    EditSubjects subjects = snapshot.createEditSubjects();
     boolean isWholeManual = root.equals(snapshot.getRootId());
     return edit ->
         sinceMillis <= edit.wallClockMillis()
@@ -37,7 +56,9 @@ record EditFilter(@Nullable String author, long sinceMillis, long untilMillis, I
             && (author == null || author.equalsIgnoreCase(edit.getAuthor()))
             && snapshot.getVersion().contains(edit.getId())
             && !subjects.isCreation(edit)
-            && (isWholeManual || subjects.listSubjects(edit).stream().anyMatch(isInSubtree));
+            && (isWholeManual
+                || subjects.listSubjects(edit).stream()
+                    .anyMatch(node -> isSelected.test(edit, node)));
   }
 
   private static long parseTime(String name, @Nullable String text, long defaultMillis) {

@@ -16,9 +16,15 @@ import keel.core.text.Words;
  * A conflict with what a review filters, groups and sorts it by.
  *
  * @param authors those of the sides whose edits are stored
+ * @param hasAllAuthors false if a history gap hides the edit of a side
  * @param cause equal for the conflicts that one decision settles
  */
-record RankedConflict(Conflict conflict, Set<String> authors, String cause, Priority priority) {
+record RankedConflict(
+    Conflict conflict,
+    Set<String> authors,
+    boolean hasAllAuthors,
+    String cause,
+    Priority priority) {
   /** In descending order of urgency. */
   enum Priority {
     /** The sides have different numbers. */
@@ -38,6 +44,7 @@ record RankedConflict(Conflict conflict, Set<String> authors, String cause, Prio
     return new RankedConflict(
         conflict,
         Set.copyOf(sideEdits.stream().map(edit -> edit.getAuthor().intern()).toList()),
+        sideEdits.size() == conflict.sides().size(),
         findCause(conflict, sideEdits),
         findPriority(conflict, containers));
   }

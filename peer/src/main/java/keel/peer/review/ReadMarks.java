@@ -1,9 +1,12 @@
 package keel.peer.review;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -21,11 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: the string {@code keel-read-marks}, the format version, that first version, and for
  * each reader the name and the version; as {@link ByteWriter} and {@link #writeVersion} write them.
+ * A CRC32C follows, and then all of it again. Format 1 has one copy and no checksum.
  */
 final class ReadMarks {
   private static final String FILE_NAME = "read-marks";
   private static final String MAGIC = "keel-read-marks";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int UNCHECKED_FORMAT_VERSION = 1;
   private static final int MAX_READER_COUNT = 500;
 
   private final DataDirectory directory;
@@ -41,17 +46,25 @@ final class ReadMarks {
     this.versions = versions;
   }
 
-  /** Reads the file. If it is absent or unusable, every reader starts at {@code current}. */
+  /**
+   * Reads the file. If it is absent, every reader starts at {@code current}. If both its copies are
+   * damaged, every edit is unread.
+   */
   static ReadMarks open(DataDirectory directory, Version current) {
+    ReadMarks marks;
     try {
       byte[] bytes = directory.readSideFile(FILE_NAME);
-      if (bytes != null) {
-        return decode(directory, new ByteReader(bytes));
+      marks =
+          bytes == null
+              ? new ReadMarks(directory, FixedVersion.copyOf(current), new LinkedHashMap<>())
+              : decodeFile(directory, bytes);
+      if (Arrays.equals(bytes, marks.encodeFile(marks.versions))) {
+        return marks;
       }
     } catch (MalformedDataException | StorageException e) {
       logWarning("ignoring the file " + FILE_NAME, e);
+      marks = new ReadMarks(directory, FixedVersion.EMPTY, new LinkedHashMap<>());
     }
-    ReadMarks marks = new ReadMarks(directory, FixedVersion.copyOf(current), new LinkedHashMap<>());
     try {
       marks.writeFile(marks.versions);
     } catch (StorageException e) {
@@ -95,6 +108,10 @@ final class ReadMarks {
   }
 
   private void writeFile(Map<String, Version> content) {
+    directory.writeSideFile(FILE_NAME, encodeFile(content));
+  }
+
+  private byte[] encodeFile(Map<String, Version> content) {
     ByteWriter writer = new ByteWriter(256);
     writer.writeString(MAGIC);
     writer.writeVarint(FORMAT_VERSION);
@@ -104,13 +121,37 @@ final class ReadMarks {
           writer.writeString(reader);
           writeVersion(writer, version);
         });
-    directory.writeSideFile(FILE_NAME, writer.toByteArray());
+    byte[] body = writer.toByteArray();
+    int checksum = computeChecksum(body);
+    return ByteBuffer.allocate(2 * (body.length + Integer.BYTES))
+        .put(body)
+        .putInt(checksum)
+        .put(body)
+        .putInt(checksum)
+        .array();
   }
 
-  private static ReadMarks decode(DataDirectory directory, ByteReader reader) {
-    if (!reader.readString().equals(MAGIC) || reader.readVarint() != FORMAT_VERSION) {
+  private static int computeChecksum(byte[] body) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body);
+    return (int) checksum.getValue();
+  }
+
+  private static ReadMarks decodeFile(DataDirectory directory, byte[] bytes) {
+    ByteBuffer file = ByteBuffer.wrap(bytes);
+    byte[] body = new byte[Math.max(1, bytes.length / 2 - Integer.BYTES)];
+    while (file.remaining() >= body.length + Integer.BYTES) {
+      if (file.get(body).getInt() == computeChecksum(body)) {
+        return decode(directory, new ByteReader(body), FORMAT_VERSION);
+      }
+    }
+    return decode(directory, new ByteReader(bytes), UNCHECKED_FORMAT_VERSION);
+  }
+
+  private static ReadMarks decode(DataDirectory directory, ByteReader reader, int formatVersion) {
+    if (!reader.readString().equals(MAGIC) || reader.readVarint() != formatVersion) {
       throw new MalformedDataException(
-          "expected " + MAGIC + " in format version " + FORMAT_VERSION);
+          "expected an intact copy of " + MAGIC + " in format version " + FORMAT_VERSION);
     }
     Version firstVersion = readVersion(reader);
     SequencedMap<String, Version> versions = new LinkedHashMap<>();

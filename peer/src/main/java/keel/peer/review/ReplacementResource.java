@@ -3,6 +3,8 @@ package keel.peer.review;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import keel.core.Hashes;
 import keel.core.Id;
@@ -13,6 +15,7 @@ import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.search.SearchText;
 import keel.formats.JsonReader;
+import keel.formats.replacement.PrintedReplacement;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.edit.EditRequest;
@@ -47,9 +50,9 @@ final class ReplacementResource {
     }
 
     /** Returns whether {@code node} is visible. */
-    boolean addNode(NodeView node, Replacement replacement) {
+    boolean addNode(NodeView node, PrintedReplacement replacement) {
       int count = node.state().isVisible() ? replacement.countMatches(node) : 0;
-      if (count > 0) {
+      if (count > 0 || (node.state().isVisible() && replacement.followsLabel(node))) {
         nodes.add(node.id());
         matchCount += count;
         digest += Hashes.combine(Hashes.combine(node.id().site(), node.id().counter()), count);
@@ -83,7 +86,8 @@ final class ReplacementResource {
         exchange,
         snapshot,
         (json, presenter) -> {
-          Matches matches = findMatches(request, snapshot);
+          PrintedReplacement printed = new PrintedReplacement(presenter, request.replacement);
+          Matches matches = findMatches(request.root, printed, snapshot);
           json.writeNumberField("matchCount", matches.matchCount);
           json.writeNumberField("nodeCount", matches.nodes.size());
           json.writeStringField("matchDigest", matches.formatDigest());
@@ -92,14 +96,16 @@ final class ReplacementResource {
               new Locator(presenter),
               matches.nodes.stream()
                   .limit(PREVIEWED_NODE_COUNT)
-                  .flatMap(id -> request.replacement.listChanges(snapshot.getNode(id)).stream())
+                  .flatMap(id -> printed.listChanges(snapshot.getNode(id)).stream())
                   .toList());
         });
   }
 
-  private static List<Operation> planOperations(Request request, DocumentSnapshot snapshot) {
+  private List<Operation> planOperations(Request request, DocumentSnapshot snapshot) {
     Replacement replacement = request.replacement;
-    Matches matches = findMatches(request, snapshot);
+    PrintedReplacement printed =
+        new PrintedReplacement(queries.createPresenter(snapshot), replacement);
+    Matches matches = findMatches(request.root, printed, snapshot);
     long maxCount =
         Math.min(
             MAX_MATCH_COUNT,
@@ -121,19 +127,22 @@ final class ReplacementResource {
           "%d occurrences exceed the limit of %d in one edit; replace them one subtree at a time"
               .formatted(matches.matchCount, maxCount));
     }
-    return matches.nodes.stream()
-        .<Operation>map(id -> new Operation.Replace(id, replacement))
-        .toList();
+    return matches.nodes.stream().<Operation>map(id -> new Operation.Replace(id, printed)).toList();
   }
 
-  private static Matches findMatches(Request request, DocumentSnapshot snapshot) {
+  private static Matches findMatches(
+      Id root, PrintedReplacement printed, DocumentSnapshot snapshot) {
     Matches matches = new Matches();
-    String term = SearchText.foldTerm(request.replacement.find());
-    if (request.root.equals(snapshot.getRootId()) && !term.isBlank()) {
+    // In the XML of a footnote, entities and tags can separate the words.
+    String term =
+        Arrays.stream(SearchText.foldTerm(printed.replacement().find()).split("[&<> ]", -1))
+            .max(Comparator.comparingInt(String::length))
+            .orElseThrow();
+    if (root.equals(snapshot.getRootId()) && !term.isBlank()) {
       NodeSearch.findCandidates(snapshot, term)
-          .forEach(id -> matches.addNode(snapshot.getNode(id), request.replacement));
+          .forEach(id -> matches.addNode(snapshot.getNode(id), printed));
     } else {
-      snapshot.walkSubtree(request.root, (node, _) -> matches.addNode(node, request.replacement));
+      snapshot.walkSubtree(root, (node, _) -> matches.addNode(node, printed));
     }
     return matches;
   }

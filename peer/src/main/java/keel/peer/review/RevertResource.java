@@ -61,7 +61,9 @@ final class RevertResource {
                     "edits that the filter may select (a preview lists the stored ones, which can be reverted by id)");
               }
               List<Operation> revert =
-                  history.planRevert(findEdits(request, history), request.filter.root());
+                  history
+                      .planRevert(findEdits(request, history), request.filter.root())
+                      .operations();
               if (revert.isEmpty()) {
                 Objects.requireNonNullElse(request.edits, List.<Id>of())
                     .forEach(history.snapshot().getReleases()::checkRevertible);
@@ -83,15 +85,16 @@ final class RevertResource {
 
   private void writePreview(JsonGenerator json, Request request, StoredHistory history)
       throws IOException {
-    List<Edit> edits = findEdits(request, history);
-    List<Operation> revert = history.planRevert(edits, request.filter.root());
+    StoredHistory.RevertPlan revert =
+        history.planRevert(findEdits(request, history), request.filter.root());
     Document copy = Document.copyOf(history.snapshot(), new SplittableRandom());
-    PendingEdit pending = copy.prepareEdit(request.author, revert, System.currentTimeMillis());
+    PendingEdit pending =
+        copy.prepareEdit(request.author, revert.operations(), System.currentTimeMillis());
     pending.commit();
     DocumentSnapshot result = copy.createSnapshot();
     List<Id> nodes = result.createEditSubjects().listSubjects(pending.getEdit()).reversed();
     json.writeBooleanField("complete", request.edits != null || history.isComplete());
-    NodeJson.writeIds(json, "edits", edits.stream().map(Edit::getId).toList());
+    NodeJson.writeIds(json, "edits", revert.edits().stream().map(Edit::getId).toList());
     NodeJson.writeIds(json, "skipped", copy.listSkippedNodes(pending.getEdit().getId()));
     json.writeNumberField("nodeCount", nodes.size());
     ChangeJson.writeChanges(
@@ -121,7 +124,7 @@ final class RevertResource {
   }
 
   private static List<Edit> selectEdits(EditFilter filter, StoredHistory history) {
-    Predicate<Edit> isSelected = filter.createPredicate(history.snapshot());
+    Predicate<Edit> isSelected = filter.createRevertPredicate(history.snapshot());
     List<Edit> edits = new ArrayList<>();
     history
         .edits()

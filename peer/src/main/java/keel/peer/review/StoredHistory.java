@@ -19,6 +19,9 @@ import keel.storage.StoredEdits;
  * worker.
  */
 record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
+  /** The operations of a revert, and the edits that they revert at least in part. */
+  record RevertPlan(List<Operation> operations, List<Edit> edits) {}
+
   static StoredHistory open(Replica replica) {
     return new StoredHistory(replica.getDocument().createSnapshot(), replica.getStoredEdits());
   }
@@ -42,7 +45,7 @@ record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
    * Returns the operations that revert what {@code reverted} changed in the subtree of {@code
    * root}.
    */
-  List<Operation> planRevert(Collection<Edit> reverted, Id root) {
+  RevertPlan planRevert(List<Edit> reverted, Id root) {
     RevertPlanner planner = snapshot.startRevert(reverted);
     if (!planner.isComplete()) {
       List<Id> sources = planner.listSourceNodes();
@@ -56,10 +59,11 @@ record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
     if (!planner.isComplete()) {
       throw createUnavailable("other edits of the same content, which the revert needs");
     }
-    if (!root.equals(snapshot.getRootId())) {
-      planner.retainNodes(snapshot.createSubtreeFilter(root));
-    }
-    return planner.planOperations();
+    List<Edit> retained =
+        root.equals(snapshot.getRootId())
+            ? reverted
+            : reverted.stream().filter(planner.retainSubtree(snapshot.getNode(root).id())).toList();
+    return new RevertPlan(planner.planOperations(), retained);
   }
 
   static StorageException createUnavailable(String missingEdits) {

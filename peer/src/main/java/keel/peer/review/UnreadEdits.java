@@ -106,6 +106,34 @@ final class UnreadEdits {
         subjects, new Containers(history.snapshot(), presenter), new DocumentOrder(presenter.tree));
   }
 
+  /** Returns the present result, which must not be advanced. This object may be. */
+  UnreadEdits copyResult() {
+    UnreadEdits copy = new UnreadEdits(reader, mark);
+    copy.authors.addAll(authors);
+    copy.version = version;
+    copy.editCount = editCount;
+    copy.ownEditCount = ownEditCount;
+    copy.isTruncated = isTruncated;
+    copy.missingCounterCount = missingCounterCount;
+    copy.reportedActivities = reportedActivities;
+    copy.reportedOwnNodes = reportedOwnNodes;
+    copy.sections = sections;
+    return copy;
+  }
+
+  /** As {@link #getSections}, with only the nodes that pass {@code isSelected}. */
+  List<Section> selectSections(Predicate<Id> isSelected) {
+    return sections.stream()
+        .map(
+            section ->
+                new Section(
+                    section.id,
+                    section.nodes.stream().filter(isSelected).toList(),
+                    section.affectsReader))
+        .filter(section -> !section.nodes.isEmpty())
+        .toList();
+  }
+
   /** Those that affect the reader's edits come first; each kind is in document order. */
   List<Section> getSections() {
     return sections;

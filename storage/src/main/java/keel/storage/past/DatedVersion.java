@@ -1,11 +1,9 @@
 package keel.storage.past;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
@@ -15,21 +13,44 @@ import keel.core.Version;
  * The edits that were made up to a time.
  *
  * <p>Wall clocks do not respect causality, so the cut is at a hybrid timestamp, which does. But one
- * fast clock advances the timestamps of all peers. The cut is therefore the timestamp that leaves
- * the fewest edits on the wrong side by their authors' own clocks. Peers with the same edits agree
- * on it.
+ * fast clock advances the timestamps of all peers. The cut is therefore the timestamp that a {@link
+ * ClockVote} selects. Below it, timestamps that a fast clock has advanced only count edits, so
+ * there the authors' own clocks decide. Peers with the same edits agree on the result.
  *
+ * @param maxTimestamp the highest timestamp with which an edit after the time affects the result
  * @param scanned the edits that were considered
  */
 public record DatedVersion(long timeMillis, long maxTimestamp, Version version, Version scanned) {
   /** Reads every edit; fails with {@code HISTORY_UNAVAILABLE} if one is not stored. */
   public static DatedVersion findVersion(History history, long timeMillis) {
-    // The edits that are early by their clock and late by their timestamp.
-    LongArrayList disputed = new LongArrayList();
-    DatedVersion cut = cutHistory(history, timeMillis, timeMillis * 1000 + 999, disputed::add);
-    return disputed.isEmpty()
-        ? cut
-        : cutHistory(history, timeMillis, cut.selectTimestamp(history, disputed), _ -> {});
+    ClockVote vote = new ClockVote(timeMillis);
+    Version version =
+        selectEdits(
+            history,
+            edit -> {
+              vote.addCandidate(edit);
+              return edit.timestamp() <= vote.getMinTimestamp();
+            });
+    if (vote.hasCandidates()) {
+      forEachEdit(history, version, vote::countEdit);
+      long cut = vote.selectTimestamp();
+      CausalCut selected = new CausalCut(version);
+      forEachEdit(
+          history,
+          version,
+          edit -> {
+            if (edit.timestamp() <= cut
+                && (edit.wallClockMillis() <= timeMillis || !ClockVote.isClockBehind(edit))) {
+              selected.addEdit(edit);
+            }
+          });
+      version = selected.buildVersion();
+    }
+    return new DatedVersion(
+        timeMillis,
+        vote.getMaxTimestamp(),
+        version,
+        FixedVersion.copyOf(history.present().getVersion()));
   }
 
   /** As {@link #findVersion}, but reads only the new edits unless one of them is early. */
@@ -49,48 +70,17 @@ public record DatedVersion(long timeMillis, long maxTimestamp, Version version, 
         : findVersion(history, timeMillis);
   }
 
-  private static DatedVersion cutHistory(
-      History history, long timeMillis, long maxTimestamp, LongConsumer disputed) {
+  private static Version selectEdits(History history, Predicate<Edit> isSelected) {
     FixedVersion.Builder version = new FixedVersion.Builder();
     forEachEdit(
         history,
         FixedVersion.EMPTY,
         edit -> {
-          if (edit.timestamp() <= maxTimestamp) {
+          if (isSelected.test(edit)) {
             version.accept(edit.site(), edit.lastCounter());
-          } else if (edit.wallClockMillis() <= timeMillis) {
-            disputed.accept(edit.timestamp());
           }
         });
-    return new DatedVersion(
-        timeMillis,
-        maxTimestamp,
-        version.build(),
-        FixedVersion.copyOf(history.present().getVersion()));
-  }
-
-  private long selectTimestamp(History history, LongArrayList disputed) {
-    long[] timestamps = disputed.longStream().sorted().distinct().toArray();
-    // How many more edits are on the right side if the cut advances to that timestamp from the
-    // previous one.
-    int[] gains = new int[timestamps.length + 1];
-    forEachEdit(
-        history,
-        version,
-        edit -> {
-          int index = Arrays.binarySearch(timestamps, edit.timestamp());
-          gains[index < 0 ? ~index : index] += edit.wallClockMillis() <= timeMillis ? 1 : -1;
-        });
-    long best = maxTimestamp;
-    long gain = 0;
-    for (int index = 0; index < timestamps.length; index++) {
-      gain += gains[index];
-      if (gain > 0) {
-        best = timestamps[index];
-        gain = 0;
-      }
-    }
-    return best;
+    return version.build();
   }
 
   private static void forEachEdit(History history, Version from, Consumer<Edit> consumer) {

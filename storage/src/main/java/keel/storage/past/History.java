@@ -2,6 +2,7 @@ package keel.storage.past;
 
 import java.util.List;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Release;
 import keel.core.Version;
 import keel.core.document.Document;
@@ -21,6 +22,11 @@ public record History(DocumentSnapshot present, boolean isComplete, StoredEdits 
   /** Call it on the thread of {@code document}. */
   public History(Document document, StoredEdits edits) {
     this(document.createSnapshot(), document.isComplete(), edits);
+  }
+
+  /** Returns whether an edit of {@code present} is not stored. Does no I/O. */
+  public boolean hasGap() {
+    return !edits.hasEdits(FixedVersion.EMPTY, present.getVersion());
   }
 
   /** Returns the version that {@code release} names, or null if its edit is not stored. */

@@ -41,7 +41,8 @@ public final class PastState {
     return (T) indexes.computeIfAbsent(builder, _ -> builder.apply(createSnapshot()));
   }
 
-  void limitResidentPages() {
+  void runMaintenance() {
+    tables.forEach(RecordTable::expireChecks);
     tables.forEach(RecordTable::limitResidentPages);
   }
 

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Earlier states, each under a key. A state is a function of its set of edits, so replaying them on
- * any state that holds a subset rebuilds it exactly. The files are only a cache: a missing or
- * damaged one costs a replay.
+ * any state that holds a subset rebuilds it exactly. Unless the history has a gap, the files are
+ * only a cache: a missing or damaged one costs a replay.
  *
  * <p>Methods block. Any thread may call them, but only one at a time {@link #buildState}.
  */
@@ -128,9 +128,33 @@ public final class StateCache {
     return new PastState(document, base);
   }
 
+  /** Copies those of the states {@code keys} that are intact to {@code target}. */
+  public void copyStates(List<String> keys, Disk target) {
+    keys.forEach(key -> Failures.run(() -> copyState(key, target)));
+  }
+
+  private void copyState(String key, Disk target) throws IOException {
+    TableStore store = files.openStore(key);
+    if (store == null) {
+      return;
+    }
+    target.createDirectory();
+    StateFiles copies = new StateFiles(target);
+    TableStore copy =
+        copies.copyTables(store, store.listTables(), new AtomicLong(createFileNumber()));
+    copies.commitStore(key, copy);
+    TableStore verified = copies.openStore(key);
+    if (verified == null) {
+      throw new StorageException(
+          StorageException.Code.CORRUPT,
+          "the copy of state " + key + " in " + target + " failed verification");
+    }
+    List.of(store, copy, verified).forEach(each -> StateFiles.closeDescriptors(each.listTables()));
+  }
+
   /** Frees what idle states hold. Call it about once a second; it does not block. */
   public synchronized void runMaintenance() {
-    openStates.values().forEach(PastState::limitResidentPages);
+    openStates.values().forEach(PastState::runMaintenance);
     if (++idleMaintenanceCount == MAX_IDLE_MAINTENANCE_COUNT) {
       closeStates();
     }

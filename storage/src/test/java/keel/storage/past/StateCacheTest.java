@@ -1,5 +1,6 @@
 package keel.storage.past;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,6 +9,9 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +36,10 @@ import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.StorageException;
 import keel.storage.TestRuntime;
+import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -260,6 +266,67 @@ class StateCacheTest {
 
     assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
         .isEqualTo(expectedDigest);
+  }
+
+  @Test
+  void typingOnOneSlowClockDoesNotOutvoteTwoDevices() {
+    Replica second = joinWithHistory();
+    Replica slow = joinWithHistory();
+    long timeMillis = runtime.nowMillis + 1000;
+    long expectedDigest = origin.getDocument().getVersion().getDigest();
+    saveAt(timeMillis + 1000, 1);
+    Fixtures.saveInserts(runtime, second, 1);
+    List.of(origin, second).forEach(peer -> Fixtures.sendEdits(runtime, peer, slow));
+    runtime.nowMillis -= Duration.ofDays(1).toMillis();
+    Fixtures.saveInserts(runtime, slow, 10);
+    Fixtures.sendEdits(runtime, slow, origin);
+    assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
+        .isEqualTo(expectedDigest);
+  }
+
+  @Test
+  void offlineEditsAfterAFastClockAreDatedByTheirOwnClocks() {
+    Replica laptop = joinWithHistory();
+    Replica fast = joinWithHistory();
+    long timeMillis = runtime.nowMillis + 1000;
+    runtime.nowMillis += Duration.ofDays(1).toMillis();
+    Fixtures.saveInserts(runtime, fast, 20);
+    List.of(origin, laptop).forEach(peer -> Fixtures.sendEdits(runtime, fast, peer));
+    runtime.nowMillis = timeMillis;
+    Fixtures.saveInserts(runtime, laptop, 5);
+    Expected expected = new Expected(laptop.getDocument());
+    saveAt(timeMillis + 1000, 5);
+    Fixtures.sendEdits(runtime, laptop, origin);
+    History history = captureHistory(origin);
+    expected.assertMatches(
+        openCache(disk)
+            .replayOnHeap(DatedVersion.findVersion(history, timeMillis).version(), history));
+  }
+
+  @Test
+  void damageToAnOpenStateIsNoticedAfterMaintenance(@TempDir Path directory) throws IOException {
+    Id chapter = Fixtures.getChapter(origin, 0);
+    Fixtures.save(runtime, origin, new Operation.Relabel(chapter, "50 Nm"));
+    StateCache cache = new StateCache(Disk.forDirectory(directory), runtime.random, _ -> false);
+    PastState state = buildState(cache, "a", new Expected(origin.getDocument()), origin);
+    // Enough lookups that the table reads its mapping.
+    Runnable reader =
+        () -> {
+          for (int count = 0; count < 10_000; count++) {
+            assertThat(state.createSnapshot().getNode(chapter).label()).isEqualTo("50 Nm");
+          }
+        };
+    reader.run();
+    for (String name : Disk.forDirectory(directory).listFiles()) {
+      Path file = directory.resolve(name);
+      Files.writeString(
+          file,
+          Files.readString(file, ISO_8859_1).replace("50 Nm", "70 Nm"),
+          ISO_8859_1,
+          StandardOpenOption.WRITE);
+    }
+    cache.runMaintenance();
+    assertThatThrownBy(reader::run).isInstanceOf(StorageException.class);
   }
 
   private void saveAt(long timeMillis, int editCount) {

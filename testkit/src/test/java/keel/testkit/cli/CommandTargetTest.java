@@ -27,6 +27,14 @@ class CommandTargetTest extends ProcessFixture {
   private static final String ENDPOINT_FILE = "endpoint.json";
 
   @Test
+  void markReadRefusesASubtree() throws Exception {
+    assertFailure(
+        KEEL.runCommand("changes", "--data", directory.toString(), "--node", "a-1", "--mark-read"),
+        1,
+        "whole manual");
+  }
+
+  @Test
   void copiedEndpointDoesNotLeadToTheOriginalPeer() throws Exception {
     Path copy = directory.resolve("copy");
     Directories.copyRecursively(data, copy);

@@ -1,10 +1,6 @@
 package keel.peer.api.context;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
-import java.util.List;
 import keel.core.Id;
-import keel.formats.Json;
 import keel.formats.JsonReader;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
@@ -20,8 +16,7 @@ public final class Paging {
       int separatorIndex = text.indexOf('.');
       Id node = separatorIndex < 0 ? null : Id.parse(text.substring(0, separatorIndex));
       if (node == null) {
-        throw HttpException.createBadRequest(
-            "cursor is " + JsonReader.quoteValue(text) + ", expected the \"next\" of a reply");
+        throw createCursorError(text);
       }
       return new Cursor(node, text.substring(separatorIndex + 1));
     }
@@ -44,18 +39,8 @@ public final class Paging {
     return exchange.getIntParameter("limit", DEFAULT_PAGE_SIZE, 1, MAX_PAGE_SIZE);
   }
 
-  /** Returns the cursor of a listing that {@link #selectPage} serves. */
-  public static int getOffset(Exchange exchange) {
-    return exchange.getIntParameter("cursor", 0, 0, Integer.MAX_VALUE - MAX_PAGE_SIZE);
-  }
-
-  /**
-   * Returns up to {@code limit} of {@code items} from {@code offset} on, and writes {@code next}.
-   */
-  public static <T> List<T> selectPage(JsonGenerator json, List<T> items, int offset, int limit)
-      throws IOException {
-    int end = Math.min(items.size(), offset + limit);
-    Json.writeNullableField(json, "next", end < items.size() ? end : null);
-    return items.subList(Math.min(offset, end), end);
+  public static HttpException createCursorError(String cursor) {
+    return HttpException.createBadRequest(
+        "cursor is " + JsonReader.quoteValue(cursor) + ", expected the \"next\" of a reply");
   }
 }

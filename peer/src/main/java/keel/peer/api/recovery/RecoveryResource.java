@@ -7,10 +7,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import keel.core.Id;
+import keel.core.NodePlanner;
 import keel.core.Operation;
 import keel.core.document.CachingView;
 import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
 import keel.core.document.TextComposition;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
@@ -101,6 +104,9 @@ public final class RecoveryResource {
           "unknown_edit",
           "the history of node " + node + " has no edit " + request.edit());
     }
+    if (history.isUndonePart()) {
+      return planAfterRestore(pages.snapshot(), node, matches.getFirst(), request.fields());
+    }
     List<Operation> operations =
         history.createReversion(matches.getFirst()).planOperations(request.fields(), revision);
     if (operations.isEmpty()) {
@@ -112,6 +118,28 @@ public final class RecoveryResource {
               + ", except for any text that has since been split off and moved");
     }
     return operations;
+  }
+
+  /** Splits an undone part off again. Its text has no revision until then. */
+  private static List<Operation> planAfterRestore(
+      DocumentSnapshot snapshot, Id node, NodeVersion version, Set<Field> fields) {
+    Operation restore = new Operation.Restore(node);
+    Document copy = Document.copyOf(snapshot, new SplittableRandom());
+    copy.prepareEdit("", List.of(restore), System.currentTimeMillis()).commit();
+    String expectedText = copy.getNode(node).text();
+    List<Operation> operations =
+        copy.createSnapshot()
+            .startHistory(node)
+            .createReversion(version)
+            .planOperations(fields, null);
+    NodePlanner planner =
+        restored -> {
+          if (!restored.text().equals(expectedText)) {
+            throw HttpException.createBusy("the text of node " + node + " has just changed; retry");
+          }
+          return operations;
+        };
+    return List.of(restore, new Operation.Replace(node, planner));
   }
 
   private static RevertRequest parseRequest(Exchange exchange) throws IOException {

@@ -1,0 +1,89 @@
+package keel.formats.comparison;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.formats.presentation.Presentation;
+import keel.formats.presentation.PresentedText;
+import keel.formats.presentation.Presenter;
+
+/**
+ * Compares what nodes print in two states. That can differ without an edit of the node, through
+ * reused content, a key or a reference. Used by one thread.
+ */
+final class PrintedDifferences {
+  private final Presenter before;
+  private final Presenter after;
+  private final Map<Id, Boolean> resultsByReusedNode = new HashMap<>();
+
+  PrintedDifferences(Presenter before, Presenter after) {
+    this.before = before;
+    this.after = after;
+  }
+
+  /** {@code former} and {@code node} are one node in the two states. Its children do not count. */
+  boolean hasDifference(NodeView former, NodeView node) {
+    return hasOwnDifference(former, node)
+        || listReusedNodes(after, node).stream()
+            .anyMatch(
+                source -> resultsByReusedNode.computeIfAbsent(source, this::hasSubtreeDifference));
+  }
+
+  private boolean hasOwnDifference(NodeView former, NodeView node) {
+    return !former.text().equals(node.text())
+        || (Presenter.mayGenerateText(node)
+            && !describeNode(before, former).equals(describeNode(after, node)));
+  }
+
+  private boolean hasSubtreeDifference(Id root) {
+    Set<Id> visited = new HashSet<>(Set.of(root));
+    Deque<Id> pending = new ArrayDeque<>(visited);
+    while (!pending.isEmpty()) {
+      NodeView node = after.tree.getNode(pending.pop());
+      NodeView former = before.tree.getNode(node.id());
+      List<Id> children = after.tree.getChildren(node);
+      if (!former.label().equals(node.label())
+          || !former.attributes().equals(node.attributes())
+          || !former.marks().equals(node.marks())
+          || !children.equals(before.tree.getChildren(former))
+          || hasOwnDifference(former, node)) {
+        return true;
+      }
+      Stream.concat(children.stream(), listReusedNodes(after, node).stream())
+          .filter(visited::add)
+          .forEach(pending::push);
+    }
+    return false;
+  }
+
+  private static List<Object> describeNode(Presenter presenter, NodeView node) {
+    Presentation presentation = presenter.presentNode(node);
+    return List.of(
+        presentation.heading(),
+        presentation.title().formatPrinted(),
+        presentation.formatAllText(),
+        listReusedNodes(presenter, node),
+        Stream.concat(
+                Stream.of(presentation.generated()),
+                presentation.text().spans().stream().map(PresentedText.Span::generated))
+            .map(Presentation.Generated::blob)
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  private static List<Id> listReusedNodes(Presenter presenter, NodeView node) {
+    NodeView source = presenter.findReusedNode(node);
+    return source == null
+        ? List.of()
+        : Stream.concat(Stream.of(source.id()), presenter.listFurtherReusedNodes(node).stream())
+            .toList();
+  }
+}

@@ -1,0 +1,233 @@
+package keel.formats.replacement;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import keel.core.Change;
+import keel.core.Mark;
+import keel.core.NodePlanner;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.RangeReplacement;
+import keel.core.Replacement;
+import keel.formats.presentation.PresentedText;
+import keel.formats.presentation.Presenter;
+import keel.formats.xml.InlineContent;
+import keel.formats.xml.Reserved;
+import keel.formats.xml.Titles;
+
+/**
+ * Applies a {@link Replacement} to what nodes print. The stored characters differ from that: "30
+ * ±4" and 10³ are stored as 304 and 103 under marks, a footnote is in the attribute of a mark, and
+ * a title node repeats a label. Used by one thread at a time.
+ */
+public record PrintedReplacement(Presenter presenter, Replacement replacement)
+    implements NodePlanner {
+  private static final Set<String> SCRIPT_STYLES = Set.of("superscript", "subscript");
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  private record ObjectChange(Mark before, Mark after, int matchCount) {}
+
+  public int countMatches(NodeView node) {
+    return listLabelMatches(node).size()
+        + (isTitleNode(node) ? 0 : listTextMatches(node).size())
+        + listObjectChanges(node).stream().mapToInt(ObjectChange::matchCount).sum();
+  }
+
+  /** Returns whether {@code node} is a title node that changes with its label, uncounted. */
+  public boolean followsLabel(NodeView node) {
+    return isTitleNode(node) && !listTextMatches(node).isEmpty();
+  }
+
+  /** Returns what {@link #planOperations} changes for a reader. */
+  public List<Change> listChanges(NodeView node) {
+    List<Change> changes = new ArrayList<>();
+    changes.add(
+        new Change(node.id(), Change.Kind.RENAMED, null, node.label(), replaceInLabel(node), null));
+    if (!isTitleNode(node)) {
+      changes.add(
+          createTextChange(
+              node, node.text(), replacement.replaceMatches(node.text(), listTextMatches(node))));
+    }
+    for (ObjectChange object : listObjectChanges(node)) {
+      changes.add(
+          createTextChange(
+              node,
+              readObject(object.before).getContent().text(),
+              readObject(object.after).getContent().text()));
+    }
+    changes.removeIf(change -> change.before().equals(change.after()));
+    return changes;
+  }
+
+  @Override
+  public List<Operation> planOperations(NodeView node) {
+    List<Operation> operations = new ArrayList<>();
+    String label = replaceInLabel(node);
+    if (!label.equals(node.label())) {
+      operations.add(new Operation.Relabel(node.id(), label, node.label()));
+    }
+    for (ObjectChange object : listObjectChanges(node)) {
+      // A new character makes concurrent changes of one object a conflict of the text.
+      List<Mark> marks = new ArrayList<>(node.marks());
+      Collections.replaceAll(marks, object.before, object.after);
+      new RangeReplacement(
+              object.before.from(), object.before.to(), String.valueOf(Mark.OBJECT_CHARACTER))
+          .planOperations(
+              new NodeView(
+                  node.id(),
+                  node.parent(),
+                  node.type(),
+                  node.label(),
+                  node.text(),
+                  node.attributes(),
+                  marks,
+                  node.state()),
+              operations);
+    }
+    IntList offsets = listTextMatches(node);
+    for (int index = offsets.size() - 1; index >= 0; index--) {
+      replacement.createRange(offsets.getInt(index)).planOperations(node, operations);
+    }
+    return operations;
+  }
+
+  private static Change createTextChange(NodeView node, String before, String after) {
+    return new Change(node.id(), Change.Kind.TEXT, null, before, after, null);
+  }
+
+  private static boolean isTitleNode(NodeView node) {
+    return node.attributes().containsKey(Reserved.LABEL);
+  }
+
+  /** A later {@code node} may have a parent that the state of the presenter lacks. */
+  private NodeView getPresentedNode(NodeView node) {
+    return presenter.tree.getNode(node.id());
+  }
+
+  private String replaceInLabel(NodeView node) {
+    return replacement.replaceMatches(node.label(), listLabelMatches(node));
+  }
+
+  private IntList listLabelMatches(NodeView node) {
+    if (!replacement.occursIn(node.label())) {
+      return IntList.of();
+    }
+    PresentedText title = presenter.presentNode(getPresentedNode(node), true).title();
+    boolean isAligned = title.source().startsWith(node.label());
+    return listMatches(node.label(), isAligned ? title.spans() : List.of());
+  }
+
+  /** After a rename, the text of a title node is no longer printed. */
+  private IntList listTextMatches(NodeView node) {
+    return isTitleNode(node)
+            && !Titles.computeLabel(node.text())
+                .equals(
+                    presenter
+                        .findLabelNode(presenter.findTitleOwner(getPresentedNode(node)))
+                        .label())
+        ? IntList.of()
+        : listMatches(node, new InlineContent(node.text(), node.marks()));
+  }
+
+  private List<ObjectChange> listObjectChanges(NodeView node) {
+    List<ObjectChange> changes = new ArrayList<>();
+    InlineContent text = new InlineContent(node.text(), node.marks());
+    for (Mark mark : node.marks()) {
+      if (mark.type().startsWith("#") || !text.isObject(mark)) {
+        continue;
+      }
+      ObjectContent object = readObject(mark);
+      InlineContent content = object.getContent();
+      IntList offsets = listMatches(node, content);
+      if (offsets.isEmpty()
+          || !presenter
+              .presentContent(getPresentedNode(node), text.extractRange(mark.from(), mark.to()))
+              .spans()
+              .stream()
+              .allMatch(PresentedText.Span::isPrinted)) {
+        continue;
+      }
+      for (int index = offsets.size() - 1; index >= 0; index--) {
+        replacement
+            .createRange(offsets.getInt(index))
+            .listParts(content.text(), content.marks())
+            .reversed()
+            .forEach(object::replaceRange);
+      }
+      Map<String, String> attributes = new TreeMap<>(mark.attributes());
+      attributes.put(Reserved.OBJECT, object.formatXml());
+      changes.add(
+          new ObjectChange(
+              mark, new Mark(mark.from(), mark.to(), mark.type(), attributes), offsets.size()));
+    }
+    return changes;
+  }
+
+  private static ObjectContent readObject(Mark object) {
+    return new ObjectContent(object.attributes().getOrDefault(Reserved.OBJECT, ""));
+  }
+
+  private IntList listMatches(NodeView holder, InlineContent content) {
+    return replacement.occursIn(content.text())
+        ? listMatches(
+            content.text(), presenter.presentContent(getPresentedNode(holder), content).spans())
+        : IntList.of();
+  }
+
+  /** Generated words divide a text into parts, which are searched separately. */
+  private IntList listMatches(String text, List<PresentedText.Span> spans) {
+    BitSet partEnds = new BitSet();
+    BitSet scriptEdges = new BitSet();
+    partEnds.set(text.length());
+    for (PresentedText.Span span : spans) {
+      if (!span.generated().before().isEmpty()) {
+        partEnds.set(span.from());
+      }
+      if (!span.generated().after().isEmpty()) {
+        partEnds.set(span.to());
+      }
+      if (SCRIPT_STYLES.contains(span.style())) {
+        scriptEdges.set(span.from());
+        scriptEdges.set(span.to());
+      }
+    }
+    IntList offsets = new IntArrayList();
+    for (int start = 0; start < text.length(); start = partEnds.nextSetBit(start + 1)) {
+      for (int offset :
+          replacement
+              .listMatches(text.substring(start, partEnds.nextSetBit(start + 1)))
+              .toIntArray()) {
+        if (!misreadsNumber(start + offset, scriptEdges)) {
+          offsets.add(start + offset);
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** Returns whether the occurrence at {@code offset} would change, say, 10³ as the number 103. */
+  private boolean misreadsNumber(int offset, BitSet scriptEdges) {
+    return !scriptEdges.isEmpty()
+        && DIGITS
+            .matcher(replacement.find())
+            .results()
+            .filter(
+                number ->
+                    !scriptEdges.get(offset + number.start() + 1, offset + number.end()).isEmpty())
+            .anyMatch(
+                number ->
+                    DIGITS
+                        .matcher(replacement.replace())
+                        .results()
+                        .noneMatch(kept -> kept.group().equals(number.group())));
+  }
+}

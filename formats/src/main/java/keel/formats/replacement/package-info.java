@@ -1,0 +1,2 @@
+/** Replaces text as the manual prints it. */
+package keel.formats.replacement;

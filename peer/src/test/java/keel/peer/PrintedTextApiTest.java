@@ -1,0 +1,121 @@
+package keel.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import keel.formats.Formats;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replacements, searches and change bars where the printed text is not the stored one. */
+class PrintedTextApiTest {
+  @TempDir Path directory;
+  private PeerFixture peer;
+
+  @AfterEach
+  void stopPeer() {
+    peer.close();
+  }
+
+  @Test
+  void replacementChangesFootnotesAndIsReverted() throws Exception {
+    importChapter(
+        "<title>Pump</title><para>Use 50 Nm.<footnote><para>At most <emphasis>50</emphasis> Nm &amp; 50 Nm.</para></footnote></para><para>Cold<footnote><para>50 Nm</para></footnote></para>");
+    String original = peer.getExport("manual");
+    assertThat(countMatches("50 Nm")).isEqualTo(4);
+    String edit = replaceWord("50 Nm", "35 Nm");
+    assertThat(peer.getExport("manual"))
+        .isEqualTo(original.replace("50 Nm", "35 Nm").replace(">50<", ">35<"));
+    peer.sendPost("/edits/" + edit + "/revert", "").getJson();
+    assertThat(peer.getExport("manual")).isEqualTo(original);
+  }
+
+  @Test
+  void replacementCountsOnlyPrintedTitlesAndNumbers() throws Exception {
+    importChapter(
+        "<info><title>SAE oil</title></info><para>10<superscript>3</superscript> or 103</para>");
+    assertThat(countMatches("103")).isEqualTo(1);
+    assertThat(countMatches("SAE")).isEqualTo(1);
+    peer.applyEdit(
+        "{'op':'relabel','node':'%s','label':'Grease'}", peer.getChildren("root").getLast());
+    assertThat(countMatches("SAE")).isZero();
+  }
+
+  @Test
+  void replacementSeparatesAValueFromItsTolerance() throws Exception {
+    importFile(
+        "module.xml",
+        "<dmodule><identAndStatusSection/><content><description><para>Nut <quantity><quantityGroup><quantityValue>30</quantityValue><quantityTolerance>4</quantityTolerance></quantityGroup></quantity> of steel 304</para></description></content></dmodule>");
+    replaceWord("304", "316");
+    replaceWord("30", "28");
+    assertThat(peer.exportDocument("html").replaceAll("<[^>]*>", ""))
+        .contains("Nut 28 ±4 of steel 316");
+  }
+
+  @Test
+  void searchCountsAFormattedTitleOnceAndIgnoresRepeatedSpaces() throws Exception {
+    importChapter(
+        "<title>No <emphasis>asbestos</emphasis></title>" + "<para>Has asbestos.</para>".repeat(5));
+    assertThat(peer.sendGet("/search?q=asbestos&limit=3").getJson().get("hasMore").asBoolean())
+        .isTrue();
+    peer.insertNode("root", "{'type':'para','text':'Use 50  Nm.'}");
+    assertThat(peer.sendGet("/search?q=%2250+Nm%22").getJson().get("items")).hasSize(1);
+  }
+
+  @Test
+  void changedReusedContentHasChangeBarsAndIsFoundAtOnce() throws Exception {
+    Files.writeString(
+        directory.resolve("pump.dita"),
+        "<topic id='pump'><title>Pump</title><body><note conref='shared.dita#shared/limit'/><p>Tighten to <keyword keyref='torque'/>.</p><p id='other'>Dry.</p></body></topic>");
+    Files.writeString(
+        directory.resolve("shared.dita"),
+        "<topic id='shared'><title>Shared</title><body><note id='limit'><p>At most 50 Nm.</p></note></body></topic>");
+    importFile(
+        "manual.ditamap",
+        "<map><keydef keys='torque'><topicmeta><keywords><keyword>50 Nm</keyword></keywords></topicmeta></keydef><topicref href='pump.dita'/><topicref href='shared.dita' processing-role='resource-only'/></map>");
+    peer.sendPost("/releases", "{'name':'A'}").getJson();
+    assertThat(peer.sendGet("/search?q=tighten+35").getJson().get("items")).isEmpty();
+    replaceWord("50", "35");
+    assertThat(peer.sendGet("/search?q=tighten+35").getJson().get("items")).hasSize(1);
+    // The note, its reused paragraph, and the paragraph with the key.
+    assertThat(
+            Pattern.compile("class=\"\\w+ changed")
+                .matcher(peer.sendGet("/export?format=html&sinceRelease=A").body())
+                .results())
+        .hasSize(3);
+  }
+
+  private int countMatches(String find) throws Exception {
+    return peer.sendPost("/replacements/preview", "{'find':'%s','replace':'x'}".formatted(find))
+        .getJson()
+        .get("matchCount")
+        .asInt();
+  }
+
+  private String replaceWord(String find, String replace) throws Exception {
+    return peer.sendPost(
+            "/replacements",
+            "{'find':'%s','replace':'%s','wholeWord':true}".formatted(find, replace))
+        .getJson()
+        .get("edit")
+        .asText();
+  }
+
+  private void importChapter(String content) throws Exception {
+    importFile(
+        "book.xml",
+        "<book xmlns='http://docbook.org/ns/docbook' version='5.0'><title>Manual</title><chapter>"
+            + content
+            + "</chapter></book>");
+  }
+
+  private void importFile(String name, String content) throws Exception {
+    Manuals.createManual(
+        directory.resolve("data"),
+        Formats.importFile(Files.writeString(directory.resolve(name), content)));
+    peer = PeerFixture.startPeer(directory.resolve("data"), null);
+  }
+}

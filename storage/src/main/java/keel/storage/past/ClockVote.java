@@ -1,0 +1,120 @@
+package keel.storage.past;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import keel.core.Edit;
+
+/**
+ * Selects the hybrid timestamp that stands for a time. An edit that is early by its clock and late
+ * by its timestamp has a slow clock, or follows an edit with a fast one. The selected timestamp
+ * needs the fewest devices to have a wrong clock; of equal ones, the fewest edits.
+ */
+final class ClockVote {
+  private static final int MICROS_PER_MILLI = 1000;
+
+  /** Clocks that differ by less are taken to agree. */
+  private static final long MAX_SKEW_MILLIS = 60_000;
+
+  private final long timeMillis;
+  private final LongArrayList candidates = new LongArrayList();
+  private final Map<Long, Integer> deviceIdsBySite = new HashMap<>();
+  private long maxTimestamp;
+
+  /** The edits that are late by a clock which agrees with their timestamp. */
+  private final LongArrayList lateTimestamps = new LongArrayList();
+
+  /** By device id: its clock is slow if the cut is below this timestamp. */
+  private final Map<Integer, Long> minCuts = new HashMap<>();
+
+  /** By device id: its clock is fast if the cut is at or above this timestamp. */
+  private final Map<Integer, Long> firstLateTimestamps = new HashMap<>();
+
+  ClockVote(long timeMillis) {
+    this.timeMillis = timeMillis;
+    maxTimestamp = getMinTimestamp();
+  }
+
+  /** Returns whether {@code edit} has inherited its timestamp from a clock far ahead of its own. */
+  static boolean isClockBehind(Edit edit) {
+    return edit.timestamp() / MICROS_PER_MILLI - edit.wallClockMillis() > MAX_SKEW_MILLIS;
+  }
+
+  /** Returns the cut if all clocks are right. */
+  long getMinTimestamp() {
+    return (timeMillis + 1) * MICROS_PER_MILLI - 1;
+  }
+
+  /** Returns the timestamp above which no edit is counted. */
+  long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+
+  boolean hasCandidates() {
+    return !candidates.isEmpty();
+  }
+
+  /** The first pass, over all edits. */
+  void addCandidate(Edit edit) {
+    if (edit.firstCounter() == 1) {
+      deviceIdsBySite.put(edit.site(), edit.deviceId());
+    }
+    if (edit.timestamp() > getMinTimestamp() && edit.wallClockMillis() <= timeMillis) {
+      candidates.add(edit.timestamp());
+      maxTimestamp = Math.max(maxTimestamp, edit.timestamp() + MAX_SKEW_MILLIS * MICROS_PER_MILLI);
+    }
+  }
+
+  /** The second pass, over the edits above {@link #getMinTimestamp}. */
+  void countEdit(Edit edit) {
+    if (edit.timestamp() > maxTimestamp) {
+      return;
+    }
+    if (edit.wallClockMillis() <= timeMillis || isClockBehind(edit)) {
+      minCuts.merge(deviceIdsBySite.get(edit.site()), edit.timestamp(), Math::max);
+    } else {
+      firstLateTimestamps.merge(deviceIdsBySite.get(edit.site()), edit.timestamp(), Math::min);
+      lateTimestamps.add(edit.timestamp());
+    }
+  }
+
+  /** Call it after both passes, if there are candidates. */
+  long selectTimestamp() {
+    long[] early = candidates.longStream().sorted().toArray();
+    long[] late = lateTimestamps.longStream().sorted().toArray();
+    // The cuts from which on, and before which, the clock of a device is right.
+    LongArrayList starts = new LongArrayList();
+    LongArrayList ends = new LongArrayList();
+    Set<Integer> deviceIds = new HashSet<>(minCuts.keySet());
+    deviceIds.addAll(firstLateTimestamps.keySet());
+    for (int deviceId : deviceIds) {
+      long start =
+          Math.min(minCuts.getOrDefault(deviceId, Long.MIN_VALUE), early[early.length - 1]);
+      long end = firstLateTimestamps.getOrDefault(deviceId, Long.MAX_VALUE);
+      if (start < end) {
+        starts.add(start);
+        ends.add(end);
+      }
+    }
+    long[] sortedStarts = starts.longStream().sorted().toArray();
+    long[] sortedEnds = ends.longStream().sorted().toArray();
+    return LongStream.concat(LongStream.of(getMinTimestamp()), LongStream.of(early))
+        .boxed()
+        .max(
+            Comparator.<Long>comparingInt(
+                    cut -> countUpTo(sortedStarts, cut) - countUpTo(sortedEnds, cut))
+                .thenComparingInt(cut -> countUpTo(early, cut) - countUpTo(late, cut))
+                .thenComparing(Comparator.reverseOrder()))
+        .orElseThrow();
+  }
+
+  /** Returns how many of the ascending {@code values} are at most {@code max}. */
+  private static int countUpTo(long[] values, long max) {
+    return ~LongArrays.binarySearch(values, max, (value, bound) -> value <= bound ? -1 : 1);
+  }
+}
