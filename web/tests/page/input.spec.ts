@@ -4,7 +4,7 @@ import type { NewNode } from "../../src/api/types";
 import { FORMATS } from "../../src/page/model/vocabulary";
 import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
-import { pressKeys } from "../support/shell";
+import { createSection, indexNodes, pressKeys } from "../support/shell";
 import { createLine, parseRows, test } from "./open-section";
 import {
   clickAction,
@@ -118,7 +118,7 @@ test("input past the last loaded row is refused while the peer is down", async (
   await section.selectText(`${value}|`);
   await section.peer.kill();
   await page.keyboard.type("\n25");
-  await expect(page.getByTestId("notices")).toContainText("Your input was not applied");
+  await expect(page.getByTestId("notices")).toContainText("Nothing was changed");
   await expect(lastCell).toHaveText(value);
 });
 
@@ -143,4 +143,24 @@ test("a refused table command is no step of the undo history", async ({ openSect
   await expect(page.getByTestId("notices")).toContainText("can only be merged");
   await section.undoStep();
   await expectGrid(page, [["M8", "25"]]);
+});
+
+test("a new block follows its table, also while that leaves the page unsaved", async ({
+  openSection,
+}) => {
+  const section = await openSection(createSection("Seals", "Top"));
+  const { page, peer } = section;
+  const getId = await indexNodes(peer);
+  await section.selectText("Top|");
+  const typing = await holdReplies(page, "**/api/v1/edits", "");
+  await pressKeys(page, "!");
+  await typing.held;
+  await clickAction(page, "Table");
+  await peer.submitEdit("Bo", { op: "move", node: getId("Seals"), parent: getId("Valves") });
+  const insertion = await holdReplies(page, "**/api/v1/edits", "");
+  typing.release();
+  await insertion.held;
+  await pressKeys(page, "Control+Enter", "x");
+  insertion.release();
+  await expect.poll(async () => (await describeExport(peer, getId("Seals"))).at(-1)).toBe("para:x");
 });

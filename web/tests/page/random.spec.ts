@@ -119,12 +119,6 @@ for (const seed of listSeeds("1-2")) {
       }),
     );
     await waitForConvergence(...peers);
-    for (const [index, page] of pages.entries()) {
-      // A deleted paragraph stays on the page only while it holds the caret.
-      await selectTitle(page, section);
-      await expectPageToEqualExport(page, peers[index]!, section);
-    }
-
     const observed = await Promise.all(handles.map((handle) => handle.jsonValue()));
     expect(observed.flatMap(({ notices }) => notices).join()).not.toContain("could not be saved");
     const nodes = await peers[0].exportNodes("all");
@@ -135,6 +129,12 @@ for (const seed of listSeeds("1-2")) {
       nodes,
     };
     await writeFile(test.info().outputPath("record.json"), JSON.stringify(record, null, 1));
+    for (const [index, page] of pages.entries()) {
+      // A deleted paragraph stays on the page only while it holds the caret.
+      await selectTitle(page, section);
+      await expectPageToEqualExport(page, peers[index]!, section);
+    }
+
     // Text that a merge does not show must be a listed side of a conflict.
     const everything = nodes
       .flatMap(({ text, conflicts = [] }) => [text, ...conflicts.flatMap(({ values }) => values)])

@@ -24,7 +24,7 @@ export class DeferredInput {
 
   /** Returns false if `input` need not wait; the caller then runs it. */
   deferInput(input: () => unknown): boolean {
-    if (!this.isRunning) this.caretWindow.loadIfScrolledAway();
+    if (!this.isRunning) this.caretWindow.loadIfDetached();
     if (this.isRunning || !this.mustWait) return false;
     this.inputs.push(input);
     this.startTimer();

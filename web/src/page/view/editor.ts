@@ -154,11 +154,13 @@ export class Editor {
   }
 
   extendSelection(head: Position): void {
+    this.typing = null;
     this.selection &&= { ...this.selection, head: createAnchor(this.session.model, head) };
   }
 
   /** Selects the page's title if it holds the caret, and otherwise everything below it. */
   selectAll(): void {
+    this.typing = null;
     this.deletionPrompt.discardInput();
     const { model } = this.session;
     const { fields } = this.index;
@@ -384,7 +386,7 @@ export class Editor {
   }
 
   typeText(text: string, range?: [Position, Position], base?: Transaction): void {
-    if (this.refuseWithoutWindow()) return;
+    if (!this.caretWindow.isInOtherSection && this.refuseWithoutWindow()) return;
     if (text !== "") this.leaveSelectedStub();
     const formats = this.listActiveFormats();
     const draft = this.createDraft(true, range);
