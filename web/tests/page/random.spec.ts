@@ -120,7 +120,6 @@ for (const seed of listSeeds("1-2")) {
     );
     await waitForConvergence(...peers);
     const observed = await Promise.all(handles.map((handle) => handle.jsonValue()));
-    expect(observed.flatMap(({ notices }) => notices).join()).not.toContain("could not be saved");
     const nodes = await peers[0].exportNodes("all");
     const record = {
       actions: users.map(({ actions }) => actions.join(" ")),
@@ -135,6 +134,7 @@ for (const seed of listSeeds("1-2")) {
       await expectPageToEqualExport(page, peers[index]!, section);
     }
 
+    expect(observed.flatMap(({ notices }) => notices).join()).not.toContain("could not be saved");
     // Text that a merge does not show must be a listed side of a conflict.
     const everything = nodes
       .flatMap(({ text, conflicts = [] }) => [text, ...conflicts.flatMap(({ values }) => values)])

@@ -2,6 +2,8 @@ package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -33,7 +35,7 @@ final class RevisionRebuilder {
   private record Source(@Nullable Id family, long site) {}
 
   /** Characters of the seen text from {@code offset} on, which lie in one member of a family. */
-  private record Piece(Node family, KeyRange range, Run run, int offset) {
+  private record Piece(Node family, long member, KeyRange range, Run run, int offset) {
     int[] getLastKey() {
       return run.getKey(run.length() - 1);
     }
@@ -69,9 +71,13 @@ final class RevisionRebuilder {
 
   Revision rebuildRevision() {
     List<Piece> pieces = new ArrayList<>();
+    LongSet members = new LongOpenHashSet();
     for (Piece piece : listKnownPieces()) {
-      addMissingPiece(pieces, piece);
-      pieces.add(piece);
+      // A client may have predicted another order of concurrent insertions than their keys have.
+      if (members.add(piece.member) || isAfter(pieces.getLast(), piece)) {
+        addMissingPiece(pieces, piece);
+        pieces.add(piece);
+      }
     }
     addMissingPiece(pieces, null);
     if (pieces.isEmpty()) {
@@ -82,9 +88,6 @@ final class RevisionRebuilder {
     for (Piece piece : pieces) {
       Text text = texts.getOrDefault(piece.family.id, Text.EMPTY);
       int index = text.getRank(piece.run.key(), edit.sites);
-      if (index != text.getRankAfter(piece.getLastKey(), edit.sites)) {
-        throw createOrderError(piece);
-      }
       String characters = seen.characters().substring(piece.offset, piece.getEndOffset());
       texts.put(piece.family.id, text.replace(index, 0, piece.run, characters));
     }
@@ -157,15 +160,15 @@ final class RevisionRebuilder {
       while (to < run.length() && range.contains(run.getKey(to), edit.sites)) {
         to++;
       }
-      pieces.add(new Piece(family, range, run.slice(from, to), offset + from));
+      pieces.add(new Piece(family, member, range, run.slice(from, to), offset + from));
       from = to;
     }
   }
 
   /**
-   * Adds the characters before {@code next}, or before the end, whose identities are unknown. A
-   * stored merge has given them new ones, or their tombstone was pruned. In that case they get new
-   * keys, and so count as removed by others.
+   * Adds the characters before {@code next}, or before the end, whose identities are unknown or out
+   * of order. A stored merge has given them new ones, or their tombstone was pruned. In that case
+   * they get new keys, and so count as removed by others.
    */
   private void addMissingPiece(List<Piece> pieces, @Nullable Piece next) {
     Piece previous = pieces.isEmpty() ? null : pieces.getLast();
@@ -185,9 +188,6 @@ final class RevisionRebuilder {
         new KeyRange(
             previous == null ? range.lower() : previous.getLastKey(),
             next != null && endsAtNext ? next.run.key() : range.upper());
-    if (next != null && !edit.keys.isOrdered(gap.lower(), gap.upper())) {
-      throw createOrderError(next);
-    }
     int start = gap.lower() == null ? 0 : family.text.getRankAfter(gap.lower(), edit.sites);
     Text stored = family.text.slice(start, gap.getEnd(family.text, edit.sites));
     int index = stored.getCharacters().indexOf(missing);
@@ -217,23 +217,20 @@ final class RevisionRebuilder {
       parts.add(new Revision.Part(piece.family.id, text, piece.range, start, end, piece.offset));
       return;
     }
-    if (last.end() != start) {
-      throw createOrderError(piece);
-    }
     KeyRange range = new KeyRange(last.range().lower(), piece.range.upper());
     parts.set(
         parts.size() - 1,
         new Revision.Part(last.family(), text, range, last.start(), end, last.offset()));
   }
 
+  private boolean isAfter(Piece previous, Piece piece) {
+    return previous.member == piece.member
+        && edit.keys.isOrdered(previous.getLastKey(), piece.run.key());
+  }
+
   private KeyRange getOwnRange() {
     Node member = edit.nodes.resolveUndonePart(node);
     return KeyRange.ofMember(
         edit.nodes.getNode(node.textFamily), EntryKind.TEXT_BOUNDARY, member.id);
-  }
-
-  private static RuntimeException createOrderError(Piece piece) {
-    return Arguments.createBadRequest(
-        "the run at offset " + piece.offset + " of a base text is repeated or out of order");
   }
 }

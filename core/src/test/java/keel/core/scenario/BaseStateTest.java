@@ -1,7 +1,6 @@
 package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
-import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
@@ -120,14 +118,15 @@ class BaseStateTest {
   }
 
   @Test
-  void repeatedRunIsRefused() {
-    Peer peer = Scenario.createPeers("P(a'ab')", 1).getFirst();
-    SeenText.SeenRun run = new SeenText.SeenRun(peer.getId("a"), 0, 1, 2);
+  void runsInAnotherOrderThanTheirKeysLoseNoText() {
+    Peer peer = Scenario.createPeers("P(a'12')", 1).getFirst();
+    Id node = peer.getId("a");
+    List<SeenText.SeenRun> runs =
+        List.of(new SeenText.SeenRun(node, 0, 2, 1), new SeenText.SeenRun(node, 0, 1, 1));
 
-    assertThatThrownBy(
-            () -> spliceSeenText(peer, new SeenText("abab", List.of(run, run)), 0, 1, ""))
-        .isInstanceOf(InvalidOperationException.class);
-    assertThat(peer.getText("a")).isEqualTo("ab");
+    spliceSeenText(peer, new SeenText("21", runs), 2, 0, "3");
+
+    assertThat(listSides(peer)).containsExactly("213", "12");
   }
 
   @Test
