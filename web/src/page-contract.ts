@@ -3,7 +3,7 @@ import type { ApiClient } from "./api/client";
 import type { EventStream } from "./api/events";
 import type { Change } from "./api/review-types";
 import type { NewNode, NodeId, PeerStatus, TextMatch } from "./api/types";
-import type { Deletion } from "./deletion-size";
+import type { Deletion, DeletionSize } from "./deletion-size";
 
 /** The peer keeps what an undo needs for two days, in its data directory. */
 export const LOST_UNDO_MESSAGE =
@@ -83,8 +83,8 @@ export interface PageHost {
   /** Returns the function that closes the notice. */
   showNotice(notice: Notice): () => void;
   requestConfirmation(confirmation: Confirmation): Promise<boolean>;
-  /** Returns whether the selection may be deleted. If it is large, asks the user. */
-  confirmDeletion(deletion: Deletion): Promise<boolean>;
+  /** Returns the size of the selection if it may be deleted. If it is large, asks the user. */
+  confirmDeletion(deletion: Deletion): Promise<DeletionSize | undefined>;
   /** Shows a conflict in the review panel. */
   showConflict(conflictId: string): void;
   showHistory(node: NodeId): void;

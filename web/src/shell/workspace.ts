@@ -237,8 +237,10 @@ export class Workspace {
       },
       showNotice: (notice) => this.feedback.showNotice(notice),
       requestConfirmation: (confirmation) => this.feedback.requestConfirmation(confirmation),
-      confirmDeletion: async (deletion) =>
-        this.confirmDeletion(await measureDeletion(this.api, deletion)),
+      confirmDeletion: async (deletion) => {
+        const size = await measureDeletion(this.api, deletion);
+        return (await this.confirmDeletion(size)) ? size : undefined;
+      },
       showConflict: (conflictId) => {
         this.selectedConflict.value = conflictId;
         this.panel.value = "conflicts";

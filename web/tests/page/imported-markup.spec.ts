@@ -234,3 +234,27 @@ test("the memory area's search finds a title from a DITA map", async ({ openImpo
   test.fail(true, "The search reads labels and texts, but not the attribute navtitle.");
   expect(reply).toMatchObject({ items: [{ node }] });
 });
+
+test("a property without a type has its value under the other values", async ({ openImport }) => {
+  const section = await openImport(
+    createDita(
+      "<properties><property><proptype>Gap</proptype><propvalue>10</propvalue></property><property><propvalue>20</propvalue></property></properties>",
+    ),
+  );
+  const getLeft = async (text: string) =>
+    (await section.page.locator(".ProseMirror").getByText(text, { exact: true }).boundingBox())!.x;
+  expect(await getLeft("20")).toBe(await getLeft("10"));
+  await section.selectText("10|");
+  await section.page.keyboard.type("\n30");
+  await expectPrinted(section, "Gap 10 30");
+});
+
+test("the history of a DITA map's entry has the rename of its topic", async ({ openImport }) => {
+  const { page, peer } = await openImport(createDita(""));
+  await peer.submitEdit("Bo", {
+    op: "relabel",
+    node: await peer.findNodeId("Pumps"),
+    label: "Fans",
+  });
+  await expect(await openPanel(page, "History")).toContainText("renamed it");
+});

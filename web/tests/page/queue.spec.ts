@@ -2,7 +2,13 @@
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { expectRows, getRow, pressKeys } from "../support/shell";
 import { createLine, test } from "./open-section";
-import { createParagraph, expectTexts, readTexts, sendClipboardEvent } from "./support";
+import {
+  createParagraph,
+  describeExport,
+  expectTexts,
+  readTexts,
+  sendClipboardEvent,
+} from "./support";
 
 const EDITS_URL = "**/api/v1/edits";
 
@@ -99,19 +105,21 @@ test("a paste copies a step whose unsent cut was undone", async ({ openSection }
   await section.expectExport("procedure:", " step:Stop!", " step:Lock", " step:Open");
 });
 
-test("a section with 200 long lists is read with a short request", async ({ openSection }) => {
+test("a section with 220 long lists is read with a short request", async ({ openSection }) => {
   const list = createLine(
     "itemizedlist",
     "",
-    ...Array.from({ length: 130 }, () => ({ type: "colspec" })),
+    ...Array.from({ length: 130 }, () => ({ type: "listitem" })),
   );
   const section = await openSection(
     createParagraph("Top"),
-    ...Array.from({ length: 200 }, () => list),
+    ...Array.from({ length: 220 }, () => list),
   );
   await section.selectText("Top|");
-  await section.page.keyboard.type("!");
-  await expectTexts(section.page, ["Top!"]);
+  await section.page.keyboard.type("!\nEnd");
+  await expect
+    .poll(async () => (await describeExport(section.peer, section.id))[1])
+    .toBe("para:End");
 });
 
 test("typing cancels a navigation that is still waiting for the peer", async ({ openSection }) => {

@@ -3,12 +3,12 @@ import type { Operation } from "../../src/api/types";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { createSection, getRow, indexNodes, openPanel, pressKeys } from "../support/shell";
 import { createLine, test, type OpenSection } from "./open-section";
-import { createParagraph } from "./support";
+import { createParagraph, sendClipboardEvent } from "./support";
 
 /** Runs `input` while the peer is down. The peer has `operation` before the tab sends its queue. */
 async function raceQueue(
   { page, peer }: OpenSection,
-  input: () => Promise<void>,
+  input: () => Promise<unknown>,
   operation: Operation,
 ) {
   await peer.kill();
@@ -126,4 +126,47 @@ test("a correction that repeats a queued undo is saved once", async ({ openSecti
   await expect(page.locator(".ProseMirror")).toContainText("Set 50");
   await peer.start();
   await section.expectExport("para:Set 50");
+});
+
+test("a queued paste of a cut step keeps its position too", async ({ openSection }) => {
+  const steps = ["Vent", "Stop", "Close", "Open"].map((text) => createLine("step", text));
+  const section = await openSection(createLine("procedure", "", ...steps));
+  const { page, peer } = section;
+  const getId = await indexNodes(peer);
+  await section.selectText("|Vent", "|Stop");
+  const clipboard = await sendClipboardEvent(page, "cut", {});
+  await section.selectText("Close|");
+  const operation = { op: "move", node: getId("Close"), parent: getId("Stop") } as const;
+  await raceQueue(section, () => sendClipboardEvent(page, "paste", clipboard), operation);
+  await section.expectExport(
+    "procedure:",
+    " step:Stop",
+    "  step:Close",
+    " step:Vent",
+    " step:Open",
+  );
+  expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({ items: [] });
+});
+
+test("a confirmed deletion of a long list keeps what was moved into its unloaded part", async ({
+  openSection,
+}) => {
+  const steps = Array.from({ length: 130 }, () => createLine("step", "Old"));
+  const section = await openSection(
+    createParagraph("Top"),
+    createLine("procedure", "", ...steps),
+    createParagraph("End"),
+  );
+  const { page, peer } = section;
+  const node = await peer.findNodeId("Close the valve.");
+  const { parent } = await peer.api.getNode(await peer.findNodeId("Old"));
+  await section.selectText("Top|", "|End");
+  await pressKeys(page, "Delete");
+  await expect(page.getByRole("dialog")).toBeVisible();
+  await Promise.all([
+    page.waitForResponse("**/pages/*"),
+    peer.submitEdit("Bo", { op: "move", node, parent: parent! }),
+  ]);
+  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+  await expect.poll(async () => (await peer.api.getNode(parent!)).state).toBe("retained");
 });

@@ -32,7 +32,7 @@ export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
 
   const ranges = extent.ranges.filter(({ node }) => !findBlock(node));
   // A cut is the first half of a move, and can write the clipboard only during its event.
-  if (purpose !== "cut" && !draft.isDeletionConfirmed) {
+  if (purpose !== "cut" && !draft.confirmedDeletion) {
     const deletion = describeDeletion(draft, blocks, ranges);
     if (deletion.nodeCount >= MIN_CONFIRMED_NODE_COUNT || deletion.unloadedRoots.length > 0) {
       draft.unconfirmedDeletion = deletion;
@@ -46,7 +46,10 @@ export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
   if (!startBlock) draft.setCaret(start);
   else leaveBlock(draft, startBlock, ranges[0]);
   for (const range of ranges) replaceWithinValue(draft, range, "");
-  for (const { id } of blocks) draft.applyOperation({ op: "delete", node: id });
+  const baseVersion = draft.confirmedDeletion?.baseVersion;
+  for (const { id } of blocks) {
+    draft.addChange({ kind: "operation", operation: { op: "delete", node: id }, baseVersion });
+  }
   if (!startBlock && keepsEnd && ranges.length > 1 && canJoin(draft, start, end))
     joinText(draft, start, end);
   return true;

@@ -1,5 +1,5 @@
 import type { Mark, NewNode, NodeId } from "../../api/types";
-import type { Deletion } from "../../deletion-size";
+import type { Deletion, DeletionSize } from "../../deletion-size";
 import { clampOffset, createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import type { Field, Position } from "../model/anchors";
 import { isInside, isPlaceholder, listChildren, OBJECT_CHARACTER } from "../model/page-model";
@@ -34,7 +34,7 @@ export class Draft {
   isSelectionAltered = false;
   /** Set by a command that changed nothing, because its deletion may need a confirmation. */
   unconfirmedDeletion: Deletion | undefined;
-  isDeletionConfirmed = false;
+  confirmedDeletion: DeletionSize | undefined;
   /** Set by a command that changed nothing, because the next row is outside the window. */
   needsLaterRows = false;
   keepsScrollPosition = false;
@@ -117,7 +117,7 @@ export class Draft {
     this.caret = this.from = this.to = { node, field, offset };
   }
 
-  addChange(change: Change & Pick<Intent, "idempotencyKey">): void {
+  addChange(change: Change & Pick<Intent, "idempotencyKey" | "baseVersion">): void {
     this.session.addIntent({ ...change, group: (this.group ??= this.beginStep()) });
   }
 

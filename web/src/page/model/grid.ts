@@ -44,12 +44,30 @@ export function readGrid(model: PageModel, table: PageNode): Grid {
   const rows = listChildren(model, table)
     .flatMap((child) => (getRole(child) === "rows" ? listChildren(model, child) : child))
     .filter((row) => getRole(row) === "row");
+  const propertyColumns = listPropertyColumns(model, table);
   const cells = table.columns
     ? rows.flatMap(({ cells = [] }, rowIndex) => cells.map((cell) => ({ ...cell, rowIndex })))
     : layOutEntries(
         rows.map((row) => listChildren(model, row).filter((child) => getRole(child) === "entry")),
-      ).map(({ entry, ...area }) => ({ ...area, entries: [entry.id] }));
+      ).map(({ entry, ...area }) => ({
+        ...area,
+        columnIndex: Math.max(area.columnIndex, propertyColumns.indexOf(getPropertyColumn(entry))),
+        entries: [entry.id],
+      }));
   return { table, rows, cells };
+}
+
+/** In DITA's properties table, the type of an entry names its column, and a row may omit any. */
+export function listPropertyColumns(model: PageModel, table: PageNode): string[] {
+  if (table.type !== "properties") return [];
+  const entries = listChildren(model, table).flatMap((row) => listChildren(model, row));
+  return ["proptype", "propvalue", "propdesc"].filter((column) =>
+    entries.some((entry) => getPropertyColumn(entry) === column),
+  );
+}
+
+export function getPropertyColumn({ type }: PageNode): string {
+  return type.replace(/hd$/, "");
 }
 
 /** Gives each entry the next free slot of its row. Reads HTML's spans, and those written below. */

@@ -6,33 +6,60 @@ import type { Intent } from "./intents";
 const getSite = (id: string) => id.split("-")[0];
 const getCounter = (id: string) => parseInt(id.split("-")[1]!, 36);
 
-/** Whether `intent` takes a base version, and that of the page covers all that it acts on. */
-export function takesPageVersion(model: PageModel, intent: Intent): boolean {
-  if (intent.kind !== "operation") return intent.kind === "insert";
-  const { op, node } = intent.operation;
-  return op === "delete" ? isLoaded(model, node) : op === "move" && !intent.subtree;
+/** Gives the inserts, moves and deletes of a session their base versions. */
+export class BaseVersions {
+  private pageVersion: string | undefined;
+  /** The deletions of the latest step that had any. A paste may move their nodes. */
+  private deletions: Intent[] = [];
+
+  /** `queued` may show pasted nodes that the page's `version` does not cover. */
+  setPageVersion(version: string, queued: readonly Intent[]): void {
+    this.pageVersion = version;
+    for (const intent of queued) if ("subtree" in intent) this.addVersion(intent.baseVersion);
+  }
+
+  /** `intent` gets no version, and so acts on the current state, if none covers all that it names. */
+  assignVersion(model: PageModel, intent: Intent): void {
+    const operation = intent.kind === "operation" ? intent.operation : undefined;
+    if ("subtree" in intent) {
+      const cut = this.deletions.find(
+        (other) => "operation" in other && other.operation.node === operation!.node,
+      );
+      this.addVersion(cut?.baseVersion);
+    }
+    if (intent.kind === "insert" || operation?.op === "move") intent.baseVersion = this.pageVersion;
+    if (operation?.op !== "delete") return;
+    if (isLoaded(model, operation.node)) intent.baseVersion = this.pageVersion;
+    if (this.deletions[0]?.group !== intent.group) this.deletions = [];
+    this.deletions.push(intent);
+  }
+
+  /** Adds the `edits` that were made of earlier intents to the base versions of `queued`. */
+  addSavedEdits(queued: readonly Intent[], edits: readonly string[]): void {
+    const extended = new Map<string, string>();
+    for (const intent of [...queued, ...this.deletions]) {
+      const version = intent.baseVersion;
+      if (version === undefined) continue;
+      if (!extended.has(version)) extended.set(version, mergeVersions([version, ...edits]));
+      intent.baseVersion = extended.get(version);
+    }
+  }
+
+  private addVersion(version: string | undefined): void {
+    this.pageVersion = this.pageVersion && version && mergeVersions([this.pageVersion, version]);
+  }
 }
 
-/** Adds the `edits` that were made of earlier intents to the base versions of `intents`. */
-export function addSavedEdits(intents: readonly Intent[], edits: readonly string[]): void {
-  const extended = new Map<string, string>();
-  for (const intent of intents) {
-    const version = intent.baseVersion;
-    if (version === undefined) continue;
-    if (!extended.has(version)) extended.set(version, edits.reduce(addEdit, version));
-    intent.baseVersion = extended.get(version);
-  }
+export function mergeVersions(versions: Iterable<string>): string {
+  const ids = [...versions].flatMap((version) => version.split(","));
+  ids.sort((first, second) => getCounter(first) - getCounter(second));
+  return [...new Map(ids.map((id) => [getSite(id), id])).values()].join();
 }
 
 export function containsId(version: string, id: string): boolean {
   return version
     .split(",")
     .some((latest) => getSite(latest) === getSite(id) && getCounter(id) <= getCounter(latest));
-}
-
-function addEdit(version: string, edit: string): string {
-  if (containsId(version, edit)) return version;
-  return [...version.split(",").filter((id) => getSite(id) !== getSite(edit)), edit].join();
 }
 
 function isLoaded(model: PageModel, id: NodeId): boolean {

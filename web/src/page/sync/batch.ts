@@ -13,6 +13,7 @@ import {
   type LocalNode,
   type SeenText,
 } from "./intents";
+import { mergeVersions } from "./base-version";
 import { applyIntent, findMarkRanges, locateSplice, previewIntents } from "./preview";
 
 /** A request that is stored before it is sent, and repeated unchanged until it has an answer. */
@@ -85,10 +86,10 @@ export function createBatch(
       if (preview !== model && intent.kind === "splice") applyIntent(preview, intent);
     });
   }
-  const structural = intents.filter(isStructural);
-  const version = structural.every(({ baseVersion }) => baseVersion)
-    ? structural[0]?.baseVersion
-    : undefined;
+  const versions = new Set(
+    intents.filter(isStructural).map(({ baseVersion }) => baseVersion ?? ""),
+  );
+  const version = versions.size === 0 || versions.has("") ? undefined : mergeVersions(versions);
   // Later aliases must not change a request that may have been sent.
   const body = { operations, base: { version, texts: structuredClone(texts) } };
   return { ...batch, body: operations.length > 0 ? body : null, createdIds };

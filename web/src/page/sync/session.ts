@@ -12,7 +12,7 @@ import { waitForTypingGap } from "../../typing";
 import { createModel, findTextHost, getStoredId, listPath } from "../model/page-model";
 import type { PageModel, PageReply } from "../model/page-model";
 import { addTextAlias, createBatch, createNodeAliases, selectIntents, type Batch } from "./batch";
-import { addSavedEdits, takesPageVersion } from "./base-version";
+import { BaseVersions } from "./base-version";
 import { addsContent, hasExpired, isProvenUnsaved } from "./expiry";
 import type { DurableQueue } from "./durable-queue";
 import {
@@ -63,7 +63,7 @@ export class PageSession {
   /** Whether a section has been requested. Events count from then on, not from the first reply. */
   private isOpen = false;
   private confirmed = this.model;
-  private baseVersion: string | undefined;
+  private readonly baseVersions = new BaseVersions();
   private revealedNode: NodeId | undefined;
   private readonly windowStarts = new Map<NodeId, number>();
   private readonly movedWindows = new Set<NodeId>();
@@ -119,9 +119,7 @@ export class PageSession {
   addIntent(intent: Intent): void {
     // An undo can take several requests, and only this tab can make them.
     if (intent.kind !== "undo") intent.idempotencyKey ??= createRandomKey();
-    // The page's version does not cover the nodes that a paste brings from another page.
-    if ("subtree" in intent) this.baseVersion = undefined;
-    intent.baseVersion = takesPageVersion(this.model, intent) ? this.baseVersion : undefined;
+    this.baseVersions.assignVersion(this.model, intent);
     this.queue.intents.push(intent);
     applyIntent(this.model, intent);
   }
@@ -305,12 +303,12 @@ export class PageSession {
     if (isPostponed) this.setStallReason(outcome.message);
     else this.queue.batch = null;
     if (reply) {
-      addSavedEdits(intents, reply.edits ?? [reply.edit]);
+      this.baseVersions.addSavedEdits(intents, reply.edits ?? [reply.edit]);
       addTextAlias(aliases, finished[0]!, page);
       applyAliases(intents, aliases);
     }
     this.confirmed = createModel(page);
-    this.baseVersion = intents.some((intent) => "subtree" in intent) ? undefined : page.baseVersion;
+    this.baseVersions.setPageVersion(page.baseVersion, intents);
     this.showTypedLabel(finished);
     this.model = previewIntents(this.confirmed, intents);
     for (const { id, window } of this.confirmed.nodes.values()) {

@@ -1,22 +1,24 @@
-import type { Deletion } from "../../deletion-size";
+import type { Deletion, DeletionSize } from "../../deletion-size";
 
 /** Queues the input that would delete a large selection, and runs it once that is confirmed. */
 export class DeletionPrompt {
-  /** True while the queued input runs. */
-  isConfirmed = false;
+  /** Present while the queued input runs. */
+  confirmedSize: DeletionSize | undefined;
   private queuedInputs: (() => unknown)[] | undefined;
 
-  constructor(private readonly confirmDeletion: (deletion: Deletion) => Promise<boolean>) {}
+  constructor(
+    private readonly confirmDeletion: (deletion: Deletion) => Promise<DeletionSize | undefined>,
+  ) {}
 
   async queueInput(deletion: Deletion, input: () => unknown): Promise<void> {
     if (this.queuedInputs) return void this.queuedInputs.push(input);
     const inputs = [input];
     this.queuedInputs = inputs;
     try {
-      this.isConfirmed = (await this.confirmDeletion(deletion)) && this.queuedInputs === inputs;
-      if (this.isConfirmed) inputs.forEach((run) => run());
+      this.confirmedSize = await this.confirmDeletion(deletion);
+      if (this.confirmedSize && this.queuedInputs === inputs) inputs.forEach((run) => run());
     } finally {
-      this.isConfirmed = false;
+      this.confirmedSize = undefined;
       if (this.queuedInputs === inputs) this.discardInput();
     }
   }

@@ -7,7 +7,7 @@ import { EditorState, NodeSelection, Selection, TextSelection } from "prosemirro
 import type { Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import { DecorationSet, EditorView, type DirectEditorProps } from "prosemirror-view";
-import type { Deletion } from "../../deletion-size";
+import type { Deletion, DeletionSize } from "../../deletion-size";
 import type { Collaborator, Highlight } from "../../page-contract";
 import { deleteSelection } from "../commands/delete-selection";
 import { Draft, type Command } from "../commands/draft";
@@ -34,7 +34,7 @@ export interface EditorListener {
   /** The document or the selection has changed. */
   onUpdate(): void;
   onRefusal(message: string): void;
-  confirmDeletion(deletion: Deletion): Promise<boolean>;
+  confirmDeletion(deletion: Deletion): Promise<DeletionSize | undefined>;
 }
 
 /** Keystrokes that follow each other within this time are one step of the undo history. */
@@ -426,7 +426,7 @@ export class Editor {
     });
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
     draft.editedValue = this.editedValue;
-    draft.isDeletionConfirmed = this.deletionPrompt.isConfirmed;
+    draft.confirmedDeletion = this.deletionPrompt.confirmedSize;
     return draft;
   }
 

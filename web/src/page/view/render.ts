@@ -3,6 +3,7 @@ import { PICTURE_TAG } from "../pictures/element";
 import type { Node } from "prosemirror-model";
 import type { Mark, NodeId } from "../../api/types";
 import { isSameField, type Field } from "../model/anchors";
+import { getPropertyColumn, listPropertyColumns } from "../model/grid";
 import { listChildren, OBJECT_CHARACTER } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
 import {
@@ -73,6 +74,7 @@ export class PageRenderer {
             this.renderNode(child, child.presentation?.continuesParent ? level : childLevel),
           (stub) => stub,
         );
+    if (role === "row" && children.length > 0) this.addMissingProperties(node, children);
     children.unshift(...renderReused(node));
     const content = this.hasLabelField(node, role) ? [this.renderLabel(node, role, level)] : [];
     content.push(...renderFootnotes(presentation?.titleFootnotes), ...renderNotices(node));
@@ -97,6 +99,15 @@ export class PageRenderer {
     if (content.length === 0 && (node.children.length > 0 || role === "section")) return [];
     if (content.length === 0) return [createStub("page-element", describeType(node.type), dom)];
     return [schema.nodes.container.create({ dom }, content)];
+  }
+
+  private addMissingProperties(row: PageNode, cells: Node[]): void {
+    const present = listChildren(this.model, row).map(getPropertyColumn);
+    listPropertyColumns(this.model, this.model.nodes.get(row.parent!) ?? row).forEach(
+      (column, index) => {
+        if (!present.includes(column)) cells.splice(index, 0, createStub("page-entry", ""));
+      },
+    );
   }
 
   private hasLabelField(node: PageNode, role: Role): boolean {

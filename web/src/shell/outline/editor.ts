@@ -136,7 +136,10 @@ export class OutlineEditor {
   async swapWithSibling(row: OutlineRow, direction: -1 | 1): Promise<void> {
     const { id, children } = await this.readParent(row);
     const neighbour = await this.findNeighbour(children, row, direction);
-    if (!neighbour) return;
+    if (!neighbour) {
+      const message = "Nothing was moved: the next row belongs to another topic or module.";
+      return void this.model.workspace.feedback.showNotice({ message, key: "outline-refusal" });
+    }
     await this.moveNode(
       row,
       id,

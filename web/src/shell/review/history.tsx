@@ -164,9 +164,12 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
 /** The versions of the node that was last chosen or had the caret, or else of the open section. */
 export function NodeHistory({ workspace }: { workspace: Workspace }) {
   const node = workspace.historyNode.value ?? workspace.navigation.sectionId.value;
+  const section = workspace.navigation.section.value;
+  const labelNode = node === section?.id ? section.labelNode : undefined;
   return (
     <>
       {node && <Timeline key={node} workspace={workspace} node={node} />}
+      {labelNode && <Timeline key={labelNode} workspace={workspace} node={labelNode} />}
       <p class="detail">Click a paragraph, step or cell on the page to see its history.</p>
     </>
   );
