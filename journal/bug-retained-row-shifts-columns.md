@@ -5,7 +5,9 @@ simple table, and after an import of JSON Lines.
 
 **Cause.** One notice took the position of several deleted cells, and only CALS tables had a grid.
 
-**Fix.** `Grids` reads every table model, and XML keeps a cell for each column. JSON Lines has the new field `column`.
-The export of a release must keep its bytes, so its import marks the cell instead.
+**Fix.** `Grids` reads every table model, and XML keeps a cell for each column. JSON Lines with `scope=all`
+has the new field `column`. A first attempt also wrote it for the visible manual, except in releases. A release then no
+longer had the bytes of the export just before it, and stored releases forbid changing those. So the import of that
+scope only marks the cell, and `TableModelTest` has an expected failure for it.
 
 **Test.** `TableModelTest.valueInARetainedRowKeepsItsColumn`.

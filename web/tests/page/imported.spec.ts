@@ -61,3 +61,16 @@ test("an S1000D procedure shows its requirements, and its steps are indented", a
     formatStep("Stop the motor.", formatStep("Tag the breaker.") + formatStep("Lock the breaker.")),
   );
 });
+
+test("a DITA property without a type shows its value in the value column", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(getManual("limits.dita"), 1);
+  const page = await openEditor(peer, "Ann");
+  const getLeftEdge = async (text: string) =>
+    (await page.locator(".ProseMirror").getByText(text).boundingBox())!.x;
+  const offset = (await getLeftEdge("10 bar")) - (await getLeftEdge("Pressure"));
+  test.fail(true, "the page lays out the cells of a properties table by position");
+  expect(Math.abs(offset)).toBeLessThan(2);
+});

@@ -13,24 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param node the root of the subtree; null for the whole manual
  * @param caption names the release or date in XML and HTML; may be empty
  * @param changeBars only HTML has them
- * @param isRelease whether JSON Lines must have only the fields that the hash of a release covers
  */
 public record ExportRequest(
     ExportFormat format,
     ExportScope scope,
     @Nullable Id node,
     String caption,
-    ChangeBars changeBars,
-    boolean isRelease) {
-
-  public ExportRequest(
-      ExportFormat format,
-      ExportScope scope,
-      @Nullable Id node,
-      String caption,
-      ChangeBars changeBars) {
-    this(format, scope, node, caption, changeBars, false);
-  }
+    ChangeBars changeBars) {
 
   public ExportRequest(ExportFormat format, ExportScope scope, @Nullable Id node) {
     this(format, scope, node, "", ChangeBars.NONE);

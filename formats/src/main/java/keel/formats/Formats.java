@@ -13,7 +13,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import keel.core.DocumentView;
 import keel.core.Id;
-import keel.formats.comparison.ChangeBars;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.exporter.XmlExporter;
 import keel.formats.html.HtmlExporter;
@@ -74,7 +73,7 @@ public final class Formats {
       throws IOException {
     Id root = request.findRoot(document);
     switch (request.format()) {
-      case JSONL -> JsonLinesExporter.writeSubtree(document, root, request, output);
+      case JSONL -> JsonLinesExporter.writeSubtree(document, root, request.scope(), output);
       case XML ->
           XmlExporter.writeDocument(createIndex(document, root, request, blobs), blobs, output);
       case ZIP ->
@@ -108,7 +107,7 @@ public final class Formats {
   public static String hashManual(DocumentView document) {
     return hashExport(
         document,
-        new ExportRequest(ExportFormat.JSONL, ExportScope.MANUAL, null, "", ChangeBars.NONE, true),
+        new ExportRequest(ExportFormat.JSONL, ExportScope.MANUAL, null),
         BlobSource.EMPTY);
   }
 

@@ -19,16 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesExporter {
   private JsonLinesExporter() {}
 
-  static void writeSubtree(
-      DocumentView document, Id root, ExportRequest request, OutputStream output)
+  static void writeSubtree(DocumentView document, Id root, ExportScope scope, OutputStream output)
       throws IOException {
     // Listed first, so that a memory area that is not fetched fails before any output.
-    List<Id> memoryRoots =
-        request.scope() == ExportScope.ALL ? document.listMemoryRoots() : List.of();
-    PositionJson positions =
-        request.isRelease() && request.scope() == ExportScope.MANUAL
-            ? null
-            : new PositionJson(document);
+    List<Id> memoryRoots = scope == ExportScope.ALL ? document.listMemoryRoots() : List.of();
+    // A release records the hash of the visible manual, so that export can get no new field.
+    PositionJson positions = scope == ExportScope.ALL ? new PositionJson(document) : null;
     try (JsonGenerator json = Json.createGenerator(output)) {
       // The first line has no parent, so that a subtree can be imported too.
       document.walkWithConflicts(

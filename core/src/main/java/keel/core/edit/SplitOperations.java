@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The two splits, which insert a boundary and move nothing, and their undo, which removes it. */
 final class SplitOperations {
   /** Attributes that identify an element, which a part must not repeat. */
-  private static final Set<String> IDENTIFYING_ATTRIBUTES = Set.of("id", "xml:id");
+  private static final Set<String> IDENTIFYING_ATTRIBUTES = Set.of("id", "xml:id", "keel-alias");
 
   private final EditContext edit;
   private final NodeTable nodes;

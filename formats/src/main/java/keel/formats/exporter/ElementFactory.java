@@ -173,7 +173,9 @@ final class ElementFactory {
     } else if (!presenter.isPrintedContent(node)
         && !node.attributes().containsKey(Reserved.LABEL)
         && !node.type().endsWith("spec")) {
-      siblings.add(presented.createComment(node));
+      if (context.reuseDepth == 0) {
+        siblings.add(presented.createComment(node));
+      }
       presenter
           .listPrintedDescendants(node)
           .forEach(printed -> appendNode(printed, element, context, siblings));

@@ -55,13 +55,6 @@ public record ExportQuery(
               new Comparison(earlier.snapshot(), snapshot, section, _ -> true), earlier.title());
     }
     return new Export(
-        snapshot,
-        new ExportRequest(
-            format,
-            scope,
-            root,
-            selected.caption(),
-            changeBars,
-            state instanceof StateSelector.Released));
+        snapshot, new ExportRequest(format, scope, root, selected.caption(), changeBars));
   }
 }
