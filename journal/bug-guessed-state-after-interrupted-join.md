@@ -20,3 +20,15 @@ such a state to a salvage file instead.
 **Tests.** `TransferTest.joinCountsOnlyOnceTheMemoryAreaIsDurable`, `CrashTest.joinsWholeManualOrNone`, and the two `incompleteState` tests of `CompositionTest`.
 The simulator now requires every shown state to be complete and to equal the replay. Tests that asserted the guesses are deleted, and two
 of `ScenarioTest` now require the memory area where they required its absence.
+`InterruptedJoinUpgradeTest` and `ProvisionalLogTest` cover the directories of format 2. The directories that all four scripts corrupted
+with the old build also healed under this one. Two scripts required a joiner without the memory area, and were rerun without that requirement.
+
+**Cost.** The time from the start of a joiner to its first saved edit, after 10,000,000 edits (`benchmarks/scripts/history.sh`), with a memory area of 305 MB.
+Three alternating runs, at a load average of 35 to 60 on 32 cores:
+
+| Link | Before | After |
+| --- | --- | --- |
+| Loopback | 2.5, 2.8, 3.4 s | 5.1, 6.1, 6.8 s |
+| 50 Mbit/s | 7.2, 8.7, 6.5 s | 61, 62, 61 s |
+
+So a join grows with the memory area again, though not with the history. A joiner that is restarted also starts its download again.

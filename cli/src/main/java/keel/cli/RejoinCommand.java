@@ -3,6 +3,7 @@ package keel.cli;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import keel.peer.Manuals;
+import keel.peer.access.Device;
 import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -20,7 +21,12 @@ final class RejoinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     DataDirectory directory = new DataDirectory(data.directory);
-    if (directory.readManifest() != null && Manuals.listDevices(data.directory).size() < 2) {
+    if (directory.readManifest() != null
+        && Manuals.listDevices(data.directory).stream()
+            .allMatch(
+                device ->
+                    device.status() == Device.Status.SELF
+                        || device.status() == Device.Status.REVOKED)) {
       throw new IOException(data.directory + " knows no other peer to fetch the manual from");
     }
     directory.prepareRejoin();

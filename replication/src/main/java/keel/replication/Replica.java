@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.HistoryPart;
 import keel.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public interface Replica {
   interface EditReader {
     /** Yields about {@code maxBytes} of edits, and at least one; an empty list at the end. */
     CompletableFuture<List<Edit>> readEdits(int maxBytes);
+  }
+
+  /** As {@link EditReader}, for a set of which some edits are not stored. */
+  interface HistoryReader {
+    CompletableFuture<HistoryPart> readPart(int maxBytes);
   }
 
   /** Reads what another peer lacks, in causal order. One read is in progress at a time. */
@@ -111,6 +117,12 @@ public interface Replica {
 
   /** Stores a causally ordered prefix of one of the {@link #listHistoryGaps}. */
   CompletableFuture<Void> appendHistory(List<Edit> edits);
+
+  /** Returns a reader of the stored edits of {@code range}, or null if there is none. */
+  @Nullable HistoryReader openHistoryReader(EditRange range);
+
+  /** Makes the edits of {@link HistoryPart#missing} gaps of their own. */
+  CompletableFuture<Void> splitHistoryGaps(Version missing);
 
   /**
    * Opens a checkpoint with every sendable edit for another peer. If that would take long, it opens

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.HistoryPart;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Version;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * completes there. A future that storage fails carries a {@link StorageException}.
  */
 public interface Replica {
+  /** Reads the stored edits of a range. One read is in progress at a time. */
+  interface HistoryCursor {
+    CompletableFuture<HistoryPart> readPart(int maxBytes);
+  }
+
   Manifest getManifest();
 
   /**
@@ -114,6 +120,17 @@ public interface Replica {
    * or more.
    */
   CompletableFuture<Void> appendHistory(List<Edit> edits);
+
+  /**
+   * As {@link #readEdits}, but passes the gaps. Returns null if no edit of {@code range} is stored.
+   */
+  @Nullable HistoryCursor readStoredEdits(EditRange range);
+
+  /**
+   * Makes the edits of {@link HistoryPart#missing} gaps of their own, durably, so that {@link
+   * #appendHistory} accepts those that follow them.
+   */
+  CompletableFuture<Void> splitHistoryGaps(Version missing);
 
   /**
    * Returns false for a join that format 1 or 2 left unfinished, until {@link #receiveCheckpoint}

@@ -161,7 +161,7 @@ class CorruptionTest {
             Code.MANUAL_EXISTS,
             "no manifest",
             () -> Fixtures.create(runtime, damaged, createManual(1, 1)));
-      } else if (name.endsWith(".composed")) {
+      } else if (name.endsWith(".composed") || name.endsWith(".spare")) {
         assertVerifies(damaged);
       } else {
         assertThat(new DataDirectory(damaged).verify().problems()).as(name).isNotEmpty();

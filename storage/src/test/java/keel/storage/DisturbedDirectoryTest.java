@@ -13,11 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import keel.core.Conflict;
+import keel.core.Operation;
+import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.FileNames;
 import keel.storage.repair.Repair;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other programs copy, replace and delete the files of a data directory. */
 class DisturbedDirectoryTest {
@@ -209,6 +212,43 @@ class DisturbedDirectoryTest {
         assertKeepsAcknowledgedEdits(disk.copyAfterPowerLoss(runtime.random));
       }
     }
+  }
+
+  @Test
+  void logOfAnInterruptedCopyWaitsForItsPredecessors() throws IOException {
+    assertInterruptedCopyKeepsCausalOrder(false);
+  }
+
+  @Test
+  @ExpectedToFail("an archive file does not name the edits before it")
+  void archiveFileOfAnInterruptedCopyWaitsForItsPredecessors() throws IOException {
+    assertInterruptedCopyKeepsCausalOrder(true);
+  }
+
+  /** Copies only the files of the second of two edits, which two runs have made. */
+  private void assertInterruptedCopyKeepsCausalOrder(boolean isArchived) throws IOException {
+    MemoryDisk target = createDirectory(1);
+    MemoryDisk source = target.copyAfterKill();
+    Replica first = open(runtime, source);
+    EditReceipt cause = runtime.await(submitInsert(first, "cause", null));
+    runtime.await(first.writeCheckpoint());
+    runtime.await(first.close());
+    Replica second = open(runtime, source);
+    EditReceipt effect =
+        Fixtures.save(
+            runtime, second, new Operation.Relabel(Fixtures.getChapter(second, 1), "effect"));
+    if (isArchived) {
+      runtime.await(second.writeCheckpoint());
+    }
+
+    copyFiles(source, target, name -> name.startsWith("00000002-0."));
+
+    Version shown =
+        new DataDirectory(target)
+            .openOrRepair(runtime.createEnvironment())
+            .replica()
+            .getSendableVersion();
+    assertThat(shown.contains(effect.edit())).isEqualTo(shown.contains(cause.edit()));
   }
 
   private MemoryDisk beginSeed(int seed) {

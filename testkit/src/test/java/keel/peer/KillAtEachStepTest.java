@@ -83,7 +83,7 @@ class KillAtEachStepTest {
     Path sourceData = createManual("source", 3000);
     try (Peer _ = startPeer(sourceData, null)) {
       PeerClient client = createClient(sourceData);
-      // A memory area of several chunks, which arrives after the joiner's first edit.
+      // A memory area of several chunks, which the one checkpoint of the join must hold.
       deleteNode(client, insertNode(client, createChapter(1, 4000)));
       String invitation = client.getJson("/invitation").required("invitation").asText();
       Path witnessData = directory.resolve("witness");
@@ -99,7 +99,6 @@ class KillAtEachStepTest {
                 "renameFile checkpoint.tmp #1",
                 "renameFile manifest.pending #1",
                 "sync N-0.memory #1",
-                "renameFile checkpoint.tmp #2",
                 "renameFile N-1.edits.tmp #1");
       }
     }

@@ -6,8 +6,11 @@ import java.util.Set;
 import keel.core.Blob;
 import keel.core.Edit;
 import keel.core.NodeStore;
+import keel.core.codec.EditDecoder;
+import keel.core.composition.StepComposer;
 import keel.core.state.Entry;
 import keel.core.state.Node;
+import keel.core.state.SiteTable;
 
 /**
  * Finds the blobs that a state names, by a scan of its records, so that no merge maintains an
@@ -30,15 +33,35 @@ public final class BlobReferences implements NodeStore.RecordVisitor {
     for (long id : scan.candidateIds.toLongArray()) {
       Node node = snapshot.getNodes().findVisibleOrPinnedNode(id);
       for (Entry entry : node == null ? new Entry[0] : node.getEffectiveEntries()) {
-        if (entry instanceof Entry.Value value && value.name().equals(Blob.ATTRIBUTE)) {
-          hashes.add(value.value());
-        } else if (entry instanceof Entry.Markup markup) {
-          hashes.add(markup.attributes().getOrDefault(Blob.ATTRIBUTE, ""));
-        }
+        addHash(entry, hashes);
       }
     }
-    hashes.removeIf(hash -> !Blob.isHash(hash));
     return hashes;
+  }
+
+  /** Returns the hashes that {@code edit} writes. */
+  public static Set<String> findHashes(Edit edit) {
+    Set<String> hashes = new HashSet<>();
+    if (mayNameBlob(edit)) {
+      StepComposer steps = new StepComposer();
+      EditDecoder.inspect(edit, new SiteTable(), steps);
+      steps
+          .listNetSteps()
+          .forEach(delta -> delta.insertedEntries.forEach(entry -> addHash(entry, hashes)));
+    }
+    return hashes;
+  }
+
+  private static void addHash(Entry entry, Set<String> hashes) {
+    String hash =
+        switch (entry) {
+          case Entry.Value value when value.name().equals(Blob.ATTRIBUTE) -> value.value();
+          case Entry.Markup markup -> markup.attributes().getOrDefault(Blob.ATTRIBUTE, "");
+          default -> "";
+        };
+    if (Blob.isHash(hash)) {
+      hashes.add(hash);
+    }
   }
 
   /** Returns false if no node of {@code document} has ever named a blob. */

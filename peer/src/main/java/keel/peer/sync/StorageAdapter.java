@@ -120,6 +120,17 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public @Nullable HistoryReader openHistoryReader(EditRange range) {
+    Replica.HistoryCursor cursor = getReplica().readStoredEdits(range);
+    return cursor == null ? null : cursor::readPart;
+  }
+
+  @Override
+  public CompletableFuture<Void> splitHistoryGaps(Version missing) {
+    return getReplica().splitHistoryGaps(missing);
+  }
+
+  @Override
   public List<EditRange> listHistoryGaps() {
     return getReplica().listHistoryGaps();
   }

@@ -8,8 +8,10 @@ import keel.core.ByteWriter;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.HistoryPart;
 import keel.core.MalformedDataException;
 import keel.replication.transfer.Part;
+import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
 import keel.replication.wire.EditCodec;
 
@@ -17,7 +19,8 @@ import keel.replication.wire.EditCodec;
  * Converts between differences and the parts of a transfer. Thread-safe.
  *
  * <pre>
- * description = range, edit count, size of the encoded edits or 0 for a composition
+ * description = range, edit count, size of the encoded edits or 0 for a composition,
+ *               and for history the missing edits before it
  * bytes       = the composition, or the encoded edits as one Zstandard frame
  * </pre>
  */
@@ -30,7 +33,10 @@ public final class DifferenceParts {
   /** What the receiver knows of a difference before its bytes. */
   record Description(EditRange range, int editCount, int encodedEditBytes) {
     static Description decode(byte[] bytes) {
-      ByteReader reader = new ByteReader(bytes);
+      return readFrom(new ByteReader(bytes));
+    }
+
+    static Description readFrom(ByteReader reader) {
       return new Description(
           EditRanges.readRange(reader),
           reader.readInt(Integer.MAX_VALUE),
@@ -71,6 +77,23 @@ public final class DifferenceParts {
     }
     byte[] encoded = decompress(part.bytes(), description.encodedEditBytes);
     return new Difference.Edits(new EditCodec().decodeEdits(encoded));
+  }
+
+  static Part encodeHistory(HistoryPart history) {
+    Part part = encodePart(new Difference.Edits(history.edits()));
+    ByteWriter description = new ByteWriter(64);
+    description.writeBytes(part.description());
+    Counters.copyOf(history.missing()).writeTo(description);
+    return new Part(description.toByteArray(), part.bytes());
+  }
+
+  static HistoryPart decodeHistory(Part part) {
+    if (!(decodePart(part) instanceof Difference.Edits(List<Edit> edits))) {
+      throw new MalformedDataException("history arrived as a composition");
+    }
+    ByteReader description = new ByteReader(part.description());
+    var _ = Description.readFrom(description);
+    return new HistoryPart(Counters.readFrom(description), edits);
   }
 
   /** Loads the native library, which takes tens of milliseconds that a heal should not wait for. */

@@ -4,8 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import keel.core.Difference;
-import keel.core.Edit;
+import keel.core.HistoryPart;
 import keel.replication.Replica;
 import keel.replication.transfer.Part;
 import keel.replication.transfer.PartReader;
@@ -16,9 +15,9 @@ import keel.replication.wire.Tuning;
 final class EditPartReader implements PartReader {
 
   private final Context context;
-  private final ArrayDeque<Replica.EditReader> readers;
+  private final ArrayDeque<Replica.HistoryReader> readers;
 
-  EditPartReader(Context context, List<Replica.EditReader> readers) {
+  EditPartReader(Context context, List<Replica.HistoryReader> readers) {
     this.context = context;
     this.readers = new ArrayDeque<>(readers);
   }
@@ -29,17 +28,16 @@ final class EditPartReader implements PartReader {
         ? CompletableFuture.completedFuture(Optional.empty())
         : readers
             .element()
-            .readEdits(Tuning.BLOCK_BYTES)
+            .readPart(Tuning.BLOCK_BYTES)
             .thenComposeAsync(this::encodePart, context.scheduler);
   }
 
-  private CompletableFuture<Optional<Part>> encodePart(List<Edit> edits) {
-    if (edits.isEmpty()) {
+  private CompletableFuture<Optional<Part>> encodePart(HistoryPart part) {
+    if (part.edits().isEmpty()) {
       readers.remove();
       return readPart();
     }
     return CompletableFuture.supplyAsync(
-        () -> Optional.of(DifferenceParts.encodePart(new Difference.Edits(edits))),
-        context.replica.getWorker());
+        () -> Optional.of(DifferenceParts.encodeHistory(part)), context.replica.getWorker());
   }
 }

@@ -6,10 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ByteWriter;
-import keel.core.Difference;
-import keel.core.Edit;
 import keel.core.EditRange;
-import keel.core.MalformedDataException;
+import keel.core.Hashes;
+import keel.core.HistoryPart;
 import keel.replication.member.Member;
 import keel.replication.transfer.BackgroundPause;
 import keel.replication.transfer.Download;
@@ -47,6 +46,9 @@ public final class HistoryDownload implements Download.Handler {
   private final BackgroundPause pause;
   private final Reservation reservation;
   private final Map<Connection, Request> lastRequests = new HashMap<>();
+
+  /** By its digest, the time of the first request for each gap. */
+  private Map<Long, Long> firstRequestMillis = Map.of();
 
   private boolean isPostponed;
   private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
@@ -152,13 +154,25 @@ public final class HistoryDownload implements Download.Handler {
     pollMillis = source.isInTree() ? pollMillis : now;
     lastRequests.keySet().removeIf(Connection::isClosed);
     lastRequests.put(source, new Request(now, changeCount + source.remote.historyPartCount()));
-    ByteWriter parameters = new ByteWriter(256);
-
-    listGaps().forEach(gap -> EditRanges.writeRange(parameters, gap));
     lastAppend = CompletableFuture.completedFuture(null);
 
-    download.requestParts(source, parameters.toByteArray());
+    download.requestParts(source, encodeParameters());
     return Long.MAX_VALUE;
+  }
+
+  private byte[] encodeParameters() {
+    ByteWriter parameters = new ByteWriter(256);
+    Map<Long, Long> requested = new HashMap<>();
+    for (EditRange gap : listGaps()) {
+      long digest = Hashes.combine(gap.from().getDigest(), gap.to().getDigest());
+      long millis = firstRequestMillis.getOrDefault(digest, context.getMillis());
+      requested.put(digest, millis);
+      // Edits that have not come by now may be lost, and are not to hold back the later ones.
+      parameters.writeByte(context.getMillis() - millis >= SLOW_LINK_DELAY_MILLIS ? 1 : 0);
+      EditRanges.writeRange(parameters, gap);
+    }
+    firstRequestMillis = requested;
+    return parameters.toByteArray();
   }
 
   /** A child's upload goes on, since its edits count as unsent until then. */
@@ -204,8 +218,8 @@ public final class HistoryDownload implements Download.Handler {
 
     lastAppend =
         lastAppend
-            .thenApplyAsync(_ -> decodeEdits(part), context.replica.getWorker())
-            .thenComposeAsync(context.replica::appendHistory, context.scheduler);
+            .thenApplyAsync(_ -> DifferenceParts.decodeHistory(part), context.replica.getWorker())
+            .thenComposeAsync(this::storePart, context.scheduler);
     context.awaitResult(
         lastAppend,
         _ -> {
@@ -217,15 +231,18 @@ public final class HistoryDownload implements Download.Handler {
               "cannot store old edits from " + source + ": " + failure.getMessage());
           download.cancel();
           gaps = null;
+          firstRequestMillis = Map.of(); // A gap that cannot be split must not starve the others.
         });
     return lastAppend;
   }
 
-  private static List<Edit> decodeEdits(Part part) {
-    if (DifferenceParts.decodePart(part) instanceof Difference.Edits(List<Edit> edits)) {
-      return edits;
-    }
-    throw new MalformedDataException("history arrived as a composition");
+  private CompletableFuture<Void> storePart(HistoryPart part) {
+    return part.followsMissingEdits()
+        ? context
+            .replica
+            .splitHistoryGaps(part.missing())
+            .thenComposeAsync(_ -> context.replica.appendHistory(part.edits()), context.scheduler)
+        : context.replica.appendHistory(part.edits());
   }
 
   @Override

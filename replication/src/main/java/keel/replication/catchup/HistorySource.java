@@ -2,11 +2,10 @@ package keel.replication.catchup;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import keel.core.ByteReader;
-import keel.core.Difference;
-import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.FixedVersion;
+import keel.core.HistoryPart;
 import keel.replication.Replica;
 import keel.replication.transfer.PartReader;
 import keel.replication.version.Counters;
@@ -17,20 +16,19 @@ import keel.replication.wire.Context;
 final class HistorySource {
   private HistorySource() {}
 
-  /** Serves, one after the other, the requested gaps that this peer stores. */
+  /** Serves, one after the other, what this peer stores of the requested gaps. */
   static PartReader openReader(Context context, ByteReader parameters) {
-    List<Replica.EditReader> readers = new ArrayList<>();
+    List<Replica.HistoryReader> readers = new ArrayList<>();
     List<EditRange> ownGaps = context.replica.listHistoryGaps();
     while (parameters.hasRemaining()) {
+      boolean maySkip = parameters.readInt(1) == 1;
       EditRange gap = EditRanges.readRange(parameters);
-      if (Counters.copyOf(gap.to()).isCoveredBy(context.version)) {
-        Optional.ofNullable(context.replica.openEditReader(gap))
-            .or(
-                () ->
-                    storesAnyFirstEdit(gap, ownGaps)
-                        ? openPrefixReader(context.replica, gap)
-                        : Optional.empty())
-            .ifPresent(readers::add);
+      if (Counters.copyOf(gap.to()).isCoveredBy(context.version)
+          && (maySkip || storesAnyFirstEdit(gap, ownGaps))) {
+        Replica.HistoryReader reader = context.replica.openHistoryReader(gap);
+        if (reader != null) {
+          readers.add(maySkip ? reader : limitToPrefix(reader));
+        }
       }
     }
     return new EditPartReader(context, readers);
@@ -56,20 +54,17 @@ final class HistorySource {
   }
 
   /**
-   * Reads the edits of {@code gap} up to the first that is not stored. A composition may combine
-   * the edits of several laptops, so that at first no peer stores its whole history.
+   * Ends {@code reader} at the first edit that is not stored. A composition may combine the edits
+   * of several laptops, so that at first no peer stores its whole history.
    */
-  private static Optional<Replica.EditReader> openPrefixReader(Replica replica, EditRange gap) {
-    return Optional.ofNullable(replica.openDifferenceReader(gap, false, false))
-        .map(
-            reader ->
-                _ ->
-                    reader
-                        .readNext()
-                        .thenApply(
-                            next ->
-                                next instanceof Difference.Edits(List<Edit> edits)
-                                    ? edits
-                                    : List.of()));
+  private static Replica.HistoryReader limitToPrefix(Replica.HistoryReader reader) {
+    return maxBytes ->
+        reader
+            .readPart(maxBytes)
+            .thenApply(
+                part ->
+                    part.followsMissingEdits()
+                        ? new HistoryPart(FixedVersion.EMPTY, List.of())
+                        : part);
   }
 }

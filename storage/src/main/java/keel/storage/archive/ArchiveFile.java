@@ -46,6 +46,10 @@ public final class ArchiveFile implements EditSegment.Blocks {
     return Failures.decode(name, () -> new ArchiveFile(file));
   }
 
+  public int getEditBlockCount() {
+    return editBlockCount;
+  }
+
   /** Returns the size of the file without its footer. */
   long getBlockBytes() {
     return file.getOffset(file.getBlockCount());

@@ -63,8 +63,8 @@ final class ArchiveMerger {
   private static boolean hasGapBetween(
       EditSegment earlier, EditSegment later, List<Checkpoint.Gap> gaps) {
     for (Checkpoint.Gap gap : gaps) {
-      if (earlier.last().sequence() <= gap.sequence()
-          && gap.sequence() < later.first().sequence()) {
+      if (earlier.last().compareTo(gap.getPosition()) < 0
+          && gap.getPosition().compareTo(later.first()) < 0) {
         return true;
       }
     }

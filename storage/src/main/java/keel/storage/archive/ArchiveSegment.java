@@ -89,8 +89,12 @@ public record ArchiveSegment(Position first, Position last, long tag) implements
   }
 
   public String getFileName() {
+    return formatName(FileNames.Kind.EDITS);
+  }
+
+  String formatName(FileNames.Kind kind) {
     return new FileNames.Numbered(
-            FileNames.Kind.EDITS, first.sequence(), first.part(), last.sequence(), last.part(), tag)
+            kind, first.sequence(), first.part(), last.sequence(), last.part(), tag)
         .toString();
   }
 

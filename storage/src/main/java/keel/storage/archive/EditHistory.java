@@ -7,10 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keel.core.Edit;
+import keel.core.Version;
 import keel.core.codec.EncodedComposition;
 import keel.storage.CompositionPolicy;
 import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
 import keel.storage.StoredEdits;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.composition.KeptCompositions;
@@ -33,6 +36,9 @@ import keel.storage.task.Tasks;
 public final class EditHistory {
   /** The number of new files after which the archive looks for some to merge. */
   private static final int MERGE_INTERVAL = 16;
+
+  /** A gap is split only if each half has part numbers for this many files. */
+  private static final int MIN_PART_COUNT = 1 << 13;
 
   private final Disk disk;
   private final List<EditSegment> segments = new ArrayList<>();
@@ -73,16 +79,39 @@ public final class EditHistory {
   public void recoverGap(Checkpoint.Gap gap) throws IOException {
     SiteRanges ranges = SiteRanges.decode(gap.ranges());
     for (EditSegment segment : segments) {
-      if (segment.first().sequence() <= gap.sequence()
+      if (!ranges.isEmpty()
+          && segment.first().compareTo(gap.getPosition()) < 0
           && segment.last().compareTo(new Position(gap.sequence(), 0)) > 0) {
         ranges.removePrefixes(SiteRanges.decode(segment.openBlocks(disk).getSummary()));
       }
     }
-    addGap(new Checkpoint.Gap(gap.sequence(), ranges.encode()));
+    addGap(new Checkpoint.Gap(gap.sequence(), gap.part(), ranges.encode()));
   }
 
   public List<Checkpoint.Gap> listGaps() {
     return new ArrayList<>(gaps);
+  }
+
+  /** Returns {@code openGaps} and the empty gaps that a checkpoint stores with them, in order. */
+  public List<Checkpoint.Gap> addFileMarkers(List<Checkpoint.Gap> openGaps) {
+    List<Checkpoint.Gap> all = new ArrayList<>(openGaps);
+    for (EditSegment segment : segments) {
+      if (segment.first().part() > 0) {
+        all.add(
+            new Checkpoint.Gap(segment.first().sequence(), segment.first().part(), new byte[0]));
+      }
+    }
+    all.sort(Comparator.comparing(Checkpoint.Gap::getPosition));
+    return all;
+  }
+
+  /** Returns the segments, the gaps and {@code currentLog}, in causal order. */
+  public List<EditSegment> listSegmentsAndGaps(LogIndex currentLog) {
+    List<EditSegment> all = new ArrayList<>(segments);
+    gaps.stream().map(GapSegment::new).forEach(all::add);
+    all.sort(Comparator.comparing(EditSegment::last));
+    all.add(currentLog.createSegment());
+    return all;
   }
 
   public List<EditSegment> listSegments() {
@@ -124,14 +153,10 @@ public final class EditHistory {
       LogIndex currentLog,
       CompositionPolicy policy,
       Supplier<EncodedComposition> state) {
-    List<EditSegment> all = listSegments();
-    gaps.forEach(gap -> all.add(new GapSegment(gap)));
-    all.sort(Comparator.comparing(EditSegment::last));
-    all.add(currentLog.createSegment());
     return new DifferenceReader(
         disk,
         policy,
-        all,
+        listSegmentsAndGaps(currentLog),
         compositions.listCompositions(),
         requested,
         overlapsGap(requested, listUncomposedGaps()) ? state : null);
@@ -169,6 +194,7 @@ public final class EditHistory {
     List<Checkpoint.Gap> openGaps = listGaps();
     return done.thenCompose(
             _ -> Tasks.runOnWorker(environment, () -> compositions.deleteOldFiles(openGaps)))
+        .thenCompose(_ -> updateSpares(environment))
         .thenCompose(_ -> mergeSegmentsIfDue(environment));
   }
 
@@ -192,23 +218,67 @@ public final class EditHistory {
       }
       if (!accepted.isEmpty()) {
         return writeGapPart(environment, index, accepted, ranges)
-            .thenCompose(_ -> mergeSegmentsIfDue(environment));
+            .thenCompose(_ -> mergeSegmentsIfDue(environment))
+            .thenCompose(_ -> fillGap(environment, edits));
       }
     }
     return CompletableFuture.completedFuture(null);
   }
 
+  /**
+   * Returns the gaps, with the edits of {@code missing} in gaps of their own, so that the others
+   * can be stored first. Pass the result to {@link #replaceGaps} once a checkpoint holds it.
+   */
+  public List<Checkpoint.Gap> planSplit(Version missing, long firstLog) {
+    List<Checkpoint.Gap> planned = new ArrayList<>();
+    for (Checkpoint.Gap gap : gaps) {
+      if (gap.sequence() >= firstLog) {
+        break;
+      }
+      SiteRanges rest = SiteRanges.decode(gap.ranges());
+      SiteRanges first = rest.takePrefixes(missing);
+      if (first.isEmpty() || rest.isEmpty()) {
+        planned.add(gap);
+        continue;
+      }
+      int previousPart = findPreviousPart(gap);
+      int partCount = (gap.part() - previousPart) / 4;
+      if (partCount < MIN_PART_COUNT) {
+        throw new StorageException(
+            StorageException.Code.HISTORY_UNAVAILABLE,
+            "the history after log " + gap.sequence() + " has too many gaps for another");
+      }
+      planned.add(new Checkpoint.Gap(gap.sequence(), previousPart + partCount, first.encode()));
+      planned.add(new Checkpoint.Gap(gap.sequence(), gap.part(), rest.encode()));
+    }
+    return planned;
+  }
+
+  /** Replaces the gaps before the log {@code firstLog}. */
+  public void replaceGaps(List<Checkpoint.Gap> planned, long firstLog) {
+    gaps.removeIf(gap -> gap.sequence() < firstLog);
+    gaps.addAll(0, planned);
+  }
+
+  /** Returns the highest part of the sequence of {@code gap} that lies before it, or 0. */
+  private int findPreviousPart(Checkpoint.Gap gap) {
+    return Stream.concat(
+            segments.stream().map(EditSegment::last),
+            gaps.stream().map(Checkpoint.Gap::getPosition))
+        .filter(position -> position.sequence() == gap.sequence() && position.part() < gap.part())
+        .mapToInt(Position::part)
+        .max()
+        .orElse(0);
+  }
+
   private CompletableFuture<Void> writeGapPart(
       StorageEnvironment environment, int gapIndex, List<Edit> edits, SiteRanges rest) {
-    long sequence = gaps.get(gapIndex).sequence();
-    int lastPart = 0;
-    for (EditSegment segment : segments) {
-      lastPart = segment.last().sequence() == sequence ? segment.last().part() : lastPart;
-    }
+    Checkpoint.Gap gap = gaps.get(gapIndex);
     SiteRanges written = new SiteRanges();
     edits.forEach(written::addEdit);
     ArchiveSegment segment =
-        ArchiveSegment.forSummary(new Position(sequence, lastPart + 1), written.encode());
+        ArchiveSegment.forSummary(
+            new Position(gap.sequence(), findPreviousPart(gap) + 1), written.encode());
     return Tasks.runOnWorker(
             environment,
             () -> {
@@ -221,7 +291,7 @@ public final class EditHistory {
               if (rest.isEmpty()) {
                 gaps.remove(gapIndex);
               } else {
-                gaps.set(gapIndex, new Checkpoint.Gap(sequence, rest.encode()));
+                gaps.set(gapIndex, new Checkpoint.Gap(gap.sequence(), gap.part(), rest.encode()));
               }
             });
   }
@@ -246,7 +316,13 @@ public final class EditHistory {
     List<Checkpoint.Gap> openGaps = listGaps();
     return Tasks.callOnWorker(environment, () -> ArchiveMerger.planMerges(disk, inputs, openGaps))
         .thenCompose(runs -> mergeRuns(environment, runs))
+        .thenCompose(_ -> updateSpares(environment))
         .thenRun(() -> countAfterMerge = segments.size());
+  }
+
+  private CompletableFuture<Void> updateSpares(StorageEnvironment environment) {
+    List<EditSegment> current = listSegments();
+    return Tasks.runOnWorker(environment, () -> new ArchiveSpares(disk).updateFiles(current));
   }
 
   private CompletableFuture<Void> mergeRuns(

@@ -12,7 +12,7 @@ import keel.storage.segment.EditSegment;
 record GapSegment(Checkpoint.Gap gap) implements EditSegment, EditSegment.Blocks {
   @Override
   public EditSegment.Position first() {
-    return new EditSegment.Position(gap.sequence(), Integer.MAX_VALUE);
+    return gap.getPosition();
   }
 
   @Override

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.HistoryPart;
+import keel.core.Version;
 import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.segment.EditSegment;
@@ -44,6 +46,17 @@ public final class HistoryReader {
       bytes += batch.getLast().bytes().length;
     }
     return batch;
+  }
+
+  /** As {@link #readBatch}, but passes the gaps that come first. */
+  public HistoryPart readPart(int maxBytes) throws IOException {
+    SiteRanges missing = new SiteRanges();
+    while (peekEdit() == null && !isAtEnd()) {
+      Version end =
+          SiteRanges.decode(getSegment().openBlocks(disk).getSummary()).toEditRange().to();
+      missing.addEncoded(remaining.takePrefixes(end).encode());
+    }
+    return new HistoryPart(missing.toEditRange().to(), readBatch(maxBytes));
   }
 
   /** Returns the next edit, or null at the end or at a {@link GapSegment} with requested edits. */

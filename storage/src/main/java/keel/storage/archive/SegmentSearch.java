@@ -19,12 +19,16 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.segment.EditSegment;
+import keel.storage.segment.EditSegment.Position;
 import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link StoredEdits} on a fixed list of segments. */
 final class SegmentSearch implements StoredEdits {
   private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private static final Position START = new Position(0, 0);
+  private static final Position END = new Position(Long.MAX_VALUE, 0);
 
   private final Disk disk;
   private final List<Checkpoint.Gap> gaps;
@@ -54,20 +58,20 @@ final class SegmentSearch implements StoredEdits {
 
   @Override
   public void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer) {
-    searchLogs(gaps.isEmpty() ? 0 : gaps.getLast().sequence() + 1, Long.MAX_VALUE, nodes, consumer);
+    searchLogs(gaps.isEmpty() ? START : gaps.getLast().getPosition(), END, nodes, consumer);
   }
 
   @Override
   public void forEachEditBeforeGaps(List<Id> nodes, Consumer<Edit> consumer) {
-    searchLogs(0, gaps.isEmpty() ? Long.MAX_VALUE : gaps.getFirst().sequence(), nodes, consumer);
+    searchLogs(START, gaps.isEmpty() ? END : gaps.getFirst().getPosition(), nodes, consumer);
   }
 
   @Override
   public void forEachEditAcrossGaps(List<Id> nodes, Consumer<Edit> consumer) {
     List<SiteRanges> missing = gaps.stream().map(gap -> SiteRanges.decode(gap.ranges())).toList();
     searchLogs(
-        0,
-        Long.MAX_VALUE,
+        START,
+        END,
         nodes,
         edit -> {
           // A relocated segment can include backfilled edits, which would be reported out of order.
@@ -103,9 +107,8 @@ final class SegmentSearch implements StoredEdits {
         });
   }
 
-  /** Searches the logs from {@code firstSequence} to {@code lastSequence}, both inclusive. */
-  private void searchLogs(
-      long firstSequence, long lastSequence, List<Id> nodes, Consumer<Edit> consumer) {
+  /** Searches the positions from {@code start} to {@code end}, both inclusive. */
+  private void searchLogs(Position start, Position end, List<Id> nodes, Consumer<Edit> consumer) {
     SiteRanges reported = new SiteRanges();
     Consumer<Edit> reportOnce =
         edit -> {
@@ -117,11 +120,11 @@ final class SegmentSearch implements StoredEdits {
     runRelocating(
         () -> {
           for (EditSegment segment : segments) {
-            long first = segment.first().sequence();
-            long last = segment.last().sequence();
-            if (firstSequence <= first && last <= lastSequence) {
+            Position first = segment.first();
+            Position last = segment.last();
+            if (start.compareTo(first) <= 0 && last.compareTo(end) <= 0) {
               segment.openBlocks(disk).forEachEditOfNodes(disk, nodes, reportOnce);
-            } else if (firstSequence <= last && first <= lastSequence) {
+            } else if (start.compareTo(last) <= 0 && first.compareTo(end) <= 0) {
               throw new ArchiveUnavailableException("old edits arrived during the search; retry");
             }
           }

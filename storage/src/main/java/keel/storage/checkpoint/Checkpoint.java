@@ -14,6 +14,7 @@ import keel.storage.file.Encodings;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
+import keel.storage.segment.EditSegment.Position;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 
@@ -22,8 +23,8 @@ import keel.storage.table.TableStore;
  *
  * <p>Layout, in two {@link FileFormat} envelopes: the document header; the names of the live
  * tables, of the memory-area segments and of the reply tables, each as a counted list; a byte for
- * {@code hasMemoryArea}; the first log; the counted gaps (sequence, {@link SiteRanges}); and the
- * generation, which format 1 lacks.
+ * {@code hasMemoryArea}; the first log; the counted gaps (sequence, {@link SiteRanges}); the
+ * generation, which format 1 lacks; and the part of each gap, which format 2 lacks.
  *
  * @param firstLog the sequence number of the first log with edits that {@code store} lacks
  * @param generation counts the commits in a directory; 0 unless this was read from a file
@@ -41,11 +42,22 @@ public record Checkpoint(
   }
 
   /**
-   * Edits that the archive lacks. In causal order they follow the log numbered {@code sequence}.
+   * Edits that the archive lacks. In causal order they follow the log numbered {@code sequence},
+   * and its fetched parts below {@code part}.
    *
-   * @param ranges encoded {@link SiteRanges}
+   * @param ranges encoded {@link SiteRanges}. A gap without any marks the first position of a
+   *     fetched file, so that a repair can tell where a missing one belongs.
    */
-  public record Gap(long sequence, byte[] ranges) {}
+  public record Gap(long sequence, int part, byte[] ranges) {
+    /** Creates the last gap after the log {@code sequence}. */
+    public Gap(long sequence, byte[] ranges) {
+      this(sequence, Integer.MAX_VALUE, ranges);
+    }
+
+    public Position getPosition() {
+      return new Position(sequence, part);
+    }
+  }
 
   /** Opens a table, or returns none to leave it out. */
   public interface TableOpener {
@@ -98,6 +110,7 @@ public record Checkpoint(
       Encodings.writeField(writer, gap.ranges());
     }
     writer.writeVarint(generation);
+    gaps.forEach(gap -> writer.writeVarint(gap.part()));
     return FileFormat.CHECKPOINT.encodeTwice(writer.toByteArray());
   }
 
@@ -141,6 +154,10 @@ public record Checkpoint(
       gaps.add(new Gap(reader.readVarint(), Encodings.readField(reader)));
     }
     int generation = reader.hasRemaining() ? reader.readInt(Integer.MAX_VALUE - 1) : 0;
+    if (reader.hasRemaining()) {
+      gaps.replaceAll(
+          gap -> new Gap(gap.sequence(), reader.readInt(Integer.MAX_VALUE), gap.ranges()));
+    }
     return new Checkpoint(store, replyTables, firstLog, gaps, generation);
   }
 

@@ -46,6 +46,16 @@ public final class ManifestFile {
                 reader.readInt(Integer.MAX_VALUE)));
   }
 
+  /** Returns the content of the file. */
+  public static byte[] encode(Manifest manifest) {
+    ByteWriter writer = new ByteWriter(64);
+    writer.writeLong(manifest.manualId().getMostSignificantBits());
+    writer.writeLong(manifest.manualId().getLeastSignificantBits());
+    Encodings.writeField(writer, manifest.secret());
+    writer.writeVarint(manifest.deviceId());
+    return FileFormat.MANIFEST.encodeTwice(writer.toByteArray());
+  }
+
   /** Throws unless the directory is free for a new manual. */
   public static void checkAbsent(Disk disk) throws IOException {
     List<String> names = disk.listFiles();
@@ -71,13 +81,7 @@ public final class ManifestFile {
         disk.deleteFile(name);
       }
     }
-    ByteWriter writer = new ByteWriter(64);
-    writer.writeLong(manifest.manualId().getMostSignificantBits());
-    writer.writeLong(manifest.manualId().getLeastSignificantBits());
-    Encodings.writeField(writer, manifest.secret());
-    writer.writeVarint(manifest.deviceId());
-    DiskFiles.replaceFile(
-        disk, FileNames.PENDING_MANIFEST, FileFormat.MANIFEST.encodeTwice(writer.toByteArray()));
+    DiskFiles.replaceFile(disk, FileNames.PENDING_MANIFEST, encode(manifest));
     disk.syncDirectory();
   }
 

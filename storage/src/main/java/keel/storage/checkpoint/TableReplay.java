@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import keel.core.Edit;
 import keel.core.Version;
+import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.disk.Disk;
@@ -41,6 +42,11 @@ public final class TableReplay {
     if (document.getChangedNodeCount() > MAX_CHANGED_NODE_COUNT) {
       writeTables();
     }
+  }
+
+  /** As {@link Document#merge}. */
+  public void mergeComposition(EncodedComposition composition) {
+    document.merge(composition);
   }
 
   /** Returns a store with every edit so far, and deletes the tables that it has replaced. */

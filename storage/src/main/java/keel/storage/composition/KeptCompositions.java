@@ -17,6 +17,7 @@ import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogIndex;
 import keel.storage.segment.SiteRanges;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compositions of a peer's recent edits, so that a heal need not wait for composing. A received
@@ -73,6 +74,25 @@ public final class KeptCompositions {
       }
     }
     return sequences;
+  }
+
+  /** Returns the received composition that holds the edits of {@code gap}, or null. */
+  public Difference.@Nullable Composition readReceived(Checkpoint.Gap gap) throws IOException {
+    for (KeptComposition kept : compositions) {
+      Difference.Composition composition = kept.fillsGap(gap.sequence()) ? kept.read(disk) : null;
+      SiteRanges ranges = SiteRanges.decode(gap.ranges());
+      if (composition != null
+          && SiteRanges.of(composition.range()).countOverlap(gap.ranges())
+              == ranges.countCounters()) {
+        return composition;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code name} is that of a composition which another peer has sent. */
+  public static boolean isReceived(FileNames.Numbered name) {
+    return name.part() == RECEIVED_PART;
   }
 
   public void addFile(FileNames.Numbered name) {

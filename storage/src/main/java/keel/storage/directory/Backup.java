@@ -21,6 +21,7 @@ import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
+import keel.storage.log.LogMirror;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backup {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
-  private static final int BUFFER_BYTES = 1 << 20;
+
   private static final List<String> IGNORED_TARGET_NAMES =
       List.of("lock", "lost+found", BlobStore.DIRECTORY_NAME);
 
@@ -78,7 +79,7 @@ final class Backup {
       takeSnapshot();
       ManifestFile.begin(target, targetManifest);
       for (Map.Entry<String, DiskFile> file : openFiles.entrySet()) {
-        copyFile(file.getKey(), file.getValue());
+        DiskFiles.copyFile(file.getValue(), target, file.getKey());
       }
       for (Map.Entry<String, byte[]> content : contents.entrySet()) {
         DiskFiles.writeFile(target, content.getKey(), content.getValue());
@@ -136,7 +137,11 @@ final class Backup {
       if (file == null) {
         contents.put(name, DiskFiles.readFile(source, name));
       } else if (file.kind() == FileNames.Kind.LOG) {
-        contents.put(name, convertLog(file.number()));
+        byte[] log = convertLog(file.number());
+        contents.put(name, log);
+        // Without a mirror, a log that is truncated later would look like a torn write.
+        contents.put(
+            LogMirror.formatName(new LogFormat(targetManifest.deviceId(), file.number()), 0), log);
       } else {
         openFiles.put(name, source.openFile(name, false));
       }
@@ -158,10 +163,11 @@ final class Backup {
         .toList();
   }
 
-  /** A mirror is valid for one device id only; the copy's first start writes its own. */
+  /** A mirror is valid for one device id only, so the copy gets one of its own. */
   private static boolean isCopiedKind(FileNames.@Nullable Numbered file) {
     return file != null
         && file.kind() != FileNames.Kind.MIRROR
+        && file.kind() != FileNames.Kind.SPARE
         && file.kind() != FileNames.Kind.CHECKPOINT_COPY;
   }
 
@@ -177,17 +183,6 @@ final class Backup {
       offset += targetFormat.replaceChecksum(converted, offset);
     }
     return converted;
-  }
-
-  private void copyFile(String name, DiskFile input) throws IOException {
-    try (DiskFile output = target.createFile(name)) {
-      long size = input.getSize();
-      for (long position = 0; position < size; position += BUFFER_BYTES) {
-        byte[] bytes = input.read(position, (int) Math.min(BUFFER_BYTES, size - position));
-        output.write(position, bytes, bytes.length);
-      }
-      output.sync();
-    }
   }
 
   private void discardSnapshot() {

@@ -119,6 +119,7 @@ public final class DataDirectory {
       InstantSource clock,
       RandomGenerator random) {
     Failures.run(() -> ManifestFile.checkAbsent(disk));
+    checkNoRejoin(StorageException.Code.MANUAL_EXISTS);
     byte[] secret = new byte[Manifest.SECRET_BYTES];
     random.nextBytes(secret);
     Manifest manifest =
@@ -193,6 +194,7 @@ public final class DataDirectory {
       while (tail.restoreMarker(recovery.logs().getLast())) {
         recovery = Recovery.read(monitored, manifest, environment.random());
       }
+      recovery.checkHistoryComplete(monitored);
       tail.quarantineDiscardedBytes(recovery.logs().getLast());
       DurableReplica replica =
           new DurableReplica(monitored, lock, environment, recovery, new AtomicLong());
@@ -274,6 +276,9 @@ public final class DataDirectory {
     // Idempotency keys and the editor's unsent typing belong to a device, so a second join keeps
     // its id.
     Manifest previous = findManifestToRejoin();
+    if (previous != null && !previous.manualId().equals(manualId)) {
+      checkNoRejoin(StorageException.Code.MANUAL_EXISTS);
+    }
     Manifest manifest =
         new Manifest(
             manualId,
@@ -400,9 +405,19 @@ public final class DataDirectory {
   private Manifest requireManifest() {
     Manifest manifest = readManifest();
     if (manifest == null) {
+      checkNoRejoin(StorageException.Code.NO_MANUAL);
       throw new StorageException(StorageException.Code.NO_MANUAL, disk + " holds no manual");
     }
     return manifest;
+  }
+
+  private void checkNoRejoin(StorageException.Code code) {
+    if (findManifestToRejoin() != null) {
+      throw new StorageException(
+          code,
+          disk
+              + " holds saved edits, and waits to fetch their manual again; run `keel serve` on it while another peer is reachable");
+    }
   }
 
   private Closeable acquireLock(boolean isShared) {

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class DiskFiles {
   private static final int SECTOR_BYTES = 512;
 
+  private static final int COPY_BYTES = 1 << 20;
+
+  private static final byte[] ZEROS = new byte[16 << 10];
+
   private DiskFiles() {}
 
   /** As {@link #readRange}, for a whole file. */
@@ -63,6 +67,28 @@ public final class DiskFiles {
     } catch (IOException e) {
       deleteQuietly(disk, name);
       throw e;
+    }
+  }
+
+  /** As {@link #writeFile}, with the content of {@code input}. */
+  public static void copyFile(DiskFile input, Disk disk, String name) throws IOException {
+    try (DiskFile output = disk.createFile(name)) {
+      long size = input.getSize();
+      for (long position = 0; position < size; position += COPY_BYTES) {
+        byte[] bytes = input.read(position, (int) Math.min(COPY_BYTES, size - position));
+        output.write(position, bytes, bytes.length);
+      }
+      output.sync();
+    } catch (IOException e) {
+      deleteQuietly(disk, name);
+      throw e;
+    }
+  }
+
+  /** Allocates the bytes from {@code start} to {@code end}. */
+  public static void writeZeros(DiskFile file, long start, long end) throws IOException {
+    for (long offset = start; offset < end; offset += ZEROS.length) {
+      file.write(offset, ZEROS, (int) Math.min(ZEROS.length, end - offset));
     }
   }
 
@@ -124,7 +150,9 @@ public final class DiskFiles {
         sizes[FileNames.Kind.LIVE.ordinal()],
         sizes[FileNames.Kind.MEMORY.ordinal()],
         sizes[FileNames.Kind.LOG.ordinal()] + sizes[FileNames.Kind.MIRROR.ordinal()],
-        sizes[FileNames.Kind.EDITS.ordinal()] + sizes[FileNames.Kind.COMPOSED.ordinal()],
+        sizes[FileNames.Kind.EDITS.ordinal()]
+            + sizes[FileNames.Kind.COMPOSED.ordinal()]
+            + sizes[FileNames.Kind.SPARE.ordinal()],
         sizes[FileNames.Kind.REPLIES.ordinal()]);
   }
 

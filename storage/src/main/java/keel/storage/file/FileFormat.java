@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
+import keel.core.MalformedDataException;
 import keel.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 
@@ -115,16 +116,32 @@ public enum FileFormat {
     return new ByteReader(Failures.decode(name, () -> Encodings.readField(padded)));
   }
 
-  /** Returns {@code bytes} with the intact copy in place of the other, or null if neither is. */
+  /**
+   * Returns the intact copy in {@code bytes} twice, or null if neither is intact. The file may have
+   * been truncated or extended.
+   */
   public byte @Nullable [] restoreCopy(String name, byte[] bytes) {
     int half = bytes.length / 2;
-    for (int start : new int[] {0, half}) {
-      byte[] copy = Arrays.copyOfRange(bytes, start, start + half);
+    int length = measureFirstCopy(bytes);
+    for (int[] range : new int[][] {{0, half}, {half, 2 * half}, {0, length}}) {
+      byte[] copy = Arrays.copyOfRange(bytes, range[0], range[1]);
       if (Failures.findDamage(() -> decodeEnvelope(name, copy)) == null) {
         return repeatBytes(copy);
       }
     }
     return null;
+  }
+
+  /** Returns the length that the first copy declares, or 0 if {@code bytes} cannot hold it. */
+  private static int measureFirstCopy(byte[] bytes) {
+    try {
+      ByteReader reader = new ByteReader(bytes);
+      reader.advance(HEADER_BYTES);
+      reader.advance(reader.readCount());
+      return Math.ceilDiv(reader.getPosition() + Integer.BYTES, SECTOR_BYTES) * SECTOR_BYTES;
+    } catch (MalformedDataException e) {
+      return 0;
+    }
   }
 
   private static byte[] repeatBytes(byte[] bytes) {

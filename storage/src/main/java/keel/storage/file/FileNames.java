@@ -26,7 +26,8 @@ public final class FileNames {
     LIVE("live"),
     MEMORY("memory"),
     REPLIES("replies"),
-    COMPOSED("composed");
+    COMPOSED("composed"),
+    SPARE("spare");
 
     private final String extension;
 

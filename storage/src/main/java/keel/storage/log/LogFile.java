@@ -51,8 +51,12 @@ final class LogFile implements Closeable {
     syncedFrame = writtenFrame;
   }
 
-  synchronized void writeZeros(long offset, byte[] zeros) throws IOException {
-    file.write(offset, zeros, zeros.length);
+  synchronized void extend(long start, long end) throws IOException {
+    DiskFiles.writeZeros(file, start, end);
+  }
+
+  synchronized void truncate(long size) throws IOException {
+    file.truncate(size);
   }
 
   synchronized void writeRecord(long offset, byte[] record) throws IOException {

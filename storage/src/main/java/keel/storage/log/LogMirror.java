@@ -15,15 +15,16 @@ import keel.storage.file.FileNames;
  * would otherwise exist once, and all later edits of its site depend on it.
  *
  * <p>A mirror has the format and the offsets of its log. It holds only records that are durable in
- * the log, so a record that the log lacks proves damage and never a torn write. A save waits for
- * the write of a mirror, but not for its fsync. What an I/O error leaves out is copied from the log
- * later.
+ * the log, so a record that the log lacks proves damage and never a torn write. A save waits until
+ * the mirror is durable too, and is refused if the mirror has no room for it. What an I/O error
+ * leaves out is copied from the log later.
  *
  * <p>The tag in a mirror's name is the device id and a generation, which is random at each start
  * and changes before each save is acknowledged. So a copy of the directory that lacks a saved edit
  * can overwrite the log, but not the mirror.
  *
- * <p>The owner thread collects records, the sync executor writes them, and a worker syncs them.
+ * <p>The owner thread collects records, and the sync executor writes and syncs them. A worker
+ * repeats what has failed.
  */
 public final class LogMirror {
   /** Consecutive records of one log. */
@@ -84,6 +85,11 @@ public final class LogMirror {
         && Math.abs(other.tag() - mirror.tag()) > MAX_UNSYNCED_RENAME_COUNT;
   }
 
+  public static String formatName(LogFormat log, int generation) {
+    long tag = (long) log.deviceId() << Integer.SIZE | Integer.toUnsignedLong(generation);
+    return new FileNames.Numbered(FileNames.Kind.MIRROR, log.sequence(), tag).toString();
+  }
+
   /** Returns the mirrors of one log. */
   public static List<String> listNames(Disk disk, long sequence) throws IOException {
     return FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
@@ -101,6 +107,16 @@ public final class LogMirror {
     if (!getFile(sequence).adoptContent(byteCount)) {
       needsSync = true;
     }
+  }
+
+  /**
+   * Makes room for the first {@code size} bytes of the log {@code sequence}, and all earlier logs.
+   */
+  synchronized void reserveSpace(long sequence, long size) throws IOException {
+    for (MirrorFile earlier : files.headMap(sequence).values()) {
+      earlier.reserveSpace(0);
+    }
+    getFile(sequence).reserveSpace(size);
   }
 
   /** Collects a record that has been appended to the log {@code sequence} at {@code offset}. */
@@ -129,8 +145,28 @@ public final class LogMirror {
     return batch;
   }
 
-  /** Runs after the fsync that covers {@code batch} has succeeded. */
-  synchronized void writeBatch(Batch batch) {
+  /**
+   * Runs after the fsync that covers {@code batch} has succeeded. Fails only if it has a local
+   * edit.
+   */
+  void writeBatch(Batch batch) throws IOException {
+    appendBatch(batch);
+    if (batch.hasLocalEdit) {
+      for (MirrorFile file : listFiles()) {
+        try {
+          syncFile(file);
+        } catch (IOException e) {
+          syncFile(file); // It writes again what the failure may have discarded.
+        }
+      }
+    }
+  }
+
+  private synchronized List<MirrorFile> listFiles() {
+    return List.copyOf(files.values());
+  }
+
+  private synchronized void appendBatch(Batch batch) {
     if (isClosed) {
       return;
     }
@@ -141,22 +177,19 @@ public final class LogMirror {
         needsSync = true;
       }
     }
-    if (batch.hasLocalEdit) {
-      needsSync = true;
-    }
     // A local edit, like the next log, is usable only with all earlier records.
     if (batch.hasLocalEdit || batch.hasEndRecord) {
       for (MirrorFile file : files.values()) {
         try {
           file.renameIfExtended();
-        } catch (IOException ignored) {
-          // The sync repeats the rename.
+        } catch (IOException e) {
+          needsSync = true; // The sync repeats the rename.
         }
       }
     }
   }
 
-  /** Completes and syncs the mirrors on a worker, if they have a gap or an unsynced local edit. */
+  /** Completes and syncs the mirrors on a worker, after a failure. */
   void requestSync(StorageEnvironment environment) {
     if (needsSync) {
       needsSync = false;
@@ -171,16 +204,18 @@ public final class LogMirror {
   }
 
   private void syncFiles() {
-    List<MirrorFile> current;
-    synchronized (this) {
-      current = List.copyOf(files.values());
-    }
-    for (MirrorFile file : current) {
+    for (MirrorFile file : listFiles()) {
       try {
-        file.sync();
+        syncFile(file);
       } catch (IOException e) {
         needsSync = true;
       }
+    }
+  }
+
+  private void syncFile(MirrorFile file) throws IOException {
+    if (!file.sync()) {
+      needsSync = true;
     }
   }
 

@@ -1,6 +1,7 @@
 package keel.storage.log;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +9,6 @@ import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
-import keel.storage.file.FileNames;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror of one log, and how much of it is written and synced. Thread-safe. */
@@ -75,10 +75,23 @@ final class MirrorFile {
       }
     }
     try {
-      sync();
-      return true;
+      return sync();
     } catch (IOException e) {
       return false; // A peer starts on a full disk.
+    }
+  }
+
+  /** Fills any gap, and allocates the first {@code size} bytes. A failure allocates nothing. */
+  synchronized void reserveSpace(long size) throws IOException {
+    if (writtenBytes < Math.max(size, requiredBytes) && !closeIfArchived()) {
+      DiskFile mirror = fillGap(requiredBytes);
+      long previousSize = mirror.getSize();
+      try {
+        DiskFiles.writeZeros(mirror, previousSize, size);
+      } catch (IOException e) {
+        mirror.truncate(previousSize);
+        throw e;
+      }
     }
   }
 
@@ -99,13 +112,16 @@ final class MirrorFile {
     }
   }
 
-  /** Fills any gap and syncs. It holds no lock during the fsync, so records can be appended. */
-  void sync() throws IOException {
+  /**
+   * Fills any gap and syncs. It holds no lock during the fsync, so records can be appended. Returns
+   * false if another program keeps the file from being renamed.
+   */
+  boolean sync() throws IOException {
     long end;
     DiskFile named;
     synchronized (this) {
       if (Math.min(syncedBytes, renamedBytes) == requiredBytes || closeIfArchived()) {
-        return;
+        return true;
       }
       fillGap(requiredBytes);
       end = writtenBytes;
@@ -117,11 +133,17 @@ final class MirrorFile {
       discardProgress();
       throw e;
     }
-    renameIfExtended();
+    boolean isRenamed = true;
+    try {
+      renameIfExtended();
+    } catch (FileSystemException e) {
+      isRenamed = false;
+    }
     disk.syncDirectory();
     synchronized (this) {
       syncedBytes = Math.max(syncedBytes, Math.min(end, writtenBytes));
     }
+    return isRenamed;
   }
 
   /** Returns whether this mirror is no longer in use. */
@@ -151,14 +173,18 @@ final class MirrorFile {
 
   /** After a failed fsync, the kernel may never write the pages that it still shows. */
   private synchronized void discardProgress() {
-    writtenBytes = 0;
-    syncedBytes = 0;
+    writtenBytes = Math.min(writtenBytes, syncedBytes);
   }
 
   /** Copies from the log what the mirror lacks before {@code end}, and returns the open mirror. */
   private DiskFile fillGap(long end) throws IOException {
     DiskFile mirror = reopenFile();
     writtenBytes = Math.min(writtenBytes, mirror.getSize());
+    syncedBytes = Math.min(syncedBytes, writtenBytes);
+    if (writtenBytes == 0 && end > 0) {
+      mirror.write(0, FileFormat.LOG.encodeHeader(), FileFormat.HEADER_BYTES);
+      writtenBytes = FileFormat.HEADER_BYTES;
+    }
     while (writtenBytes < end) {
       try (DiskFile source = disk.openFile(log.getFileName(), false)) {
         byte[] bytes = source.read(writtenBytes, (int) Math.min(COPY_BYTES, end - writtenBytes));
@@ -192,7 +218,6 @@ final class MirrorFile {
   }
 
   private String formatName(int nameGeneration) {
-    long tag = (long) log.deviceId() << Integer.SIZE | Integer.toUnsignedLong(nameGeneration);
-    return new FileNames.Numbered(FileNames.Kind.MIRROR, log.sequence(), tag).toString();
+    return LogMirror.formatName(log, nameGeneration);
   }
 }

@@ -27,7 +27,6 @@ public final class WriteAheadLog {
   private static final int RECORD_BYTES = 32 << 10;
   private static final int MIN_EXTENSION_BYTES = 16 << 10;
   private static final int MAX_EXTENSION_BYTES = 256 << 10;
-  private static final byte[] ZEROS = new byte[MIN_EXTENSION_BYTES];
 
   /** Keeps room for the markers of two syncs, and for the end record. */
   private static final int SLACK_BYTES = 2 * LogFormat.MARKER_BYTES + LogFormat.END_BYTES;
@@ -46,6 +45,9 @@ public final class WriteAheadLog {
   private LogIndex index;
   private long position;
   private long allocatedBytes;
+
+  /** The size up to which the mirror is allocated too. */
+  private long mirroredBytes;
 
   // A ticket numbers an append or a rotation.
   private long lastTicket;
@@ -112,24 +114,43 @@ public final class WriteAheadLog {
 
   /** Makes room for {@code edits} and {@code extraBytes}. A failure changes nothing. */
   public void reserveSpace(List<Edit> edits, int extraBytes) throws IOException {
+    reserveSpace(edits, extraBytes, false);
+  }
+
+  private void reserveSpace(List<Edit> edits, int extraBytes, boolean includesMirror)
+      throws IOException {
     long byteCount = (long) extraBytes + Encodings.estimateFieldBytes(edits);
     byteCount += (byteCount / RECORD_BYTES + 1) * (LogFormat.FRAME_BYTES + 6);
     long requiredBytes = position + byteCount + SLACK_BYTES;
-    if (requiredBytes <= allocatedBytes) {
-      return;
+    if (requiredBytes > (includesMirror ? mirroredBytes : allocatedBytes)) {
+      try {
+        long targetBytes =
+            requiredBytes + Math.clamp(position, MIN_EXTENSION_BYTES, MAX_EXTENSION_BYTES);
+        extendFiles(targetBytes, includesMirror);
+      } catch (IOException e) {
+        extendFiles(requiredBytes, includesMirror);
+      }
     }
-    long targetBytes =
-        requiredBytes + Math.clamp(position, MIN_EXTENSION_BYTES, MAX_EXTENSION_BYTES);
+  }
+
+  /** As {@link #reserveSpace(List, int)}, for a local edit, which also needs room in the mirror. */
+  public void reserveMirroredSpace(List<Edit> edits, int extraBytes) throws IOException {
+    reserveSpace(edits, extraBytes, true);
+  }
+
+  private void extendFiles(long minSize, boolean includesMirror) throws IOException {
+    long size = Math.ceilDiv(minSize, MIN_EXTENSION_BYTES) * MIN_EXTENSION_BYTES;
     try {
-      while (allocatedBytes < targetBytes) {
-        file.writeZeros(allocatedBytes, ZEROS);
-        allocatedBytes += ZEROS.length;
+      file.extend(allocatedBytes, size);
+      if (includesMirror) {
+        mirror.reserveSpace(getSequence(), size);
+        mirroredBytes = size;
       }
     } catch (IOException e) {
-      if (allocatedBytes < requiredBytes) {
-        throw e;
-      }
+      file.truncate(allocatedBytes);
+      throw e;
     }
+    allocatedBytes = Math.max(allocatedBytes, size);
   }
 
   /**
@@ -180,6 +201,7 @@ public final class WriteAheadLog {
     index.setOpenFile(file);
     position = FileFormat.HEADER_BYTES;
     allocatedBytes = position;
+    mirroredBytes = 0;
     lastTicket++;
     return sealed;
   }
@@ -248,11 +270,11 @@ public final class WriteAheadLog {
       if (!sealed.isEmpty()) {
         disk.syncDirectory();
       }
+      mirror.writeBatch(batch);
     } catch (IOException | RuntimeException e) {
       environment.owner().execute(() -> failureListener.accept(createFailure("fsync", e)));
       return;
     }
-    mirror.writeBatch(batch);
     environment.owner().execute(() -> finishSync(sealed.size(), ticket, offset));
   }
 

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import keel.core.Difference;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.MalformedDataException;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
@@ -19,6 +20,7 @@ import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointCopy;
 import keel.storage.composition.CompositionCodec;
+import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.Encodings;
@@ -85,7 +87,8 @@ public record Recovery(
         mirrors.add(file);
       } else if (file.kind() == FileNames.Kind.COMPOSED) {
         history.getCompositions().addFile(file);
-      } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
+      } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY
+          && file.kind() != FileNames.Kind.SPARE) {
         lastFileNumber = Math.max(lastFileNumber, file.number());
         if (!tableNames.contains(name)) {
           garbage.add(name);
@@ -100,7 +103,9 @@ public record Recovery(
       } else {
         LogContent log = LogContent.readSealed(disk, format);
         history.addSegment(log.index().createSegment());
-        var _ = Failures.decode(format.getFileName(), () -> keepComposition(history, log));
+        var _ =
+            Failures.decode(
+                format.getFileName(), () -> keepComposition(history.getCompositions(), log));
       }
     }
     for (Checkpoint.Gap gap : checkpoint.gaps()) {
@@ -135,6 +140,18 @@ public record Recovery(
         logs,
         garbage,
         lastFileNumber + random.nextInt(MAX_FILE_NUMBER_STEP));
+  }
+
+  /** Fails with {@code CORRUPT} if some edit is in no file and no gap. Reads only summaries. */
+  public void checkHistoryComplete(Disk disk) throws IOException {
+    SiteRanges expected = SiteRanges.subtract(document.getVersion(), FixedVersion.EMPTY);
+    long missingCount = expected.countCounters();
+    for (EditSegment segment : history.listSegmentsAndGaps(logs.getLast().index())) {
+      missingCount -= expected.countOverlap(segment.openBlocks(disk).getSummary());
+    }
+    if (missingCount > 0) {
+      throw Failures.createCorrupt("the edit archive", "it lacks " + missingCount + " counters");
+    }
   }
 
   /**
@@ -207,18 +224,18 @@ public record Recovery(
     return logs;
   }
 
-  private static Optional<EncodedComposition> keepComposition(EditHistory history, LogContent log) {
+  /** Adds the composition that starts {@code log}, if any, to {@code kept}, and returns it. */
+  public static Optional<EncodedComposition> keepComposition(
+      KeptCompositions kept, LogContent log) {
     return Optional.ofNullable(log.composition())
         .map(
             logged -> {
               EncodedComposition composition = CompositionCodec.decompress(logged.bytes());
-              history
-                  .getCompositions()
-                  .addReceived(
-                      log.index().getFormat().sequence() - 1,
-                      SiteRanges.decode(logged.gained()),
-                      new Difference.Composition(
-                          composition.getRange(), composition.getEditCount(), logged.bytes()));
+              kept.addReceived(
+                  log.index().getFormat().sequence() - 1,
+                  SiteRanges.decode(logged.gained()),
+                  new Difference.Composition(
+                      composition.getRange(), composition.getEditCount(), logged.bytes()));
               return composition;
             });
   }
@@ -226,7 +243,7 @@ public record Recovery(
   private static void replayLog(Document document, EditHistory history, LogContent log) {
     List<Edit> edits = log.edits();
     try {
-      keepComposition(history, log).ifPresent(document::merge);
+      keepComposition(history.getCompositions(), log).ifPresent(document::merge);
       for (int start = 0, end; start < edits.size(); start = end) {
         end = Encodings.findRunEnd(edits, start, REPLAY_BATCH_BYTES);
         document.integrate(edits.subList(start, end));

@@ -6,18 +6,21 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keel.core.Difference;
 import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
+import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
+import keel.storage.recovery.Recovery;
 import keel.storage.repair.SalvageFile.Barrier;
-import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.EditSegment.Position;
@@ -26,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the edits that a checkpoint covers, and replaces each damaged file by an empty one and a
- * history gap, which replication then fills from other peers. What a damaged file held is known
- * from its summary, or else from the counters that the other files lack.
+ * history gap, which the salvaged intact blocks and other peers then fill. What a damaged file held
+ * is known from its summary, or else from the counters that the other files lack.
  */
 final class ArchiveRepair {
   /** A file, or a gap, in the causal order. */
@@ -41,6 +44,12 @@ final class ArchiveRepair {
     /** Null if unknown. */
     @Nullable EditRange ranges;
 
+    /** An archive file with an intact summary. It counts only without {@link #segment}. */
+    @Nullable ArchiveSegment damagedSegment;
+
+    /** Stands for the edits of all pieces whose ranges were unknown, on the first of them. */
+    @Nullable Barrier inferredEdits;
+
     boolean isReplaced;
 
     Piece(Position first, Position last) {
@@ -49,11 +58,16 @@ final class ArchiveRepair {
     }
   }
 
+  private static final String MISSING_FILE = "a file of the edit archive is missing";
+
   /** One message for each damaged or missing file. */
   final List<String> problems = new ArrayList<>();
 
   private final Disk disk;
   private final List<Piece> pieces = new ArrayList<>();
+  private final List<Piece> checkedPieces = new ArrayList<>();
+  private final List<Checkpoint.Gap> fileMarkers = new ArrayList<>();
+  private final KeptCompositions compositions;
   private final List<String> replacedFiles = new ArrayList<>();
   private final List<ArchiveSegment> emptySegments = new ArrayList<>();
 
@@ -66,8 +80,18 @@ final class ArchiveRepair {
       Disk disk, int deviceId, long firstLog, List<Checkpoint.Gap> gaps, @Nullable Version version)
       throws IOException {
     this.disk = disk;
-    gaps.forEach(gap -> pieces.add(createPiece(gap)));
+    compositions = new KeptCompositions(disk);
+    FileNames.listNumbered(disk, FileNames.Kind.COMPOSED).forEach(compositions::addFile);
     List<ArchiveSegment> archived = ArchiveSegment.selectCurrent(disk.listFiles());
+    for (Checkpoint.Gap gap : gaps) {
+      if (gap.ranges().length == 0) {
+        fileMarkers.add(gap);
+      }
+      // A gap within a file has been filled since the checkpoint.
+      if (archived.stream().noneMatch(segment -> segment.includes(gap.getPosition()))) {
+        addGapOrMissingFile(gap);
+      }
+    }
     // A directory that has joined starts with a gap or its files, not with log 0.
     boolean hasFirstPiece =
         (!archived.isEmpty() && archived.getFirst().first().sequence() == 0)
@@ -84,36 +108,80 @@ final class ArchiveRepair {
     if (version != null) {
       inferUnknownRanges(version);
     }
+    checkedPieces.addAll(pieces);
     replaceDamagedPieces();
+  }
+
+  private void addGapOrMissingFile(Checkpoint.Gap gap) {
+    if (gap.ranges().length > 0) {
+      pieces.add(createPiece(gap));
+    } else {
+      problems.add(MISSING_FILE);
+      pieces.add(new Piece(gap.getPosition(), gap.getPosition()));
+      pieces.getLast().isReplaced = true;
+    }
   }
 
   /** Returns the gaps of the repaired archive. */
   List<Checkpoint.Gap> listGaps() {
-    List<Checkpoint.Gap> gaps = new ArrayList<>();
+    List<Checkpoint.Gap> gaps = new ArrayList<>(fileMarkers);
     for (Piece piece : pieces) {
       if (piece.gap != null && piece.gap.ranges().length > 0) {
         gaps.add(piece.gap);
       }
     }
+    gaps.sort(Comparator.comparing(Checkpoint.Gap::getPosition));
     return gaps;
   }
 
-  /** Passes the intact edits in causal order, and a barrier for each gap. */
-  void forEachBlock(Failures.IoConsumer<List<Step>> consumer) throws IOException {
-    for (Piece piece : pieces) {
-      if (piece.segment != null) {
-        forEachBlock(disk, piece.segment, consumer);
-      } else if (piece.gap != null) {
-        consumer.accept(List.of(new Barrier(SiteRanges.decode(piece.gap.ranges()))));
+  /** Deletes the received compositions that do not hold all edits of their gaps. */
+  void deleteUnusableCompositions() throws IOException {
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
+      for (Checkpoint.Gap gap : listGaps()) {
+        if (gap.sequence() == file.number() && compositions.readReceived(gap) == null) {
+          disk.deleteFile(file.toString());
+        }
       }
     }
   }
 
-  static void forEachBlock(Disk disk, EditSegment segment, Failures.IoConsumer<List<Step>> consumer)
+  /**
+   * Writes the intact blocks of the files that are replaced, so that they can fill the new gaps.
+   */
+  void salvageReplacedFiles(SalvageWriter salvage) throws IOException {
+    for (Piece piece : checkedPieces) {
+      if (piece.isReplaced) {
+        forEachBlock(piece, salvage::addSteps);
+      } else if (piece.ranges != null) {
+        salvage.addSteps(List.of(new Barrier(piece.ranges.to())));
+      }
+    }
+    salvage.finish(List.of());
+  }
+
+  /** Passes the intact edits in causal order, and a barrier for each gap or damaged block. */
+  void forEachBlock(Failures.IoConsumer<List<Step>> consumer) throws IOException {
+    for (Piece piece : checkedPieces) {
+      forEachBlock(piece, consumer);
+    }
+  }
+
+  private void forEachBlock(Piece piece, Failures.IoConsumer<List<Step>> consumer)
       throws IOException {
-    EditSegment.Blocks blocks = segment.openBlocks(disk);
-    for (int index = 0, count = blocks.readSummaries(disk).size(); index < count; index++) {
-      consumer.accept(blocks.readBlock(disk, index).stream().<Step>map(Salvaged::new).toList());
+    if (piece.inferredEdits != null) {
+      consumer.accept(List.of(piece.inferredEdits));
+    }
+    if (piece.segment != null) {
+      BlockSalvage.readSegment(disk, piece.segment, consumer);
+    } else if (piece.damagedSegment != null) {
+      BlockSalvage.readDamagedFile(disk, piece.damagedSegment, consumer);
+    } else if (piece.gap != null) {
+      Difference.Composition received = compositions.readReceived(piece.gap);
+      consumer.accept(
+          List.of(
+              new Barrier(
+                  SiteRanges.decode(piece.gap.ranges()),
+                  received == null ? new byte[0] : received.bytes())));
     }
   }
 
@@ -141,7 +209,11 @@ final class ArchiveRepair {
       checkFile(
           new Piece(position, position),
           log.getFileName(),
-          () -> LogContent.readSealed(disk, log).index().createSegment());
+          () -> {
+            LogContent content = LogContent.readSealed(disk, log);
+            var _ = Recovery.keepComposition(compositions, content);
+            return content.index().createSegment();
+          });
     }
   }
 
@@ -151,6 +223,7 @@ final class ArchiveRepair {
             () -> {
               EditSegment segment = opener.get();
               piece.ranges = SiteRanges.decode(segment.openBlocks(disk).getSummary()).toEditRange();
+              piece.damagedSegment = segment instanceof ArchiveSegment file ? file : null;
               Scrubber.checkSegment(disk, segment);
               piece.segment = segment;
             });
@@ -173,10 +246,10 @@ final class ArchiveRepair {
       end--;
     }
     if (start == end) {
-      if (isComplete(version)) {
+      if (isComplete(pieces, version)) {
         return;
       }
-      problems.add("a file of the edit archive is missing");
+      problems.add(MISSING_FILE);
       start = 0;
     }
     Map<Long, Integer> counters = new HashMap<>();
@@ -184,6 +257,18 @@ final class ArchiveRepair {
     for (Piece piece : pieces.subList(end, pieces.size())) {
       forEachRange(piece, (site, from, _) -> counters.merge(site, from, Math::min));
     }
+    Piece inferred = new Piece(pieces.get(start).first, pieces.get(start).last);
+    inferred.ranges = new EditRange(FixedVersion.EMPTY, createVersion(counters));
+    List<Piece> repaired = new ArrayList<>(pieces);
+    repaired.subList(start, end).replaceAll(_ -> inferred);
+    if (!isComplete(repaired, version)) {
+      // A further file is missing, and nothing tells where.
+      start = 0;
+      end = pieces.size();
+      version.forEachSite(counters::put);
+    }
+
+    pieces.get(start).inferredEdits = createBarrier(pieces.subList(start, end), counters);
     for (Piece piece : pieces.subList(start, end)) {
       piece.isReplaced = true;
       piece.ranges = null;
@@ -191,56 +276,69 @@ final class ArchiveRepair {
     pieces.get(start).ranges = new EditRange(FixedVersion.EMPTY, createVersion(counters));
   }
 
-  private boolean isComplete(Version version) {
+  /** Returns a barrier for the edits up to {@code lastCounters} that {@code span} does not list. */
+  private static Barrier createBarrier(List<Piece> span, Map<Long, Integer> lastCounters) {
+    Map<Long, Integer> counters = new HashMap<>(lastCounters);
+    List<Piece> files =
+        span.stream().filter(piece -> piece.gap == null && piece.ranges != null).toList();
+    for (Piece piece : files.reversed()) {
+      forEachRange(piece, (site, from, to) -> counters.replace(site, to, from));
+    }
+    return new Barrier(
+        SiteRanges.subtract(createVersion(counters), FixedVersion.EMPTY),
+        new byte[0],
+        /* isOrdered= */ files.isEmpty());
+  }
+
+  private static boolean isComplete(List<Piece> pieces, Version version) {
     Map<Long, Integer> counters = new HashMap<>();
+    boolean[] isContiguous = {true};
     for (Piece piece : pieces) {
       forEachRange(
           piece,
           (site, from, to) -> {
-            if (from <= counters.getOrDefault(site, 0)) {
-              counters.merge(site, to, Math::max);
-            }
+            isContiguous[0] &= from <= counters.getOrDefault(site, 0);
+            counters.merge(site, to, Math::max);
           });
     }
-    return createVersion(counters).getDigest() == version.getDigest();
+    return isContiguous[0] && createVersion(counters).getDigest() == version.getDigest();
   }
 
   /** A gap comes last in its sequence number, so it also takes the pieces up to there. */
   private void replaceDamagedPieces() throws IOException {
     List<String> existingFiles = disk.listFiles();
-    List<Piece> original = List.copyOf(pieces);
     pieces.clear();
     Map<Long, Integer> counters = new HashMap<>();
-    for (int index = 0; index < original.size(); ) {
-      Piece head = original.get(index);
+    for (int index = 0; index < checkedPieces.size(); ) {
+      Piece head = checkedPieces.get(index);
       SiteRanges missing = new SiteRanges();
       Position last = head.last;
       Position lastInFile = head.first;
       do {
-        Piece piece = original.get(index++);
+        Piece piece = checkedPieces.get(index++);
         forEachRange(
             piece,
             (site, _, to) -> {
               missing.addRange(site, counters.getOrDefault(site, 0), to);
               counters.merge(site, to, Math::max);
             });
+        piece.isReplaced = head.isReplaced;
         last = piece.last;
-        lastInFile = piece.fileName == null ? lastInFile : last;
+        lastInFile = piece.gap == null ? last : lastInFile;
         if (head.isReplaced && piece.fileName != null && existingFiles.contains(piece.fileName)) {
           replacedFiles.add(piece.fileName);
         }
       } while (head.isReplaced
-          && index < original.size()
-          && (original.get(index).isReplaced
-              || original.get(index).first.sequence() == last.sequence()));
+          && index < checkedPieces.size()
+          && (checkedPieces.get(index).isReplaced
+              || checkedPieces.get(index).first.sequence() == last.sequence()));
       if (!head.isReplaced) {
         pieces.add(head);
         continue;
       }
       pieces.add(createPiece(new Checkpoint.Gap(last.sequence(), missing.encode())));
-      if (head.fileName != null || !lastInFile.equals(head.first)) {
-        Position first =
-            head.fileName == null ? new Position(head.first.sequence(), 1) : head.first;
+      if (head.gap == null || !lastInFile.equals(head.first)) {
+        Position first = head.gap != null ? new Position(head.first.sequence(), 1) : head.first;
         emptySegments.add(new ArchiveSegment(first, lastInFile));
       }
     }

@@ -15,6 +15,7 @@ import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ManifestFile;
 import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -24,6 +25,7 @@ import keel.storage.file.Quarantine;
 import keel.storage.file.RepairRequest;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.Recovery;
+import keel.storage.repair.SalvageFile.Barrier;
 import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
 import keel.storage.table.RecordTable;
@@ -32,9 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks every file of a locked directory, and turns each damage into a state that recovery and
- * replication complete. It deletes only kept compositions, which are copies. The request file
- * exists from before its first change until after its last, so a repair that a crash interrupts
- * runs again. One use.
+ * replication complete. It deletes only copies. The request file exists from before its first
+ * change until after its last, so a repair that a crash interrupts runs again. One use.
  */
 public final class Repair {
 
@@ -130,6 +131,7 @@ public final class Repair {
 
   private void repairManual(Manifest manifest) throws IOException {
     removeCompositions();
+    new SpareRestorer(disk, quarantine).restoreFiles();
     restoreCopy(FileNames.CHECKPOINT, FileFormat.CHECKPOINT);
     restoreLostCheckpoint();
     new StrayFileSalvage(disk, manifest).salvageFiles();
@@ -146,12 +148,14 @@ public final class Repair {
             firstLog,
             checkpoint == null ? List.of() : checkpoint.gaps(),
             version);
-    addNotes(archive.problems, "its edits are fetched again if another peer stores them");
+    addNotes(
+        archive.problems,
+        "the intact edits are kept, and the others fetched if another peer stores them");
     addNotes(
         replyProblems,
         "its keys are restored from the edit archive; use revert instead of undo for their edits");
     TableStore store = checkpoint == null || !nodeProblems.isEmpty() ? null : checkpoint.store();
-    if (store == null && archive.problems.isEmpty()) {
+    if (store == null && (version != null || archive.problems.isEmpty())) {
       store = new TableRebuild(disk).replayArchive(archive, version);
     }
     if (isDiscarding) {
@@ -177,6 +181,10 @@ public final class Repair {
           quarantine.copyFile(name);
         }
       }
+      if (!archive.problems.isEmpty()) {
+        archive.salvageReplacedFiles(new SalvageWriter(disk, manifest.manualId()));
+        archive.deleteUnusableCompositions();
+      }
       new Checkpoint(
               corrected != null ? corrected : store, replyTables, firstLog, archive.listGaps())
           .commit(disk);
@@ -195,6 +203,7 @@ public final class Repair {
                 && edit.getRequestHash() > 0
                 && document.isSiteOfDevice(edit.site(), manifest.deviceId());
     SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
+    salvage.addSteps(List.of(new Barrier(document.getVersion())));
     archive.forEachBlock(steps -> salvage.addSteps(steps.stream().filter(isOwnKeyedEdit).toList()));
     salvage.finish(List.of());
   }
@@ -270,7 +279,9 @@ public final class Repair {
     quarantine.addNote(
         problem + "; intact edits are salvaged, and a damaged one is lost unless a peer has it");
     LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
-    new SalvageFile(manifest.manualId(), logs.replies, logs.listSteps()).write(disk);
+    List<Step> steps = new ArrayList<>(logs.listSteps());
+    steps.addFirst(new Barrier(Checkpoint.read(disk, _ -> List.of()).readVersion()));
+    new SalvageFile(manifest.manualId(), logs.replies, steps).write(disk);
     // The mirrors go first, or they would be restored into the new log.
     quarantine.moveFiles(
         FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
@@ -314,14 +325,17 @@ public final class Repair {
     }
   }
 
-  /** They rely on the stored order of their edits, which a repair may change. */
+  /**
+   * Those of this peer's logs rely on the stored order, which a repair may change. A received one
+   * may be all that is stored of its edits.
+   */
   private void removeCompositions() throws IOException {
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
       String problem = Failures.findDamage(() -> Scrubber.checkComposition(disk, file.toString()));
       if (problem != null) {
         quarantine.addNote(problem + "; it was a copy for other peers, so nothing is lost");
         quarantine.moveFiles(List.of(file.toString()));
-      } else {
+      } else if (!KeptCompositions.isReceived(file)) {
         disk.deleteFile(file.toString());
       }
     }

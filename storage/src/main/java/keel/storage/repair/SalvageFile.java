@@ -10,6 +10,8 @@ import java.util.UUID;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.FixedVersion;
+import keel.core.Version;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Encodings;
@@ -22,8 +24,8 @@ import keel.storage.segment.SiteRanges;
  * The intact edits and replies that one repair took from the files that it set aside.
  *
  * <p>Layout, in two {@link FileFormat} envelopes: the manual id; the counted, length-prefixed
- * replies; then for each step a byte (0: barrier, 1: edit, 2: barrier with a composition) and its
- * length-prefixed fields.
+ * replies; then for each step a byte (0: barrier, 1: edit, 2: barrier with a composition, 3:
+ * unordered barrier) and its length-prefixed fields.
  *
  * @param steps in causal order; each may be passed only after all earlier ones
  */
@@ -38,10 +40,20 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
    * before the next step.
    *
    * @param composition supplies them; empty if another peer must
+   * @param isOrdered false if some of them may depend on later steps
    */
-  public record Barrier(SiteRanges required, byte[] composition) implements Step {
+  public record Barrier(SiteRanges required, byte[] composition, boolean isOrdered)
+      implements Step {
     Barrier(SiteRanges required) {
       this(required, new byte[0]);
+    }
+
+    Barrier(SiteRanges required, byte[] composition) {
+      this(required, composition, true);
+    }
+
+    Barrier(Version required) {
+      this(SiteRanges.subtract(required, FixedVersion.EMPTY));
     }
   }
 
@@ -79,7 +91,7 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
           Encodings.writeField(writer, salvaged.edit().bytes());
         }
         case Barrier barrier -> {
-          writer.writeByte(2);
+          writer.writeByte(barrier.isOrdered() ? 2 : 3);
           Encodings.writeField(writer, barrier.required().encode());
           Encodings.writeField(writer, barrier.composition());
         }
@@ -104,13 +116,15 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
     }
     List<Step> steps = new ArrayList<>();
     while (reader.hasRemaining()) {
-      int type = reader.readInt(2);
+      int type = reader.readInt(3);
       byte[] field = Encodings.readField(reader);
       steps.add(
           type == 1
               ? new Salvaged(Edit.parse(field))
               : new Barrier(
-                  SiteRanges.decode(field), type == 2 ? Encodings.readField(reader) : new byte[0]));
+                  SiteRanges.decode(field),
+                  type == 0 ? new byte[0] : Encodings.readField(reader),
+                  type != 3));
     }
     return new SalvageFile(manualId, replies, steps);
   }

@@ -35,6 +35,7 @@ public final class Scrubber {
       for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
         checkComposition(disk, file.toString());
       }
+      checkSpares(disk);
       Checkpoint checkpoint = Checkpoint.read(disk);
       for (RecordTable table : checkpoint.listTables()) {
         checkBlocks(disk, table.file);
@@ -94,9 +95,19 @@ public final class Scrubber {
     }
   }
 
+  static void checkSpares(Disk disk) throws IOException {
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.SPARE)) {
+      checkArchiveFile(disk, file.toString());
+    }
+  }
+
+  static void checkArchiveFile(Disk disk, String name) throws IOException {
+    checkBlocks(disk, BlockFile.open(disk, name, FileFormat.EDIT_SEGMENT));
+  }
+
   static void checkSegment(Disk disk, EditSegment segment) throws IOException {
     if (segment instanceof ArchiveSegment archived) {
-      checkBlocks(disk, BlockFile.open(disk, archived.getFileName(), FileFormat.EDIT_SEGMENT));
+      checkArchiveFile(disk, archived.getFileName());
       return;
     }
     EditSegment.Blocks blocks = segment.openBlocks(disk);

@@ -29,6 +29,7 @@ import keel.storage.log.LogMirror;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
+import keel.storage.segment.EditSegment.Position;
 import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         return;
       }
       quarantine.addNote(StrayFiles.PROBLEM + "; the edits of both are kept");
+      // Nothing tells which copy has received a composition.
+      for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
+        disk.deleteFile(file.toString());
+      }
+      disk.syncDirectory();
       Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints);
       List<FileNames.Numbered> files = StrayFiles.listFiles(disk, manifest.deviceId(), checkpoint);
       writeSalvageFiles(files, checkpoint, checkpoints);
@@ -95,9 +101,10 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     Version version = latest.readVersion();
     // An edit may depend on those in an earlier gap of its own copy's history.
     Queue<Checkpoint.Gap> gaps =
-        new PriorityQueue<>(Comparator.comparingLong(Checkpoint.Gap::sequence));
+        new PriorityQueue<>(Comparator.comparing(Checkpoint.Gap::getPosition));
     checkpoints.forEach(checkpoint -> gaps.addAll(checkpoint.gaps()));
     SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
+    salvage.addSteps(List.of(new SalvageFile.Barrier(version)));
     Failures.IoConsumer<List<Step>> addSteps =
         steps ->
             salvage.addSteps(
@@ -114,14 +121,15 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     }
     Set<Long> completeLogs = new HashSet<>();
     for (FileNames.Numbered file : files) {
-      while (!gaps.isEmpty() && gaps.element().sequence() < file.number()) {
+      while (!gaps.isEmpty()
+          && gaps.element().getPosition().compareTo(new Position(file.number(), file.part())) < 0) {
         salvage.addSteps(
             List.of(new SalvageFile.Barrier(SiteRanges.decode(gaps.remove().ranges()))));
       }
       if (file.kind() == FileNames.Kind.EDITS) {
         String problem =
             Failures.findDamage(
-                () -> ArchiveRepair.forEachBlock(disk, ArchiveSegment.fromName(file), addSteps));
+                () -> BlockSalvage.readSegment(disk, ArchiveSegment.fromName(file), addSteps));
         if (problem == null) {
           completeLogs.add(file.lastNumber());
         }

@@ -8,6 +8,7 @@ import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.storage.checkpoint.TableReplay;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.FileNames;
 import keel.storage.repair.SalvageFile.Barrier;
@@ -56,12 +57,21 @@ final class TableRebuild {
     List<Edit> edits = new ArrayList<>();
     for (Step step : steps) {
       switch (step) {
-        case Barrier barrier -> hasGap |= !barrier.required().isCoveredBy(replay.getVersion());
+        case Barrier barrier -> passBarrier(barrier);
         case Salvaged salvaged -> edits.add(salvaged.edit());
       }
     }
     if (!hasGap) {
       replay.applyEdits(edits);
     }
+  }
+
+  private void passBarrier(Barrier barrier) {
+    if (!hasGap
+        && barrier.composition().length > 0
+        && !barrier.required().isCoveredBy(replay.getVersion())) {
+      replay.mergeComposition(CompositionCodec.decompress(barrier.composition()));
+    }
+    hasGap |= !barrier.required().isCoveredBy(replay.getVersion());
   }
 }

@@ -41,6 +41,10 @@ public final class Verifier {
   private final Disk disk;
   private final Set<String> problems = new LinkedHashSet<>();
   private final Set<Id> visitedNodes = new HashSet<>();
+
+  /** Those of the history too, which releases and deleted nodes need. */
+  private final Set<String> blobHashes = new HashSet<>();
+
   private int fileCount;
   private long editCount;
   private int nodeCount;
@@ -51,7 +55,6 @@ public final class Verifier {
 
   public VerificationReport verify(Manifest manifest) {
     fileCount = 2;
-    Set<String> blobHashes = new HashSet<>();
     runCheck(
         () -> {
           StrayFiles.checkAbsent(disk, manifest.deviceId());
@@ -60,6 +63,7 @@ public final class Verifier {
           fileCount++;
           // First, because a running peer deletes logs, while mapped tables stay readable.
           checkHistory(recovery);
+          runCheck(() -> Scrubber.checkSpares(disk));
           for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
             fileCount++;
             runCheck(() -> Scrubber.checkComposition(disk, file.toString()));
@@ -114,7 +118,7 @@ public final class Verifier {
     ArrayDeque<Checkpoint.Gap> gaps = new ArrayDeque<>(recovery.history().listGaps());
     int earlierProblemCount = problems.size();
     for (EditSegment segment : segments) {
-      while (!gaps.isEmpty() && gaps.getFirst().sequence() < segment.first().sequence()) {
+      while (!gaps.isEmpty() && gaps.getFirst().getPosition().compareTo(segment.first()) < 0) {
         expected.removePrefixes(SiteRanges.decode(gaps.removeFirst().ranges()));
       }
       // After one problem, later edits of the same sites would all be reported as out of order.
@@ -135,6 +139,7 @@ public final class Verifier {
     for (int index = 0; index < blockCount; index++) {
       for (Edit edit : blocks.readBlock(disk, index)) {
         editCount++;
+        blobHashes.addAll(BlobReferences.findHashes(edit));
         if (expected != null && !expected.removeIfNext(edit)) {
           throw new StorageException(
               StorageException.Code.CORRUPT,

@@ -8,7 +8,9 @@ import keel.core.codec.TokenDictionary;
 import keel.storage.CheckpointSource;
 import keel.storage.Manifest;
 import keel.storage.StorageEnvironment;
+import keel.storage.StorageException;
 import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.file.Failures;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import keel.storage.task.Tasks;
@@ -70,7 +72,14 @@ final class CheckpointServer {
   }
 
   private CompletableFuture<Void> writeCheckpoint() {
-    return checkpointer.checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES);
+    // On a full disk, the joiner gets the previous checkpoint and then catches up.
+    return checkpointer
+        .checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES)
+        .exceptionallyCompose(
+            failure ->
+                Failures.translate(failure).getCode() == StorageException.Code.DISK_FULL
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private TableStore getStore() {

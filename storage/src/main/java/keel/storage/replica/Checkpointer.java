@@ -186,6 +186,33 @@ final class Checkpointer {
         });
   }
 
+  /** The body of a job. */
+  CompletableFuture<Void> splitGaps(Version missing) {
+    boolean hasRecentGap =
+        history.listGaps().stream().anyMatch(gap -> gap.sequence() >= checkpoint.firstLog());
+    CompletableFuture<Void> covered =
+        hasRecentGap
+            ? checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES)
+            : CompletableFuture.completedFuture(null);
+    return covered.thenCompose(_ -> commitSplit(missing));
+  }
+
+  private CompletableFuture<Void> commitSplit(Version missing) {
+    long firstLog = checkpoint.firstLog();
+    List<Checkpoint.Gap> planned = history.planSplit(missing, firstLog);
+    if (history.listGaps().containsAll(planned)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Checkpoint next =
+        new Checkpoint(
+            checkpoint.store(),
+            checkpoint.replyTables(),
+            firstLog,
+            history.addFileMarkers(planned));
+    return Tasks.runOnWorker(environment, () -> next.commit(disk))
+        .thenRun(() -> history.replaceGaps(planned, firstLog));
+  }
+
   private boolean isCheckpointed(List<Edit> edits) {
     SiteRanges ranges = new SiteRanges();
     edits.forEach(ranges::addEdit);
@@ -320,7 +347,7 @@ final class Checkpointer {
         environment.clock().millis(),
         checkpoint.replyTables(),
         replies.listRecentReplies(),
-        history.listGaps());
+        history.addFileMarkers(history.listGaps()));
   }
 
   private <T> CompletableFuture<T> callAfterFlush(Failures.IoSupplier<T> task) {

@@ -77,6 +77,7 @@ public final class DurableReplica implements Replica {
   private final RepetitionMarks marks = new RepetitionMarks(this);
   private final ReturnedEdits returnedEdits;
   private final StateRebuilder rebuilder;
+  private final ManifestRestorer manifestRestorer;
 
   /** The first scrub is early, because a laptop may never run for a whole interval. */
   private int secondsUntilScrub = SCRUB_INTERVAL_SECONDS / 12;
@@ -122,6 +123,7 @@ public final class DurableReplica implements Replica {
         new Checkpointer(
             this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
     server = new CheckpointServer(environment, manifest, checkpointer);
+    manifestRestorer = new ManifestRestorer(disk, environment, manifest);
     rebuilder = new StateRebuilder(this, disk, environment, fileNumbers);
     appender = new EditAppender(this, environment, log, replies, commits, checkpointer);
     compositions = new CompositionAppender(this, environment, log, history, appender);
@@ -147,8 +149,8 @@ public final class DurableReplica implements Replica {
             .whenComplete((_, _) -> notifyListeners(listener -> listener.onDamageFound(cause)));
   }
 
-  void applySalvagedEdits() {
-    salvage.applyEdits();
+  SalvageQueue getSalvage() {
+    return salvage;
   }
 
   /**
@@ -309,6 +311,24 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
+  public @Nullable HistoryCursor readStoredEdits(EditRange range) {
+    SiteRanges requested = selectSendable(range.from(), range.to());
+    long missingCount =
+        history.listGaps().stream().mapToLong(gap -> requested.countOverlap(gap.ranges())).sum();
+    if (missingCount == requested.countCounters()) {
+      return null;
+    }
+    HistoryReader reader =
+        new HistoryReader(disk, history.listSegmentsAndGaps(log.getIndex()), requested);
+    return maxBytes -> Tasks.callOnWorker(environment, () -> reader.readPart(maxBytes));
+  }
+
+  @Override
+  public CompletableFuture<Void> splitHistoryGaps(Version missing) {
+    return checkpointer.enqueueJob(() -> checkpointer.splitGaps(missing));
+  }
+
+  @Override
   public boolean hasMemoryArea() {
     return checkpointer.getCheckpoint().store().hasMemoryArea();
   }
@@ -377,6 +397,7 @@ public final class DurableReplica implements Replica {
       }
       var _ = marks.saveMarks();
       log.runMaintenance();
+      var _ = manifestRestorer.checkFile();
       server.expireImages();
       rebuilder.rebuildIfDue();
       checkpointer.startCheckpointIfDue();
@@ -455,6 +476,7 @@ public final class DurableReplica implements Replica {
         download == null ? CompletableFuture.completedFuture(null) : download.closeAndDrain();
     var _ =
         downloadClosed
+            .thenCompose(_ -> manifestRestorer.checkFile())
             .thenCompose(_ -> checkpointer.finishJobs())
             .whenComplete(
                 (_, cause) -> {

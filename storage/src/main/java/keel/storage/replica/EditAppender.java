@@ -46,7 +46,7 @@ final class EditAppender {
   private final CommitQueue commits;
   private final Checkpointer checkpointer;
 
-  /** The latest local edit and all that were logged after it; at first, all replayed edits. */
+  /** The latest local edit and all that were logged after it; at first, all edits. */
   private final SiteRanges dependencies = new SiteRanges();
 
   /** While a checkpoint is being installed: the local edits that the new document will need. */
@@ -68,6 +68,10 @@ final class EditAppender {
     this.replies = replies;
     this.commits = commits;
     this.checkpointer = checkpointer;
+    replica
+        .getDocument()
+        .getVersion()
+        .forEachSite((site, to) -> dependencies.addRange(site, 0, to));
   }
 
   /** Refuses remote edits until {@link #endInstall}. */
@@ -88,7 +92,10 @@ final class EditAppender {
     EditReceipt first =
         replies.findReceipt(idempotencyKey, checkpointer.getCheckpoint().replyTables());
     if (first == null) {
-      return unbuiltEdits.get(idempotencyKey);
+      EditReceipt waiting = replica.getSalvage().findWaitingReceipt(idempotencyKey);
+      return waiting != null
+          ? CompletableFuture.completedFuture(waiting)
+          : unbuiltEdits.get(idempotencyKey);
     }
     // The first edit may still be waiting for its fsync.
     return log.isDurable() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
@@ -198,7 +205,7 @@ final class EditAppender {
             : ReplyIndex.encodeReply(idempotencyKey, receipt, pending.getInverses(), nowMillis);
     byte[] localFields = LogFormat.encodeLocalFields(dependencies, reply);
     try {
-      log.reserveSpace(edits, localFields.length);
+      log.reserveMirroredSpace(edits, localFields.length);
       log.appendEdits(edits, localFields);
     } catch (IOException | RuntimeException e) {
       pending.abort();

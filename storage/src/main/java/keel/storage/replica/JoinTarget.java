@@ -63,7 +63,7 @@ public final class JoinTarget implements CheckpointDownload.Target {
             created -> {
               ownsLock = false;
               // After a repair, the first reader must see this directory's saved edits.
-              created.applySalvagedEdits();
+              requireSalvagedEdits(created);
               return created;
             });
   }
@@ -73,6 +73,15 @@ public final class JoinTarget implements CheckpointDownload.Target {
     if (ownsLock) {
       ownsLock = false;
       DiskFiles.closeQuietly(lock);
+    }
+  }
+
+  /** The manual is committed, so only a new start can go on after a failure. */
+  private static void requireSalvagedEdits(DurableReplica replica) {
+    try {
+      replica.requireSalvagedEdits();
+    } catch (StorageException e) {
+      throw new StorageException(StorageException.Code.FAILED, String.valueOf(e.getMessage()), e);
     }
   }
 

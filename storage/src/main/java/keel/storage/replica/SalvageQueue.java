@@ -4,18 +4,24 @@ import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.Version;
+import keel.storage.EditReceipt;
 import keel.storage.RepairStatus;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.MonitoredDisk;
@@ -30,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reapplies salvaged edits as their predecessors return from other peers, and deletes a salvage
- * file once a checkpoint holds all of it. Used on the owner thread.
+ * file once a checkpoint and the archive hold all of it. Used on the owner thread.
  */
 final class SalvageQueue {
   private final DurableReplica replica;
@@ -40,11 +46,22 @@ final class SalvageQueue {
   private final List<String> notes;
   private boolean hasMetFullDisk;
 
-  /** A retry must not be answered with an edit that the document does not hold. */
+  /** The replies whose edits the document does not hold, and so cannot undo. */
   private final List<byte[]> waitingReplies = new ArrayList<>();
+
+  /** By idempotency key, the receipts of the edits that were still to be applied at the start. */
+  private final ReplyIndex waitingReceipts = new ReplyIndex(0);
 
   /** For each file, the steps that have not been passed. */
   private final Map<String, List<Step>> remainingSteps = new LinkedHashMap<>();
+
+  /** The files that are not deleted yet. */
+  private final Set<String> fileNames = new LinkedHashSet<>();
+
+  private boolean isArchiving;
+
+  /** What {@link #measureProgress} returned before the last successful pass over the files. */
+  private List<Long> archivedProgress = List.of();
 
   SalvageQueue(
       DurableReplica replica,
@@ -61,6 +78,7 @@ final class SalvageQueue {
       try {
         SalvageFile file = SalvageFile.read(disk, name);
         if (file.manualId().equals(replica.getManifest().manualId())) {
+          fileNames.add(name);
           waitingReplies.addAll(file.replies());
           for (Step step : file.steps()) {
             if (step instanceof Salvaged(Edit edit) && !isMissingEdit(step)) {
@@ -78,6 +96,21 @@ final class SalvageQueue {
         }
       }
     }
+    collectWaitingReceipts();
+  }
+
+  private void collectWaitingReceipts() {
+    Set<Id> waitingEdits = new HashSet<>();
+    for (List<Step> steps : remainingSteps.values()) {
+      for (Step step : steps) {
+        if (step instanceof Salvaged(Edit edit)) {
+          waitingEdits.add(edit.getId());
+        }
+      }
+    }
+    waitingReplies.stream()
+        .filter(reply -> waitingEdits.contains(ReplyIndex.decodeReceipt(reply).edit()))
+        .forEach(waitingReceipts::addReply);
   }
 
   /** Returns whether a full disk has ever kept a step from being passed. */
@@ -122,37 +155,74 @@ final class SalvageQueue {
 
   /** Applies the edits that no barrier holds back. */
   void applyEdits() {
-    if (remainingSteps.isEmpty()) {
+    if (fileNames.isEmpty()) {
       return;
     }
     long firstDigest = getVersion().getDigest();
-    List<String> passedNames = new ArrayList<>();
     long previousDigest;
     do { // A file may wait for a later one.
       previousDigest = getVersion().getDigest();
       for (String name : List.copyOf(remainingSteps.keySet())) {
         if (passSteps(remainingSteps.getOrDefault(name, List.of()))) {
           remainingSteps.remove(name);
-          passedNames.add(name);
         }
       }
     } while (getVersion().getDigest() != previousDigest);
     waitingReplies.removeIf(returnedEdits::addSalvagedReply);
-    if (!passedNames.isEmpty()) {
-      // After a failure the files stay, and the next start finds their edits held.
-      var _ =
-          replica
-              .writeCheckpoint()
-              .thenCompose(_ -> replica.flush())
-              .thenCompose(
-                  _ ->
-                      Tasks.runOnWorker(
-                          environment,
-                          () -> passedNames.forEach(name -> DiskFiles.deleteQuietly(disk, name))));
-    }
+    archiveFiles();
     if (getVersion().getDigest() != firstDigest) {
       replica.notifyListeners(ReplicaListener::onEditsSalvaged);
     }
+  }
+
+  /** Returns the first reply to a request whose saved edit still waits, or null. */
+  @Nullable EditReceipt findWaitingReceipt(String idempotencyKey) {
+    return waitingReceipts.findReceipt(idempotencyKey, List.of());
+  }
+
+  private void archiveFiles() {
+    List<Long> progress = measureProgress();
+    if (isArchiving || progress.equals(archivedProgress)) {
+      return;
+    }
+    isArchiving = true;
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (String name : List.copyOf(fileNames)) {
+      done = done.thenCompose(_ -> archiveFile(name));
+    }
+    // After a failure the files stay, and the next call or start finds their edits held.
+    var _ =
+        done.thenRun(() -> archivedProgress = progress).whenComplete((_, _) -> isArchiving = false);
+  }
+
+  private List<Long> measureProgress() {
+    return List.of(
+        (long) remainingSteps.size(),
+        replica.listHistoryGaps().stream()
+            .mapToLong(gap -> SiteRanges.of(gap).countCounters())
+            .sum());
+  }
+
+  private CompletableFuture<Void> archiveFile(String name) {
+    boolean isPassed = !remainingSteps.containsKey(name);
+    CompletableFuture<Boolean> stored =
+        replica.hasHistory()
+            ? CompletableFuture.completedFuture(true)
+            : Tasks.callOnWorker(
+                    environment,
+                    () -> MonitoredDisk.readChecked(disk, name, () -> SalvageFile.read(disk, name)))
+                .thenCompose(new SalvagedHistory(replica)::fillGaps);
+    return stored.thenCompose(
+        isStored ->
+            isStored && isPassed ? deleteFile(name) : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> deleteFile(String name) {
+    return replica
+        .writeCheckpoint()
+        .thenCompose(_ -> replica.flush())
+        .thenCompose(_ -> Tasks.runOnWorker(environment, () -> DiskFiles.deleteQuietly(disk, name)))
+        .thenRun(() -> fileNames.remove(name));
   }
 
   /** Removes the steps that it passes, and returns whether every edit is held. */

@@ -161,6 +161,15 @@ public final class SiteRanges {
     other.ranges.forEach((site, range) -> removePrefix(site, range.to));
   }
 
+  /** Removes and returns the counters that {@code version} holds. */
+  public SiteRanges takePrefixes(Version version) {
+    SiteRanges taken = new SiteRanges();
+    forEachRange(
+        (site, from, to) -> taken.addRange(site, from, Math.min(to, version.getCounter(site))));
+    removePrefixes(taken);
+    return taken;
+  }
+
   public long countCounters() {
     long counterCount = 0;
     for (Range range : ranges.values()) {

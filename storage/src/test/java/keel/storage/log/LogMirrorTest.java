@@ -12,10 +12,13 @@ import java.io.IOException;
 import java.util.List;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
+import keel.storage.Fixtures;
 import keel.storage.Replica;
+import keel.storage.StorageException.Code;
 import keel.storage.TestRuntime;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.FileNames;
 import org.junit.jupiter.api.Test;
 
 class LogMirrorTest {
@@ -40,8 +43,6 @@ class LogMirrorTest {
   @Test
   void zeroedTailIsRestoredAfterAPowerLoss() throws IOException {
     saveInserts(runtime, replica, 3);
-    replica.runMaintenance();
-    runtime.runAllTasks();
     for (int offset = 0; offset < getMirroredByteCount(disk) - LogFormat.FRAME_BYTES; offset += 7) {
       MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
       try (DiskFile file = damaged.openFile(LOG, true)) {
@@ -105,20 +106,28 @@ class LogMirrorTest {
   }
 
   @Test
-  void gapFromAFullDiskIsFilledOnceThereIsSpace() throws IOException {
+  void fullDiskAcknowledgesOnlyEditsThatTheMirrorHolds() throws IOException {
     saveInserts(runtime, replica, 6);
-    int gapStart = getMirroredByteCount(disk);
     disk.setCapacityBytes(disk.getUsedBytes());
-    saveInserts(runtime, replica, 25);
-    assertThat(getMirroredByteCount(disk)).isEqualTo(gapStart);
-
-    disk.setCapacityBytes(Long.MAX_VALUE);
-    replica.runMaintenance();
-    runtime.runAllTasks();
+    Fixtures.assertFails(Code.DISK_FULL, "full", () -> saveInserts(runtime, replica, 10_000));
 
     MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
-    damaged.flipBit(LOG, (gapStart + 100) * 8L);
+    damaged.deleteFile(LOG);
     assertRestored(damaged);
+  }
+
+  @Test
+  void refusedEditTakesNoSpace() {
+    saveInserts(runtime, replica, 1);
+    long usedBytes = disk.getUsedBytes();
+    disk.setCapacityBytes(usedBytes + 300_000);
+    for (int length : List.of(200_000, 400_000)) {
+      Fixtures.assertFails(
+          Code.DISK_FULL,
+          "full",
+          () -> runtime.await(submitInsert(replica, "x".repeat(length), null)));
+      assertThat(disk.getUsedBytes()).isEqualTo(usedBytes);
+    }
   }
 
   private static String getMirrorName(MemoryDisk target) throws IOException {
@@ -137,6 +146,10 @@ class LogMirrorTest {
   }
 
   private static int getMirroredByteCount(MemoryDisk target) throws IOException {
-    return DiskFiles.readFile(target, getMirrorName(target)).length;
+    String name = getMirrorName(target);
+    return (int)
+        LogContent.parse(
+                DiskFiles.readFile(target, name), LogMirror.getFormat(FileNames.parse(name), 0))
+            .endOffset();
   }
 }

@@ -162,6 +162,7 @@ class RepairTest {
     String name = FileNames.listNumbered(disk, FileNames.Kind.EDITS).getLast().toString();
     for (boolean isMissing : List.of(false, true)) {
       MemoryDisk damaged = disk.copyAfterKill();
+      damaged.deleteFile(name.replace(".edits", ".spare"));
       damaged.flipBit(name, 20 * 8);
       if (isMissing) {
         damaged.deleteFile(name);

@@ -260,4 +260,15 @@ class TransferTest {
     assertThat(dump(join(runtime, origin, joinedDisk).getDocument()))
         .isEqualTo(dump(origin.getDocument()));
   }
+
+  @Test
+  void sourceWithAFullDiskServesItsPreviousCheckpoint() {
+    saveInserts(runtime, origin, 1);
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    Replica joined = join(runtime, origin, new MemoryDisk());
+    sendEdits(runtime, origin, joined);
+
+    assertThat(joined.getDocument().getTreeHash()).isEqualTo(origin.getDocument().getTreeHash());
+  }
 }

@@ -1,13 +1,11 @@
 package keel.testkit.simulation;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.directory.DataDirectory;
-import keel.storage.segment.SiteRanges;
 
 /** Copies old files over the directory of a stopped peer, and records what that destroys. */
 record DirectoryOverwrite(Simulation simulation, Machine machine) {
@@ -26,7 +24,6 @@ record DirectoryOverwrite(Simulation simulation, Machine machine) {
     disk.hasMixedCopies = true;
     disk.lacksRedundancy = true;
 
-    SiteRanges tail = new SiteRanges();
     boolean isRecordDestroyed = false;
     for (Map.Entry<String, String> log : logs.entrySet()) {
       // A log whose predecessor has lost an unmirrored record is exactly what a power loss leaves.
@@ -43,33 +40,7 @@ record DirectoryOverwrite(Simulation simulation, Machine machine) {
                 && !((isUsable || !disk.mayLackMirroredRecords)
                     && current.startsWith(record.content(), record.offset()))
                 && !machine.isMirrored(name, record.offset(), record.content());
-        if (isRecordDestroyed) {
-          tail.addEncoded(record.edits().encode());
-        }
       }
-    }
-    if (disk.mayLackMirroredRecords && isRecordDestroyed) {
-      disk.mayHaveOverwrittenHistory = true;
-      convertToOldDisk(tail);
-    }
-  }
-
-  /**
-   * A power loss or an I/O error has kept the first record of {@code tail} from the mirror, and its
-   * only copy is now overwritten. The directory then answers for what an old disk does.
-   */
-  private void convertToOldDisk(SiteRanges tail) {
-    DiskRecord old = machine.diskRecord.copy();
-    BitSet promised = machine.diskRecord.promised;
-    for (EditRecord record : simulation.ledger.listRecords(promised)) {
-      if (tail.contains(record.edit())) {
-        old.promised.clear(record.index());
-        old.acknowledgedEdits.removeIf(record.edit().getId()::equals);
-      }
-    }
-    if (!old.promised.equals(promised)) {
-      simulation.countBranch(Branch.ONLY_COPY_OVERWRITTEN);
-      machine.replaceDiskRecord(old);
     }
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import keel.core.Id;
-import org.jspecify.annotations.Nullable;
 
 /** What one data directory has promised, across all processes that have used it. */
 final class DiskRecord {
@@ -25,14 +24,8 @@ final class DiskRecord {
 
   int flippedBitCount;
 
-  /** The log record that the first flipped bit is in, until a start has completed. */
-  BitFlip.@Nullable LogDamage logDamage;
-
   /** Whether a power loss or an I/O error has occurred since the last undisturbed start. */
   boolean mayLackMirroredRecords;
-
-  /** Whether the mirror lacked the record of {@link #logDamage} at a start. */
-  boolean hasUnmirroredDamage;
 
   /** Whether a power loss may have torn a write since the last completed start. */
   boolean mayHaveTornWrite;
@@ -63,7 +56,7 @@ final class DiskRecord {
 
   /** Returns whether a log record may have been damaged without an intact second copy. */
   boolean mayHaveLostLogRecord() {
-    return hasUnmirroredDamage || flippedBitCount > 1;
+    return flippedBitCount > 1;
   }
 
   DiskRecord copy() {
@@ -73,9 +66,7 @@ final class DiskRecord {
     copy.acknowledgedEdits.addAll(acknowledgedEdits);
     copy.flippedBitCount = flippedBitCount;
     copy.hasDamagedReplies = hasDamagedReplies;
-    copy.hasUnmirroredDamage = hasUnmirroredDamage;
     copy.mayHaveTornWrite = mayHaveTornWrite;
-    copy.logDamage = logDamage;
     copy.mayLackMirroredRecords = true;
     copy.isComplete = isComplete;
     copy.hasMixedCopies = hasMixedCopies;

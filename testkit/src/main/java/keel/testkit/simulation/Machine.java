@@ -135,10 +135,7 @@ final class Machine {
   void replaceDisk(MemoryDisk newDisk, DiskRecord record) {
     crashAndRestart(true);
     disk = newDisk;
-    replaceDiskRecord(record);
-  }
 
-  void replaceDiskRecord(DiskRecord record) {
     simulation.trace(this, "gets another disk, which has promised " + record.promised);
     formerDiskRecords.add(diskRecord);
     diskRecord = record;

@@ -5,13 +5,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EmptyNodeStore;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.replication.ReplicationStatus;
-import keel.replication.version.EditRanges;
 import keel.storage.EditCursor;
 import keel.storage.Replica;
 
@@ -27,6 +25,12 @@ record QuiescenceChecker(Simulation simulation) {
       return;
     }
     Version empty = Document.open(EmptyNodeStore.INSTANCE, 0, new SplittableRandom(0)).getVersion();
+    // An edit that marks a repeated request may still await its fsync.
+    simulation.network.runUntil(
+        () ->
+            replica.getSendableVersion().getDigest()
+                == replica.getDocument().getVersion().getDigest(),
+        TIMEOUT_MILLIS);
     BitSet expected = Objects.requireNonNull(peer.observation).edits();
     EditCursor cursor = replica.readEdits(empty, replica.getSendableVersion());
     CompletableFuture<List<Edit>> batch = cursor.readBatch(Integer.MAX_VALUE);
@@ -50,8 +54,8 @@ record QuiescenceChecker(Simulation simulation) {
   }
 
   /**
-   * Once all peers hold the same edits, none may go on reporting a backlog or, as unsent, an edit
-   * that a neighbour stores, or lack history that no fault has destroyed.
+   * Once all peers hold the same edits, none may go on reporting a backlog or an unsent edit, or
+   * lack history that no fault has destroyed.
    */
   void awaitIdleStatus() {
     for (int elapsedMillis = 0; ; elapsedMillis += 100) {
@@ -69,34 +73,8 @@ record QuiescenceChecker(Simulation simulation) {
   private boolean isBusy(Machine machine) {
     ReplicationStatus status = getStatus(machine);
     return status.isCatchingUp()
-        || (status.unsentEditCount() > 0
-            && (!simulation.hasDestroyedDisk()
-                || status.unsentEditCount() > countSoleCopies(machine)))
+        || status.unsentEditCount() > 0
         || (!getReplica(machine).hasHistory() && !simulation.hasDestroyedDisk());
-  }
-
-  /**
-   * Counts the edits that this peer stores and no neighbour does: no gap can be filled behind
-   * destroyed history.
-   */
-  private long countSoleCopies(Machine machine) {
-    BitSet shown = Objects.requireNonNull(Objects.requireNonNull(machine.peer).observation).edits();
-    return simulation.ledger.listRecords(shown).stream()
-        .map(record -> EditRanges.computeRange(new Difference.Edits(List.of(record.edit()))))
-        .filter(
-            range ->
-                simulation.machines.stream()
-                    .filter(other -> other.equals(machine) || areLinked(machine, other))
-                    .allMatch(
-                        other ->
-                            getReplica(other).canReadEdits(range.from(), range.to())
-                                == other.equals(machine)))
-        .count();
-  }
-
-  private static boolean areLinked(Machine first, Machine second) {
-    return Objects.requireNonNull(first.peer).listOpenLinks().stream()
-        .anyMatch(link -> link.getRemoteEnd().owner.equals(second.peer));
   }
 
   private static Replica getReplica(Machine machine) {

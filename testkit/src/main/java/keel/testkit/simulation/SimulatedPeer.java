@@ -109,9 +109,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     DataDirectory directory = new DataDirectory(machine.disk.mount());
     int noteCount = directory.readRepairNotes().size();
     DiskRecord disk = machine.diskRecord;
-    if (disk.logDamage != null) {
-      disk.logDamage.excuseUnmirroredEdits(simulation, machine);
-    }
     OpenedManual stored = directory.openOrRepair(environment);
     Replica opened = stored == null ? null : stored.replica();
     for (String note : directory.readRepairNotes().stream().skip(noteCount).toList()) {
@@ -140,7 +137,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     disk.mayHaveTornWrite = false;
     disk.mayLackMirroredRecords = false;
     disk.lacksRedundancy = false;
-    disk.logDamage = null;
     if (opened == null) {
       Manifest manual = stored == null ? simulation.manifest : stored.manifest();
       excuseFetchedEdits(stored != null);

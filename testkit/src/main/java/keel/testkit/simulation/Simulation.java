@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.EmptyNodeStore;
 import keel.core.Hashes;
 import keel.core.NodeView;
@@ -183,6 +184,15 @@ public final class Simulation {
       trace(machine, "has " + machine.disk.listFiles());
       if (peer != null && peer.isStarted()) {
         trace(machine, "has " + peer.getReplicator().getStatus());
+      }
+      for (EditRange gap :
+          peer == null || peer.replica == null
+              ? List.<EditRange>of()
+              : peer.replica.listHistoryGaps()) {
+        trace(
+            machine,
+            "lacks the history "
+                + Ledger.subtract(ledger.selectEdits(gap.to()), ledger.selectEdits(gap.from())));
       }
     }
   }

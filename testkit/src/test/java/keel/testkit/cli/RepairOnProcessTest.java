@@ -2,6 +2,7 @@ package keel.testkit.cli;
 
 import static keel.testkit.cli.Workspace.createInsert;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -104,21 +105,18 @@ class RepairOnProcessTest extends ProcessFixture {
   }
 
   @Test
-  void mirrorFillsTheGapThatAFullDiskLeft() throws Exception {
+  void saveThatTheMirrorCannotStoreIsNotAcknowledged() throws Exception {
     PeerProcess peer = workspace.startPeer(data);
     PeerClient client = peer.createClient();
-    client.postEdit(createInsert("root", "first"));
-    client.postEdit(createInsert("root", "second"));
-    Path mirror = findFile("*.mirror");
-    try (SystemCallFault fault = SystemCallFault.inject(peer, "pwrite64", "ENOSPC", mirror)) {
-      for (int index = 0; index < 25; index++) {
-        client.postEdit(createInsert("root", "step " + index));
-      }
-      fault.awaitFailedCall();
+    for (int index = 0; index < 25; index++) {
+      client.postEdit(createInsert("root", "step " + index));
     }
-    String expected = client.getExport("all");
-
-    Polling.waitUntil("the mirror is extended and renamed", () -> Files.notExists(mirror));
+    List<String> expected = client.getExport("all").lines().toList();
+    try (SystemCallFault _ =
+        SystemCallFault.inject(peer, "pwrite64", "ENOSPC", findFile("*.mirror"))) {
+      assertThatThrownBy(() -> client.postEdit(createInsert("root", "refused")))
+          .hasMessageContaining("No space left");
+    }
 
     peer.kill();
     Path log = findFile("*.wal");
@@ -127,7 +125,7 @@ class RepairOnProcessTest extends ProcessFixture {
         Files.readString(log, StandardCharsets.ISO_8859_1).replace("step 5", "step 4"),
         StandardCharsets.ISO_8859_1);
     peer.restart();
-    assertThat(peer.createClient().getExport("all")).isEqualTo(expected);
+    assertThat(peer.createClient().getExport("all").lines()).containsSequence(expected);
   }
 
   @Test

@@ -141,23 +141,27 @@ class DeliveryTest {
     cluster.network.runUntil(() -> author.replicator.getStatus().unsentEditCount() == 0, 10_000);
   }
 
-  /** The author lacks the history before its own edits, so it cannot send those in causal order. */
   @Test
-  void stateAloneConfirmsNoEdit() {
+  void historyBehindLostHistoryIsDeliveredAndOnlyThenConfirmed() {
     SimulatedCluster cluster = new SimulatedCluster(1, 1);
     SimulatedPeer founder = cluster.peers.getFirst();
     SimulatedPeer author = cluster.joinPeer(founder);
     cluster.network.runUntil(() -> author.replica.hasManual, 500);
     founder.side = 1;
     author.makeEdits(5, 30);
-    cluster.joinPeer(author);
+    SimulatedPeer joiner = cluster.joinPeer(author);
+    joiner.replica.isHistoryWritable = false;
     cluster.network.runFor(5000);
     author.makeEdits(3, 30);
     cluster.network.runFor(60_000);
     assertThat(author.replicator.getStatus().unsentEditCount()).isEqualTo(5);
 
-    cluster.heal();
+    joiner.replica.isHistoryWritable = true;
     cluster.network.runUntil(() -> author.replicator.getStatus().unsentEditCount() == 0, 10_000);
+    assertThat(joiner.replica.listHistoryGaps()).hasSize(1);
+
+    cluster.heal();
+    cluster.awaitHistory();
   }
 
   @Test

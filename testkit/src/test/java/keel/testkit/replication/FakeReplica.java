@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +24,7 @@ import keel.core.Difference.Composition;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.Hashes;
+import keel.core.HistoryPart;
 import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.replication.Replica;
@@ -315,6 +317,45 @@ final class FakeReplica implements Replica {
     Iterator<Edit> iterator = madeEdits.listEdits(range).iterator();
     return maxBytes ->
         CompletableFuture.supplyAsync(() -> takeEdits(iterator, maxBytes), getWorker());
+  }
+
+  @Override
+  public HistoryReader openHistoryReader(EditRange range) {
+    EditReader whole = openEditReader(range);
+    if (whole != null) {
+      return maxBytes ->
+          whole.readEdits(maxBytes).thenApply(read -> new HistoryPart(new Counters(), read));
+    }
+    ArrayDeque<Edit> remaining =
+        new ArrayDeque<>(edits.subList(findFirstIndex(range), edits.size()));
+    remaining.removeIf(edit -> !isInRange(edit, range));
+    return remaining.stream().noneMatch(this::isStored)
+        ? null
+        : maxBytes ->
+            CompletableFuture.supplyAsync(() -> takePart(remaining, maxBytes), getWorker());
+  }
+
+  private HistoryPart takePart(ArrayDeque<Edit> remaining, int maxBytes) {
+    Counters missing = new Counters();
+    while (!remaining.isEmpty() && !isStored(remaining.element())) {
+      missing.setCounter(remaining.element().site(), remaining.remove().lastCounter());
+    }
+    List<Edit> taken = takeEdits(remaining.stream().takeWhile(this::isStored).iterator(), maxBytes);
+    taken.forEach(_ -> remaining.remove());
+    return new HistoryPart(missing, taken);
+  }
+
+  @Override
+  public CompletableFuture<Void> splitHistoryGaps(Version missing) {
+    for (EditRange gap : listHistoryGaps()) {
+      Counters end = new Counters();
+      gap.to()
+          .forEachSite((site, to) -> end.setCounter(site, Math.min(to, missing.getCounter(site))));
+      gaps.add(gaps.indexOf(gap), EditRanges.subtract(end, gap.from()));
+      end.forEachSite(((Counters) gap.from())::raiseCounter);
+    }
+    gaps.removeIf(gap -> EditRanges.countIds(gap) == 0);
+    return completedFuture(null);
   }
 
   private static boolean overlaps(EditRange first, EditRange second) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import keel.core.Edit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Shows that the simulator can fail. Each test loads a copy of the product in which the calls of
@@ -29,11 +31,13 @@ public class PlantedBugTest {
   private static final int MAX_SEED_COUNT = 200;
   private static final int TIMEOUT_SECONDS = 10;
 
-  @Test
-  void missingFsyncIsCaught() throws Exception {
+  /** The mirror alone keeps the saved edits, but its repair of the log is reported. */
+  @ParameterizedTest
+  @CsvSource({"storage, LogFile", "P1, (LogFile|MirrorFile)"})
+  void missingFsyncIsCaught(String promise, String classPattern) throws Exception {
     assertCaught(
-        "P1",
-        "keel.storage.log.LogFile",
+        promise,
+        "keel.storage.log." + classPattern,
         "sync",
         (code, call) -> {
           if (call.owner().asInternalName().endsWith("DiskFile")) {
@@ -154,13 +158,13 @@ public class PlantedBugTest {
       }
       try (InputStream input = getParent().getResourceAsStream(name.replace('.', '/') + ".class")) {
         byte[] bytes = input.readAllBytes();
-        if (name.equals(caller) || name.endsWith(".NodeSource")) {
+        if (name.matches(caller) || name.endsWith(".NodeSource")) {
           ClassFile files = ClassFile.of();
           bytes =
               files.transformClass(
                   files.parse(bytes),
                   ClassTransform.transformingMethodBodies(
-                      name.equals(caller) ? transform : PatchingLoader::addInterruptCheck));
+                      name.matches(caller) ? transform : PatchingLoader::addInterruptCheck));
         }
         return defineClass(name, bytes, 0, bytes.length);
       } catch (IOException e) {

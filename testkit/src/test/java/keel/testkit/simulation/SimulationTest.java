@@ -16,7 +16,6 @@ class SimulationTest {
       EnumSet.of(
           Branch.ARCHIVE_FILES_MERGED,
           Branch.HISTORY_OF_REPETITION_LOST,
-          Branch.ONLY_COPY_OVERWRITTEN,
           Branch.SALVAGED_EDIT_WAITED);
 
   @Test

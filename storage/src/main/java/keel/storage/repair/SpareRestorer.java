@@ -1,0 +1,42 @@
+package keel.storage.repair;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import keel.storage.archive.ArchiveSegment;
+import keel.storage.disk.Disk;
+import keel.storage.file.Failures;
+import keel.storage.file.FileNames;
+import keel.storage.file.Quarantine;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces damaged and missing archive files by their spares. The replica then writes new ones. */
+record SpareRestorer(Disk disk, Quarantine quarantine) {
+  void restoreFiles() throws IOException {
+    List<FileNames.Numbered> spares = FileNames.listNumbered(disk, FileNames.Kind.SPARE);
+    List<String> names = new ArrayList<>(disk.listFiles());
+    spares.forEach(spare -> names.add(ArchiveSegment.fromName(spare).getFileName()));
+    List<ArchiveSegment> current = ArchiveSegment.selectCurrent(names);
+    for (FileNames.Numbered spare : spares) {
+      ArchiveSegment segment = ArchiveSegment.fromName(spare);
+      String name = segment.getFileName();
+      String problem = current.contains(segment) ? findDamage(name) : null;
+      String spareProblem = findDamage(spare.toString());
+      if (spareProblem != null) {
+        quarantine.addNote(spareProblem + "; it was a second copy, and is written again");
+        quarantine.moveFiles(List.of(spare.toString()));
+      } else if (problem != null) {
+        quarantine.addNote(problem + "; restored from its second copy, without loss");
+        quarantine.moveFiles(List.of(name));
+        disk.renameFile(spare.toString(), name);
+      } else {
+        disk.deleteFile(spare.toString()); // The repair may set its original aside.
+      }
+    }
+    disk.syncDirectory();
+  }
+
+  private @Nullable String findDamage(String name) {
+    return Failures.findDamage(() -> Scrubber.checkArchiveFile(disk, name));
+  }
+}
