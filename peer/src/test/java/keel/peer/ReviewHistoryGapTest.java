@@ -45,7 +45,7 @@ class ReviewHistoryGapTest {
     unaffectedEdit = setAttribute("Ben", unaffectedNode, "role");
     stopAndArchiveLog(data);
     for (Path file : lostFiles) {
-      Files.write(file, new byte[0]);
+      destroyArchiveFile(file);
     }
     Files.createFile(data.resolve("repair-requested"));
     peer = PeerFixture.startPeer(data, null);
@@ -117,7 +117,7 @@ class ReviewHistoryGapTest {
     }
     stopAndArchiveLog(data);
     for (Path file : listArchiveFiles(data)) {
-      Files.write(file, new byte[0]);
+      destroyArchiveFile(file);
     }
     Files.createFile(data.resolve("repair-requested"));
     peer = PeerFixture.startPeer(data, null);
@@ -153,5 +153,10 @@ class ReviewHistoryGapTest {
     try (Stream<Path> files = Files.list(data)) {
       return files.filter(file -> file.toString().endsWith(".edits")).toList();
     }
+  }
+
+  private static void destroyArchiveFile(Path file) throws Exception {
+    Files.write(file, new byte[0]);
+    Files.deleteIfExists(Path.of(file.toString().replace(".edits", ".spare")));
   }
 }

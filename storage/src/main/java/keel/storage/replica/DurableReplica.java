@@ -86,6 +86,7 @@ public final class DurableReplica implements Replica {
 
   private @Nullable CheckpointDownload download;
   private @Nullable StorageException failure;
+  private @Nullable StorageException reportedDamage;
   private @Nullable CompletableFuture<Void> closed;
 
   /** Takes ownership of {@code lock} if it returns normally. */
@@ -146,7 +147,11 @@ public final class DurableReplica implements Replica {
   private void reportDamage(StorageException cause) {
     var _ =
         writeCheckpoint()
-            .whenComplete((_, _) -> notifyListeners(listener -> listener.onDamageFound(cause)));
+            .whenComplete(
+                (_, _) -> {
+                  reportedDamage = cause;
+                  notifyListeners(listener -> listener.onDamageFound(cause));
+                });
   }
 
   SalvageQueue getSalvage() {
@@ -184,6 +189,10 @@ public final class DurableReplica implements Replica {
   @Override
   public void addListener(ReplicaListener listener) {
     listeners.add(listener);
+    StorageException damage = reportedDamage;
+    if (damage != null) {
+      environment.owner().execute(() -> listener.onDamageFound(damage));
+    }
     StorageException cause = failure;
     if (cause != null) {
       environment.owner().execute(() -> listener.onFailed(cause));

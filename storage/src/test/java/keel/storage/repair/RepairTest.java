@@ -242,14 +242,7 @@ class RepairTest {
 
   @Test
   void blockThatDecaysAfterItsCheckIsNotServed() throws IOException {
-    List<StorageException> reports = new ArrayList<>();
-    replica.addListener(
-        new ReplicaListener() {
-          @Override
-          public void onDamageFound(StorageException cause) {
-            reports.add(cause);
-          }
-        });
+    List<StorageException> reports = collectDamageReports();
     List<String> expected = dump(replica.getDocument());
     flipBitInText(disk, ".live", "Inspect valve");
     replica.runMaintenance();
@@ -258,6 +251,18 @@ class RepairTest {
     assertThat(reports).hasSize(1);
     runtime.await(replica.close());
     assertThat(dump(openOrRepair(disk).getDocument())).isEqualTo(expected);
+  }
+
+  @Test
+  void damageThatIsMetDuringAStartReachesALaterListener() throws IOException {
+    disk.flipBit(FileNames.listNumbered(disk, FileNames.Kind.EDITS).getFirst().toString(), 20 * 8);
+    var _ = replica.scrubFiles();
+    runtime.runAllTasks();
+    List<StorageException> reports = collectDamageReports();
+
+    runtime.runAllTasks();
+
+    assertThat(reports).hasSize(1);
   }
 
   @Test
@@ -279,6 +284,18 @@ class RepairTest {
     DiskFiles.writeFile(disk, "00000001-0.edits", new byte[100]);
     assertThatThrownBy(() -> runtime.await(replica.scrubFiles()))
         .hasMessageContaining("00000001-0.edits");
+  }
+
+  private List<StorageException> collectDamageReports() {
+    List<StorageException> reports = new ArrayList<>();
+    replica.addListener(
+        new ReplicaListener() {
+          @Override
+          public void onDamageFound(StorageException cause) {
+            reports.add(cause);
+          }
+        });
+    return reports;
   }
 
   private Replica openOrRepair(MemoryDisk target) {
