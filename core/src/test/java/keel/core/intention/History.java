@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
@@ -28,7 +29,7 @@ final class History {
 
   private final Map<Id, String> names = new HashMap<>();
   private final List<Supplier<String>> trace = new ArrayList<>();
-  private final Map<Id, List<Id>> movedNodesByEdit = new HashMap<>();
+  private final Map<Id, List<Operation>> operationsByEdit = new HashMap<>();
   private final Edit initialEdit;
   private final View initialView;
   private int authorCount;
@@ -99,7 +100,7 @@ final class History {
         operations.isEmpty() ? List.of(first) : List.of(first, commitEdit(author, operations)));
   }
 
-  /** Undoes {@code action} as one edit; returns null if the peer refuses. */
+  /** Undoes {@code action} as one edit, which a peer never refuses. */
   Action undoAction(Author author, Action action) {
     author.undoStack.removeIf(other -> other.index() == action.index());
     List<Operation> operations =
@@ -115,8 +116,7 @@ final class History {
           "of #" + action.index(),
           commitEdits(author, List.of(operations)));
     } catch (InvalidOperationException refusal) {
-      addCount("refused undos", 1);
-      return null;
+      throw new Violation("refused undo", "#" + action.index() + ": " + refusal.getMessage());
     }
   }
 
@@ -141,6 +141,12 @@ final class History {
     indexes.forEach(target.actions::set);
     updateView(target, "receives " + indexes);
     return true;
+  }
+
+  List<Operation.JoinText> listJoins(Action action) {
+    return action.edits().stream()
+        .flatMap(edit -> streamOperations(edit, Operation.JoinText.class))
+        .toList();
   }
 
   List<Action> listActions(View view) {
@@ -205,7 +211,8 @@ final class History {
     List<Id> created = new ArrayList<>();
     List<Id> moved = new ArrayList<>(undone == null ? List.of() : undone.moved());
     for (PendingEdit pending : committed) {
-      moved.addAll(movedNodesByEdit.get(pending.getEdit().getId()));
+      streamOperations(pending.getEdit(), Operation.Move.class)
+          .forEach(move -> moved.add(move.node()));
       edits.add(pending.getEdit());
       created.addAll(pending.getCreated());
     }
@@ -230,14 +237,13 @@ final class History {
         author.document.prepareEdit(
             author.name, operations, 1000 + actions.size() + author.clockSkewMillis);
     pending.commit();
-    movedNodesByEdit.put(
-        pending.getEdit().getId(),
-        operations.stream()
-            .filter(Operation.Move.class::isInstance)
-            .map(move -> ((Operation.Move) move).node())
-            .toList());
+    operationsByEdit.put(pending.getEdit().getId(), operations);
     pending.getCreated().forEach(id -> names.putIfAbsent(id, "n" + names.size()));
     return pending;
+  }
+
+  private <T extends Operation> Stream<T> streamOperations(Edit edit, Class<T> type) {
+    return operationsByEdit.get(edit.getId()).stream().filter(type::isInstance).map(type::cast);
   }
 
   private void updateView(Author author, String event) {

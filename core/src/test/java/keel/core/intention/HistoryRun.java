@@ -80,8 +80,7 @@ final class HistoryRun {
     // Redoing a join whose target is no longer adjacent would reorder text, so it is skipped.
     // So is the undo of a stale edit whose range others had split or joined.
     boolean isSkipped =
-        undo != null
-            && (workload.isStale(action)
+        (workload.isStale(action)
                 || (action.kind() == Action.Kind.UNDO
                     && action.getOriginal().kind() == Action.Kind.JOIN))
             && !author.document.listSkippedNodes(undo.edits().getLast().getId()).isEmpty();
@@ -91,10 +90,9 @@ final class HistoryRun {
           history.renderView(action.before()),
           history.renderView(author.view));
     }
-    if (undo != null) {
-      workload.checkUndo(undo);
-      workload.checkView(author.view);
-    }
+    new UndoRules(history, undo).checkAll();
+    workload.checkUndo(undo);
+    workload.checkView(author.view);
   }
 
   private void addUndoer(Author source, RandomGenerator random) {

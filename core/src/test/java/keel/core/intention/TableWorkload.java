@@ -1,6 +1,9 @@
 package keel.core.intention;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -18,6 +21,8 @@ import keel.core.table.TablePlanner;
 
 /** Table commands, and typing of unique values in cells. */
 class TableWorkload extends Workload {
+  private static final String NEW_ID = "new";
+
   /** Renders a cell as {@code columnIndex:text[rowSpan x columnSpan]}. */
   static String renderGrid(Grid grid, Function<Id, String> names) {
     StringBuilder text = new StringBuilder();
@@ -66,21 +71,38 @@ class TableWorkload extends Workload {
     int newIndex = random.nextInt(columnCount);
     int rowSpan = random.nextInt(1, 3);
     int columnSpan = random.nextInt(1, 3);
+    List<Object> expectedRows = listRowIds(grid);
+    List<Object> expectedColumns = listColumnIds(grid);
     switch (random.nextInt(12)) {
-      case 0 -> applyPlan(author, Kind.INSERT, "row " + row, () -> planner.planInsertRow(row));
-      case 1 -> applyPlan(author, Kind.DELETE, "row " + row, () -> planner.planDeleteRow(row));
-      case 2 ->
-          applyPlan(
-              author, Kind.INSERT, "column " + column, () -> planner.planInsertColumn(column));
-      case 3 ->
-          applyPlan(
-              author, Kind.DELETE, "column " + column, () -> planner.planDeleteColumn(column));
-      case 4 ->
-          applyPlan(
-              author,
-              Kind.MOVE,
-              "column " + column + " to " + newIndex,
-              () -> planner.planMoveColumns(column, 1, newIndex));
+      case 0 -> {
+        applyPlan(author, Kind.INSERT, "row " + row, () -> planner.planInsertRow(row));
+        expectedRows.add(row, NEW_ID);
+      }
+      case 1 -> {
+        applyPlan(author, Kind.DELETE, "row " + row, () -> planner.planDeleteRow(row));
+        expectedRows.remove(row);
+      }
+      case 2 -> {
+        applyPlan(author, Kind.INSERT, "column " + column, () -> planner.planInsertColumn(column));
+        expectedColumns.add(column, NEW_ID);
+      }
+      case 3 -> {
+        applyPlan(author, Kind.DELETE, "column " + column, () -> planner.planDeleteColumn(column));
+        expectedColumns.remove(column);
+      }
+      case 4 -> {
+        if (applyPlan(
+            author,
+            Kind.MOVE,
+            "column " + column + " to " + newIndex,
+            () -> planner.planMoveColumns(column, 1, newIndex))) {
+          Object moved = expectedColumns.remove(column);
+          // A column that would stop inside a merged cell passes that cell instead.
+          expectedColumns.add(
+              hasColumnSpan(grid) ? listColumnIds(author.view.grid).indexOf(moved) : newIndex,
+              moved);
+        }
+      }
       case 5, 6, 7 ->
           applyPlan(
               author,
@@ -89,6 +111,42 @@ class TableWorkload extends Workload {
               () -> planner.planSetSpans(row, column, rowSpan, columnSpan));
       default -> typeValue(author, planner, row, random);
     }
+    Grid result = author.view.grid;
+    checkIds("rows after a local command", grid, expectedRows, listRowIds(result));
+    if (!result.rows().isEmpty()) { // The rows of a plain table define its columns.
+      checkIds("columns after a local command", grid, expectedColumns, listColumnIds(result));
+    }
+  }
+
+  /** A row or column that was retained in {@code before} may vanish with its last entry. */
+  private static void checkIds(
+      String rule, Grid before, List<Object> expected, List<Object> actual) {
+    Map<Object, Boolean> isRetainedById = new HashMap<>();
+    before
+        .rows()
+        .forEach(
+            row -> isRetainedById.put(row.node().id(), row.node().state() == NodeState.RETAINED));
+    before.columns().forEach(column -> isRetainedById.put(column.id(), column.isRetained()));
+    checkEqual(
+        rule,
+        expected.stream()
+            .filter(id -> actual.contains(id) || !isRetainedById.getOrDefault(id, false))
+            .toList(),
+        actual.stream().map(id -> isRetainedById.containsKey(id) ? id : NEW_ID).toList());
+  }
+
+  private static boolean hasColumnSpan(Grid grid) {
+    return grid.rows().stream()
+        .flatMap(row -> row.cells().stream())
+        .anyMatch(cell -> cell.columnSpan() > 1);
+  }
+
+  private static List<Object> listRowIds(Grid grid) {
+    return new ArrayList<>(grid.rows().stream().map(row -> row.node().id()).toList());
+  }
+
+  private static List<Object> listColumnIds(Grid grid) {
+    return new ArrayList<>(grid.columns().stream().map(Grid.Column::id).toList());
   }
 
   @Override
@@ -121,14 +179,18 @@ class TableWorkload extends Workload {
     }
   }
 
-  private void applyPlan(
+  /** Returns false if the planner refuses a move or a span, which a merged cell can obstruct. */
+  private boolean applyPlan(
       Author author, Kind kind, String description, Supplier<TablePlan> command) {
     TablePlan plan;
     try {
       plan = command.get();
     } catch (InvalidOperationException refusal) {
+      if (kind != Kind.MOVE && kind != Kind.SPAN) {
+        throw new Violation("refused table command", description + ": " + refusal.getMessage());
+      }
       history.addCount("refused table commands", 1);
-      return;
+      return false;
     }
     if (!plan.pins().isEmpty()) {
       history.perform(author, Kind.PIN, author.view.root, "", List.of(plan.pins()));
@@ -140,5 +202,6 @@ class TableWorkload extends Workload {
         checkEqual("local table command", List.of(), action.listRemovedWords());
       }
     }
+    return true;
   }
 }

@@ -1,7 +1,6 @@
 package keel.testkit.simulation;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +42,7 @@ final class Clients {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final OperationGenerator generator;
+  private final LocalEditChecker localEditChecker = new LocalEditChecker();
   private int requestCount;
 
   Clients(Simulation simulation) {
@@ -200,12 +200,8 @@ final class Clients {
         created.add(node.id());
       }
     }
-    Set<Id> removed = new HashSet<>();
-    for (NodeView node : before.tree().nodes()) {
-      if (before.tree().isLive(node.id()) && !after.isLive(node.id())) {
-        removed.add(node.id());
-      }
-    }
+    Set<Id> removed =
+        localEditChecker.checkRemovedNodes(edit.getId(), request.operation, before.tree(), after);
     List<Id> moved = new ArrayList<>();
     switch (request.operation) {
       case Operation.Move move when after.isLive(move.node()) -> moved.add(move.node());

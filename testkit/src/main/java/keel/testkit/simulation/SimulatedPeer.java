@@ -409,10 +409,15 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     }
   }
 
-  /** Requires a note, and excuses an intact edit only if the note's copy of the log holds it. */
+  /**
+   * Requires a note that admits a loss, and excuses an intact edit only if the note's copy of the
+   * log holds it.
+   */
   private void checkLossIsReported(BitSet lost, List<String> notes) {
-    if (notes.isEmpty()) {
-      throw new Violation("P1", "the saved edits " + lost + " are missing, and no note says so");
+    if (notes.stream()
+        .noneMatch(note -> note.matches(".*(lost unless|fetched (from|if) another peer).*"))) {
+      throw new Violation(
+          "P1", "the saved edits " + lost + " are missing, and no note says so: " + notes);
     }
     for (String name : machine.disk.listFiles()) {
       if (machine.diskRecord.mayHaveLostLogRecord()

@@ -240,6 +240,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void restoreCancelsOnlyTheDeletesThatItSaw() {
+    addEdit(0, 0, Intent.ofNode(Intent.Kind.DELETE, "n"));
+    addEdit(1, 0, Intent.ofNode(Intent.Kind.RESTORE, "n"), 0);
+    addEdit(2, 1, Intent.ofNode(Intent.Kind.DELETE, "n"));
+    Map<String, Snapshot.Node> nodes = Map.of("n", createNode("p", true, -1));
+    addFinalExport(nodes, 0, 1, 2);
+    assertViolations();
+    history
+        .snapshots()
+        .add(new Snapshot(0, 5000, 5001, false, createTexts(0, 1), nodes, List.of(), List.of()));
+    assertViolations(Rule.EXPLAINED_STATE);
+  }
+
+  @Test
   void onlyAFaultOfItsOwnProcessExcusesARefusal() {
     history.failedRequests().add(new History.FailedRequest(0, 5000, 5001, "timeout"));
     addFault(Fault.Kind.NETWORK, 0, 4500);

@@ -119,6 +119,28 @@ class PublishingRulesTest {
   }
 
   @Test
+  void issuerNeedsNoHistoryUnlessItCrashed() throws IOException {
+    addWrite(Kind.RELEASE, "right");
+    addFault(Fault.Kind.REPLACE, 1, 2000);
+    addRead(0, BEFORE_HEAL_MILLIS, "", "history_unavailable");
+    assertViolations(Rule.RELEASE_BYTES);
+    addFault(Fault.Kind.CRASH, 0, 2000);
+    assertViolations();
+  }
+
+  @Test
+  void onlyAReplacedDiskExcusesMissingHistoryAfterTheTimeout() throws IOException {
+    long overdueMillis = AFTER_HEAL_MILLIS + PublishingHistory.RELEASE_TIMEOUT_MILLIS;
+    addWrite(Kind.RELEASE, "right");
+    addRead(1, overdueMillis, "", "history_unavailable");
+    assertViolations(Rule.RELEASE_BYTES);
+    addFault(Fault.Kind.REPLACE, 2, 2000);
+    assertViolations();
+    addRead(1, overdueMillis, "", "busy");
+    assertViolations(Rule.RELEASE_BYTES);
+  }
+
+  @Test
   void releaseHasNoLaterEdit() throws IOException {
     addWrite(Kind.RELEASE, "");
     addEdit(0, 999);

@@ -10,6 +10,9 @@ public record PublishingHistory(
     List<BlobBacklog> blobBacklogs,
     List<ReplacementRead> replacementReads,
     List<HolderClaim> holderClaims) {
+  /** The time after a heal in which a peer must fetch the history and rebuild a release. */
+  public static final long RELEASE_TIMEOUT_MILLIS = 90_000;
+
   /** What a {@link Write} stored. */
   public enum Kind {
     PICTURE,
@@ -35,7 +38,20 @@ public record PublishingHistory(
    * @param error the code of an error reply, or the exception; else empty
    */
   public record Read(
-      String id, int peer, long startMillis, long endMillis, String value, String error) {}
+      String id, int peer, long startMillis, long endMillis, String value, String error) {
+    /**
+     * Returns whether a retry must eventually succeed. A replaced disk may have held the only copy
+     * of some history.
+     */
+    public boolean isTemporaryRefusal(FaultSchedule faults) {
+      return error.equals("busy")
+          || (error.equals("history_unavailable")
+              && faults.listFaults().stream()
+                  .noneMatch(
+                      fault ->
+                          fault.kind() == Fault.Kind.REPLACE && fault.startMillis() <= endMillis));
+    }
+  }
 
   /** The tokens in the issuer's export of the release {@code id}, shown or in a conflict. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -38,6 +38,7 @@ final class EditingSession {
   private String paragraph;
   private int previousToken = -1;
   private @Nullable String deletedSection;
+  private @Nullable EditRecord sectionDelete;
   private @Nullable SavedEdit editToRepeat;
   private long readMillis;
   private List<Integer> readTokens = List.of();
@@ -69,6 +70,8 @@ final class EditingSession {
     previousToken = edit.token();
     if (edit.intent().kind() == Kind.INSERT) {
       insertedNodes.add(edit.createdIds().getFirst());
+    } else if (edit.intent().kind() == Kind.DELETE && edit.intent().node().equals(deletedSection)) {
+      sectionDelete = edit;
     }
     // A slow edit has probably spanned a crash, so the older edit is repeated on a new process.
     boolean wasSlow = edit.replyMillis() - edit.sendMillis() > 500;
@@ -154,7 +157,8 @@ final class EditingSession {
   /** Like attributes, marks are checked only by the equality of exports. */
   private Request planMark() throws IOException {
     JsonNode node = peer.getJson("/nodes/" + paragraph);
-    int length = node.path("text").asText().length();
+    String text = node.path("text").asText();
+    int length = text.codePointCount(0, text.length());
     if (length == 0) {
       return planTypingAfterRead();
     }
@@ -164,8 +168,8 @@ final class EditingSession {
             .createObjectNode()
             .put("op", random.nextBoolean() ? "addMark" : "removeMark")
             .put("node", paragraph)
-            .put("from", from)
-            .put("to", random.nextInt(from, length) + 1)
+            .put("from", text.offsetByCodePoints(0, from))
+            .put("to", text.offsetByCodePoints(0, random.nextInt(from, length) + 1))
             .put("type", "bold")
             .put("revision", node.path("revision").asText());
     return planWithToken(
@@ -190,6 +194,11 @@ final class EditingSession {
     String section = deletedSection;
     if (section != null) {
       deletedSection = null;
+      if (sectionDelete != null) {
+        readTokens = List.of(sectionDelete.token());
+        readMillis = sectionDelete.sendMillis();
+        sectionDelete = null;
+      }
       return planWithToken(
           Intent.ofNode(Kind.RESTORE, section), Operations.formatRestore(section), Set.of());
     }

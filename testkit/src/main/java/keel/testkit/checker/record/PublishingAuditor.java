@@ -8,10 +8,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import keel.testkit.checker.history.PublishingHistory;
 import keel.testkit.checker.history.PublishingHistory.BlobBacklog;
 import keel.testkit.checker.history.PublishingHistory.Kind;
+import keel.testkit.checker.history.PublishingHistory.Read;
 import keel.testkit.checker.history.PublishingHistory.Write;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads pictures, releases and bulk edits after a heal: the latest ones from every peer, and each
@@ -22,6 +26,7 @@ final class PublishingAuditor {
   private static final long AUDIT_TIMEOUT_MILLIS = 120_000;
   private static final long BLOB_FETCH_TIMEOUT_MILLIS = 60_000;
   private static final long POLL_INTERVAL_MILLIS = 200;
+  private static final long RETRY_DELAY_MILLIS = 1000;
 
   private final RunContext context;
   private final PublishingClient client;
@@ -35,6 +40,8 @@ final class PublishingAuditor {
 
   /** Returns when all reads have ended, the next scheduled fault begins, or the timeout expires. */
   void auditPeers(boolean isLastHeal) throws InterruptedException {
+    long releaseDeadlineMillis =
+        System.currentTimeMillis() + PublishingHistory.RELEASE_TIMEOUT_MILLIS;
     List<PeerConnection> peers = context.peers();
     List<List<Runnable>> readsByPeer =
         peers.stream().<List<Runnable>>map(_ -> new ArrayList<>()).toList();
@@ -49,12 +56,12 @@ final class PublishingAuditor {
               kind == Kind.RELEASE
                   && isLatest
                   && (peer.index() == sampledPeer || peer.index() == write.peer());
-          readsByPeer
-              .get(peer.index())
-              .add(
-                  isDownloaded
-                      ? () -> client.downloadRelease(peer, write)
-                      : () -> client.readWrite(peer, write));
+          Supplier<@Nullable Read> request =
+              isDownloaded
+                  ? () -> client.downloadRelease(peer, write)
+                  : () -> client.readWrite(peer, write);
+          long deadlineMillis = isLastHeal && kind == Kind.RELEASE ? releaseDeadlineMillis : 0;
+          readsByPeer.get(peer.index()).add(() -> readWithRetries(request, deadlineMillis));
         }
       }
     }
@@ -77,6 +84,22 @@ final class PublishingAuditor {
                       return true;
                     })
             .toList());
+  }
+
+  /** Repeats a temporarily refused read, until one has begun after {@code deadlineMillis}. */
+  private void readWithRetries(Supplier<@Nullable Read> request, long deadlineMillis) {
+    Read read = request.get();
+    while (read != null
+        && read.isTemporaryRefusal(context.faults())
+        && read.startMillis() < deadlineMillis) {
+      try {
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+      read = request.get();
+    }
   }
 
   /** The cancellation of a virtual thread also ends its blocked read. */

@@ -79,18 +79,18 @@ final class PublishingClient {
   }
 
   /** Reads {@code write} from {@code peer}. For a release, the peer computes the digest. */
-  void readWrite(PeerConnection peer, Write write) {
+  @Nullable Read readWrite(PeerConnection peer, Write write) {
     String id = write.id();
-    switch (write.kind()) {
+    return switch (write.kind()) {
       case PICTURE -> recordRead(peer, id, "/blobs/" + id, PublishingClient::hashBody);
       case RELEASE -> recordRead(peer, id, "/export/digest?release=" + id, selectField("sha256"));
       case BULK_EDIT -> recordRead(peer, id, "/edits/" + id, selectField("edit"));
-    }
+    };
   }
 
   /** Downloads and hashes the export of {@code release}, and records its issuer's tokens. */
-  void downloadRelease(PeerConnection peer, Write release) {
-    recordRead(
+  @Nullable Read downloadRelease(PeerConnection peer, Write release) {
+    return recordRead(
         peer,
         release.id(),
         "/export?release=" + release.id(),
@@ -118,7 +118,9 @@ final class PublishingClient {
     return HexFormat.of().formatHex(input.getMessageDigest().digest());
   }
 
-  private void recordRead(PeerConnection peer, String id, String path, BodyReader reader) {
+  /** Returns null if the recorder itself has cancelled the read. */
+  private @Nullable Read recordRead(
+      PeerConnection peer, String id, String path, BodyReader reader) {
     long startMillis = System.currentTimeMillis();
     String value = "";
     String error = "";
@@ -128,13 +130,13 @@ final class PublishingClient {
       error = e.getCode();
     } catch (IOException e) {
       if (Thread.currentThread().isInterrupted()) {
-        return; // The recorder itself has cancelled the read.
+        return null;
       }
       error = e.toString();
     }
-    history
-        .reads()
-        .add(new Read(id, peer.index(), startMillis, System.currentTimeMillis(), value, error));
+    Read read = new Read(id, peer.index(), startMillis, System.currentTimeMillis(), value, error);
+    history.reads().add(read);
+    return read;
   }
 
   private static BodyReader selectField(String name) {

@@ -28,6 +28,12 @@ final class PublishingRules {
   private static final Set<String> INTEGRITY_ERRORS =
       Set.of("release_mismatch", "corrupt", "internal_error");
 
+  /** A peer keeps its latest 16 releases stored, which may include unacknowledged ones. */
+  private static final int STORED_RELEASE_COUNT = 8;
+
+  /** A peer answers {@code busy} if a rebuild is still running after this time. */
+  private static final long REBUILD_TIMEOUT_MILLIS = 50_000;
+
   private final EditIndex index;
   private final PublishingHistory history;
   private final Verdict verdict;
@@ -81,6 +87,9 @@ final class PublishingRules {
         }
       } else if (write.kind() == Kind.RELEASE && RELEASE_REFUSALS.contains(read.error())) {
         refusalCounts.merge(read.error(), 1, Integer::sum);
+        if (lacksOwnRelease(write, read) || isOverdue(write, read)) {
+          verdict.addViolation(rule, prefix + read.error());
+        }
       } else if (INTEGRITY_ERRORS.contains(read.error()) || mustSucceed(write, read)) {
         verdict.addViolation(rule, prefix + read.error());
       }
@@ -100,18 +109,44 @@ final class PublishingRules {
 
   /** A running peer has its own writes at all times, and all others from a heal to a new fault. */
   private boolean mustSucceed(Write write, Read read) {
-    boolean isOwn =
-        read.peer() == write.peer()
-            && !index.faults.affectsPeer(
-                Fault.Kind.PAUSE, read.peer(), write.sendMillis(), read.endMillis());
-    boolean isSettled =
-        index.history.heals().stream()
-            .anyMatch(
-                heal ->
-                    write.replyMillis() < heal.exportMillis()
-                        && heal.exportMillis() <= read.startMillis()
-                        && !index.faults.hasFault(heal.exportMillis(), read.endMillis()));
-    return (isOwn || isSettled) && !history.mayBeLost(write, index.faults, read.endMillis());
+    return (isOwnWrite(write, read) || isSettled(write, read, 0))
+        && !history.mayBeLost(write, index.faults, read.endMillis());
+  }
+
+  /** The issuer stores the state of a release, so it needs no history to export it. */
+  private boolean lacksOwnRelease(Write release, Read read) {
+    return read.error().equals("history_unavailable")
+        && isOwnWrite(release, read)
+        && history.writes().stream()
+                .filter(write -> write.kind() == Kind.RELEASE)
+                .filter(write -> write.replyMillis() >= release.sendMillis())
+                .filter(write -> write.sendMillis() <= read.endMillis())
+                .count()
+            <= STORED_RELEASE_COUNT;
+  }
+
+  private boolean isOverdue(Write release, Read read) {
+    return read.isTemporaryRefusal(index.faults)
+        && read.endMillis() - read.startMillis() < REBUILD_TIMEOUT_MILLIS
+        && isSettled(release, read, PublishingHistory.RELEASE_TIMEOUT_MILLIS);
+  }
+
+  private boolean isOwnWrite(Write write, Read read) {
+    return read.peer() == write.peer()
+        && !index.faults.affectsPeer(
+            Fault.Kind.PAUSE, read.peer(), write.sendMillis(), read.endMillis());
+  }
+
+  /**
+   * Returns whether {@code read} began at least {@code delayMillis} after a heal that still held.
+   */
+  private boolean isSettled(Write write, Read read, long delayMillis) {
+    return index.history.heals().stream()
+        .anyMatch(
+            heal ->
+                write.replyMillis() < heal.exportMillis()
+                    && heal.exportMillis() + delayMillis <= read.startMillis()
+                    && !index.faults.hasFault(heal.exportMillis(), read.endMillis()));
   }
 
   private void checkReleaseContent(Write release, ReleaseContent content) {

@@ -206,6 +206,7 @@ final class SnapshotRules {
         deleteTargets.addAll(edit.createdIds());
       }
     }
+    checkRestoredNodes(deleteTargets);
     verdict.countChecks(Rule.EXPLAINED_STATE, snapshot.changedNodes().size());
     snapshot
         .changedNodes()
@@ -227,6 +228,32 @@ final class SnapshotRules {
                     "has node " + id + " in the memory area without a delete");
               }
             });
+  }
+
+  /** A delete no longer explains its target's state once a restore of it has seen that delete. */
+  private void checkRestoredNodes(Set<String> deleteTargets) {
+    Map<String, Set<Integer>> seenTokensByNode = new HashMap<>();
+    for (EditRecord edit : appliedEdits) {
+      if (edit.intent().kind() == Intent.Kind.RESTORE) {
+        seenTokensByNode
+            .computeIfAbsent(edit.intent().node(), _ -> new HashSet<>())
+            .addAll(index.getDependencies(edit.token()));
+      }
+    }
+    for (EditRecord edit : appliedEdits) {
+      String id = edit.intent().node();
+      if (edit.intent().kind() == Intent.Kind.DELETE
+          && !seenTokensByNode.getOrDefault(id, Set.of()).contains(edit.token())) {
+        seenTokensByNode.remove(id);
+      }
+    }
+    verdict.countChecks(Rule.EXPLAINED_STATE, seenTokensByNode.size());
+    for (String id : seenTokensByNode.keySet()) {
+      Snapshot.Node node = snapshot.changedNodes().get(id);
+      if (node != null && node.isDeleted() && !hasTargetAbove(id, deleteTargets)) {
+        report(Rule.EXPLAINED_STATE, "has node " + id + " in the memory area after its restore");
+      }
+    }
   }
 
   private void checkSiblingOrder() {

@@ -1,0 +1,6 @@
+# Unmerging a cell dropped an empty last column
+
+- **Found by:** the intention checker's rule for local table commands, at `tables` seed 3316.
+- **Symptom:** A plain table lost its last column when the only cell that covered it was unmerged. No value was lost.
+- **Cause:** The entries of a plain table define its columns. Merging deletes the covered empty entries, and unmerging added none.
+- **Test:** `UnmergedCellTest`, which is expected to fail.
