@@ -265,11 +265,28 @@ public final class TablePlanner {
     operations.add(
         setColumns(entry, listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(SpanIds.setRowSpan(source, entry, rowIndex, rowSpan));
+    for (int index = columnIndex + columnSpan; index < columnIndex + anchor.columnSpan(); index++) {
+      if (isOnlyCellOfColumn(anchor, index)) { // A plain table needs an entry to keep the column.
+        operations.add(
+            new Operation.Insert(
+                grid.rows().get(rowIndex).node().id(), Position.LAST, createEntry(index, "")));
+      }
+    }
     Set<Operation> pins = new LinkedHashSet<>(tablePins.pinRows(rowIndex, rowIndex + rowSpan));
     if (!SpanIds.hasSpanId(entry)) {
       pins.add(TablePins.pinSpanId(entry));
     }
     return new TablePlan(List.copyOf(pins), operations);
+  }
+
+  private boolean isOnlyCellOfColumn(Grid.Cell cell, int columnIndex) {
+    return grid.rows().stream()
+        .flatMap(row -> row.cells().stream())
+        .filter(other -> !other.equals(cell) && !other.entries().isEmpty())
+        .noneMatch(
+            other ->
+                other.columnIndex() <= columnIndex
+                    && columnIndex < other.columnIndex() + other.columnSpan());
   }
 
   private SourceEntry findEntry(int rowIndex, Grid.Cell cell) {

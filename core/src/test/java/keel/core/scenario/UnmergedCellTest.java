@@ -9,11 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnmergedCellTest {
   @Test
-  @ExpectedToFail(value = "no entry names the last column", withExceptions = AssertionError.class)
   void unmergingKeepsAnEmptyLastColumn() {
     Peer peer = new Peer(Map.of(), 0);
     insertRoot(peer, createNode("table", Map.of(), createRow("a", "b", "")));
