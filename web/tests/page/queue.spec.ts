@@ -113,7 +113,9 @@ test("a section with 220 long lists is read with a short request", async ({ open
   );
   const section = await openSection(
     createParagraph("Top"),
-    ...Array.from({ length: 220 }, () => list),
+    ...Array.from({ length: 4 }, () =>
+      createLine("note", "", ...Array.from({ length: 55 }, () => list)),
+    ),
   );
   await section.selectText("Top|");
   await section.page.keyboard.type("!\nEnd");
