@@ -11,4 +11,4 @@
   looks for doubled values within a cell only, because two deletions and an undo can divide a long span into two cells with the
   right value (8 of 10,000 histories).
 - **Open:** If a deleter changes the value before the two have synchronized, search and JSON Lines have the omitted copy until the
-  next change of the cell. If that change precedes the deletion, the cell shows both values.
+  next change of the cell. If both deleters changed it first, or until a joiner has the memory area, the cell shows both values.

@@ -9,6 +9,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
 
@@ -45,6 +46,8 @@ final class DeleteOperations {
   /** Returns the id of the marker. The caller adds the inverse. */
   long insertJoinMarker(Node node, Node target) {
     long markerId = entries.insertDeleteMarker(node, true, target);
+    tree.resolve();
+    keeps.keepJoinTarget(target, node, markerId);
     tree.resolve();
     return markerId;
   }
@@ -127,6 +130,9 @@ final class DeleteOperations {
     tree.resolve();
     Node sibling = keeps.findNextSibling(node);
     keeps.releaseNode(sibling, marker.id());
+    if (marker.isWeak() && node.state.isVisible()) {
+      keeps.releaseNode(ChildLists.findListedSibling(edit.nodes, node, -1), marker.id());
+    }
     if (sibling == null && !marker.isWeak()) {
       keeps.keepText(keeps.findSuccessor(node), node.placement.id());
     }

@@ -24,9 +24,8 @@ import keel.core.tree.TextConflicts;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record ForeignContent(EditContext edit, long[] priorContext) {
   /**
-   * Includes the nodes that others have inserted or moved below {@code root}. For a new node, it
-   * also includes what this author has moved or joined into the subtree. For a restored one it
-   * cannot: a redo repeats a move or join under a new id.
+   * Includes the nodes that others have inserted or moved below {@code root}. It also includes what
+   * this author has moved into the subtree, and for a new node what they have joined into it.
    */
   boolean isInSubtree(Node root) {
     return isInSubtree(root, this::isInNode);
@@ -79,12 +78,21 @@ record ForeignContent(EditContext edit, long[] priorContext) {
         return true;
       }
       subtreeFamilies.add(node.childFamily);
-      initialFamilies.add(node.getInitialPlacement().family());
+      if (priorContext.length == 0 || hasNewKey(node)) {
+        initialFamilies.add(node.getInitialPlacement().family());
+      }
       addJoinedFamilies(node, initialFamilies);
       ChildLists.pushChildren(node, ids);
     }
-    return isChanged.test(root)
-        || (priorContext.length == 0 && !subtreeFamilies.containsAll(initialFamilies));
+    return isChanged.test(root) || !subtreeFamilies.containsAll(initialFamilies);
+  }
+
+  /** A redo repeats a move under a new id, but with its key. */
+  private boolean hasNewKey(Node node) {
+    long keyId = KeyFactory.getId(node.placement.key());
+    return PackedIds.getSiteIndex(keyId) != SiteTable.INITIAL_SITE
+        && !wasDeleted(keyId)
+        && !wasDeleted(node.placement.id());
   }
 
   /**
@@ -92,7 +100,7 @@ record ForeignContent(EditContext edit, long[] priorContext) {
    */
   private void addJoinedFamilies(Node host, LongSet families) {
     for (NodeText.Segment segment : NodeText.of(edit.nodes, host).segments()) {
-      if (segment.member().textFamily != host.textFamily) {
+      if (priorContext.length == 0 && segment.member().textFamily != host.textFamily) {
         families.add(segment.member().getInitialPlacement().family());
       }
     }
@@ -115,9 +123,10 @@ record ForeignContent(EditContext edit, long[] priorContext) {
         }
       }
     }
-    return TextConflicts.findOpen(edit.nodes, node).stream()
-        .flatMap(conflict -> conflict.versions().stream())
-        .anyMatch(side -> isForeign(side.author()));
+    return priorContext.length == 0
+        && TextConflicts.findOpen(edit.nodes, node).stream()
+            .flatMap(conflict -> conflict.versions().stream())
+            .anyMatch(side -> isForeign(side.author()));
   }
 
   /** Initial text has the author of its family, and is seen with the {@code member} that has it. */
@@ -152,6 +161,7 @@ record ForeignContent(EditContext edit, long[] priorContext) {
                 entry instanceof Entry.Value value
                     && !value.isInitial()
                     && !value.isLayout()
+                    && !wasDeleted(value.id())
                     && isForeign(value.origin()));
   }
 }

@@ -12,6 +12,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
+import keel.core.tree.Placements;
 import keel.core.tree.SeparatedInserts;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,14 @@ record KeepMarkers(EditContext edit) {
       keepNode(sibling, inserted.id, sibling.id);
     } else {
       keepText(findSuccessor(inserted), inserted.id);
+    }
+  }
+
+  /** If the two were once in the other order, an opposite join would hide both texts. */
+  void keepJoinTarget(Node target, Node joined, long markerId) {
+    if (Placements.wasBefore(edit.nodes, joined, target)
+        || Placements.wasAfter(edit.nodes, target, joined)) {
+      keepNode(target, markerId, joined.id);
     }
   }
 

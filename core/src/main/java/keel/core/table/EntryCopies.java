@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import keel.core.ArchiveUnavailableException;
 import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeView;
@@ -48,9 +51,33 @@ record EntryCopies(DocumentView document, NodeView table) {
               .sorted(Comparator.comparing(this::isInDeletedColumn))
               .toList();
       redundant.addAll(
-          unchanged.subList(unchanged.size() == group.size() ? 1 : 0, unchanged.size()));
+          unchanged.subList(
+              unchanged.size() == group.size() && !isOutdated(group.getFirst(), copies) ? 1 : 0,
+              unchanged.size()));
     }
     return redundant;
+  }
+
+  /**
+   * Returns whether another of {@code copies} has a change of the entry that {@code copy} lacks.
+   */
+  private boolean isOutdated(NodeView copy, List<NodeView> copies) {
+    return copies.stream()
+        .anyMatch(
+            other ->
+                SpanIds.getSpanId(other).equals(SpanIds.getSpanId(copy))
+                    && !getInitialHash(other).equals(getInitialHash(copy))
+                    && hasCurrentSource(other)
+                    && !hasCurrentSource(copy));
+  }
+
+  private boolean hasCurrentSource(NodeView copy) {
+    Id source = Id.parse(copy.attributes().getOrDefault(TableAttributes.COPY_OF, ""));
+    try {
+      return source != null && getInitialHash(copy).equals(hashContent(document.getNode(source)));
+    } catch (ArchiveUnavailableException | InvalidOperationException e) {
+      return false; // The source is not fetched yet, or the copy was imported from another manual.
+    }
   }
 
   private boolean isInDeletedColumn(NodeView copy) {

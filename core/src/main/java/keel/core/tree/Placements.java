@@ -71,12 +71,22 @@ public final class Placements {
   }
 
   /** Returns whether some placement of {@code node} makes it a sibling before {@code other}. */
-  static boolean wasBefore(NodeSource nodes, Node node, Node other) {
+  public static boolean wasBefore(NodeSource nodes, Node node, Node other) {
+    return wasOnSide(nodes, node, other, -1);
+  }
+
+  public static boolean wasAfter(NodeSource nodes, Node node, Node other) {
+    return wasOnSide(nodes, node, other, 1);
+  }
+
+  private static boolean wasOnSide(NodeSource nodes, Node node, Node other, int sign) {
     return Arrays.stream(node.getEffectiveEntries())
         .anyMatch(
             entry ->
                 entry instanceof Entry.Placement earlier
                     && earlier.family() == other.placement.family()
-                    && OrderKeys.compare(earlier.key(), other.placement.key(), nodes.sites) < 0);
+                    && Integer.signum(
+                            OrderKeys.compare(earlier.key(), other.placement.key(), nodes.sites))
+                        == sign);
   }
 }

@@ -64,8 +64,9 @@ public final class Regroupings {
             crossings.stream().filter(each -> isMovedSince(nodes, parent, each)).toList())) {
       Node node = findContent(nodes, crossing);
       if (node != null
-          && (DocumentOrder.findAncestorIn(nodes, node, parent.childFamily) == null)
-              == crossing.isForward()) {
+          && (crossing.isForward()
+              ? !DocumentOrder.isInside(nodes, node, parent)
+              : DocumentOrder.findAncestorIn(nodes, node, parent.childFamily) != null)) {
         sides.add(
             new Conflict.Side(
                 Conflict.Action.REGROUP,

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that three peers insert at one position stay whole, in lists with a random history. */
 class InterleavingPropertiesTest {
@@ -122,5 +123,21 @@ class InterleavingPropertiesTest {
             peer.document.getChildren(peer.getId("p")).stream()
                 .map(child -> peer.document.getNode(child).label())
                 .toList());
+  }
+
+  @Test
+  @ExpectedToFail("the sites of one device are ordered by their start, as if none were concurrent")
+  void runOfARestartedCopyOfADeviceStaysWhole() {
+    List<Peer> peers = Scenario.createPeers("p", 3);
+    for (Peer peer : peers) {
+      peer.deviceId = peers.getFirst().deviceId;
+      peer.restart();
+    }
+    insertElement(peers.get(0), false, 0, 'A');
+    insertElement(peers.get(1), false, 0, 'X');
+    peers.get(2).receiveEdits(peers.get(0).log); // It is the first copy after a restart.
+    insertElement(peers.get(2), false, 1, 'B');
+    Peer.synchronize(peers);
+    assertThat(readList(peers.getFirst(), false)).contains("AB");
   }
 }

@@ -322,19 +322,14 @@ class JoinTest {
   }
 
   @Test
-  void cycleOfJoinsIsAConflictAndARestoreShowsBothTexts() {
+  void oppositeJoinsAreAConflictAndShowBothTexts() {
     joinUnseenTextAgainst(
             peer -> {
               peer.moveNode("p", "P", 2);
               peer.joinText("p", "q");
             })
-        .assertConvergesTo("P(r'Close it.')")
-        .assertConflicts("edited_while_deleted:p", "edited_while_deleted:q")
-        .forEachOutcome(
-            peers -> {
-              peers.getFirst().restoreNode("p");
-              assertThat(peers.getFirst().getText("p")).isEqualTo("Open it. Set 50 Nm. ");
-            });
+        .assertConvergesTo("P(q'Set 50 Nm. Open it. ' r'Close it.')")
+        .assertConflicts("concurrent_join:q");
   }
 
   @Test

@@ -165,4 +165,10 @@ class MergedCellTest {
                 EnumSet.allOf(Reversion.Field.class), peer.document.getRevision(entry)));
     assertThat(renderGrid(peer)).isEqualTo("_ _|50[2x1] x|z|_ _");
   }
+
+  @Test
+  void valueChangedBeforeOneOfTwoDeletionsIsShownAlone() {
+    Consumer<Peer> type = peer -> typeInCell(peer, 1, 1, "55");
+    assertMerge(deleteRow(1), type.andThen(deleteRow(1)), "title _ _|nut 55[2x1] y|stud z|pin _ _");
+  }
 }

@@ -215,4 +215,54 @@ class OverriddenEditTest {
         .editOffline(peer -> peer.moveNode("g", "x", 0))
         .assertConflicts("concurrent_split:g");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoneRestoreKeepsANodeThatItsAuthorHasMovedIn(boolean isUndo) {
+    Peer peer = Scenario.createPeers("P(s(a) x)", 1).getFirst();
+    Id delete = peer.deleteNode("s");
+    Id restore = isUndo ? peer.undoEdit(delete) : peer.restoreNode("s");
+    peer.moveNode("x", "s", 1);
+    peer.undoEdit(restore);
+    assertThat(peer.renderTree()).isEqualTo("P(s(a x))");
+  }
+
+  @Test
+  void moveAndDeletionOfItsTargetCanBeRedone() {
+    Peer peer = Scenario.createPeers("P(s(a) x)", 1).getFirst();
+    Id move = peer.moveNode("x", "s", 1);
+    Id undoneDelete = peer.undoEdit(peer.deleteNode("s"));
+    peer.undoEdit(peer.undoEdit(move));
+    peer.undoEdit(undoneDelete);
+    assertThat(peer.renderTree()).isEqualTo("P");
+  }
+
+  @Test
+  @ExpectedToFail("a split at the end of the same site's own part stays in that site's run of keys")
+  void secondSplitAtTheEndLeavesAppendedText() {
+    List<Peer> peers = Scenario.createPeers("P(p'Stop. Open. ')", 2);
+    Peer peer = peers.getFirst();
+    peer.splitText("p", "Open", "q");
+    Peer.synchronize(peers);
+    peer.apply(new Operation.SplitText(peer.getId("q"), 6, null));
+    peers.getLast().spliceText("q", 6, 0, "Lock.");
+    Peer.synchronize(peers);
+    assertThat(peer.getText("q")).isEqualTo("Open. Lock.");
+  }
+
+  @Test
+  @ExpectedToFail("a deletion of more than 2,048 nodes names none of them")
+  void undoneMoveDoesNotSurviveALargeDeletion() {
+    Script.assertMerge(
+        "P(s(x " + "n ".repeat(2048) + ") y)", "delete s", "move x y 0;undo", "P(y)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move p P 2", "move q P 0"})
+  void oppositeJoinsShowBothTexts(String move) {
+    assertThat(
+            Script.assertMerge(
+                "P(p'A. ' q'B. ')", move + "|undo;join q p", "join p q", "P(q'B. A. ')"))
+        .containsExactly("concurrent_join:q");
+  }
 }
