@@ -231,7 +231,6 @@ test("the memory area's search finds a title from a DITA map", async ({ openImpo
   const node = (await peer.exportNodes()).find(({ type }) => type === "topichead")!.id;
   await peer.submitEdit("Bo", { op: "delete", node });
   const reply = await peer.api.requestJson("GET", "/memory", { query: { q: "Engine" } });
-  test.fail(true, "The search reads labels and texts, but not the attribute navtitle.");
   expect(reply).toMatchObject({ items: [{ node }] });
 });
 

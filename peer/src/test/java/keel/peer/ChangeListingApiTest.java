@@ -168,6 +168,19 @@ class ChangeListingApiTest {
   }
 
   @Test
+  void deletionNamesOnlyItsOwnAuthor() throws Exception {
+    changeTorque(fuel);
+    peer.sendPost(
+            "/edits",
+            "{'author':'Cy','operations':[{'op':'delete','node':'%s'}]}".formatted(fuel.get(1)))
+        .getJson();
+    assertThat(
+            PeerFixture.listStrings(
+                peer.sendGet("/changes?reader=Ben").getJson().findValue("authors")))
+        .containsExactly("Cy");
+  }
+
+  @Test
   void damagedReadMarksHideNoChange() throws Exception {
     changeTorque(fuel);
     Path file = directory.resolve("read-marks");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import keel.core.Change;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeState;
@@ -51,6 +52,19 @@ public final class EditSubjects {
           EntryKind.DELETE,
           EntryKind.UNDO);
 
+  private static final Map<EntryKind, List<Change.Kind>> CHANGE_KINDS =
+      Map.of(
+          EntryKind.DELETE,
+          List.of(Change.Kind.DELETED, Change.Kind.JOINED),
+          EntryKind.TARGET,
+          List.of(Change.Kind.MOVED, Change.Kind.RESTORED),
+          EntryKind.UNDO,
+          List.of(Change.Kind.MOVED, Change.Kind.RESTORED),
+          EntryKind.LABEL,
+          List.of(Change.Kind.RENAMED),
+          EntryKind.TEXT_HEAD,
+          List.of(Change.Kind.TEXT));
+
   /** A node with up to this many placements has one in each parent that a move took it from. */
   private static final int MAX_UNPRUNED_PLACEMENT_COUNT = 4;
 
@@ -76,7 +90,17 @@ public final class EditSubjects {
    * nodes.
    */
   public List<Id> listSubjects(Edit edit) {
+    return listSubjects(collectSteps(edit));
+  }
+
+  /** As {@link #listSubjects(Edit)}, and adds the kinds of change that the edit can cause. */
+  public List<Id> listSubjects(Edit edit, Set<Change.Kind> kinds) {
     Collector collector = collectSteps(edit);
+    kinds.addAll(collector.kinds);
+    return listSubjects(collector);
+  }
+
+  private List<Id> listSubjects(Collector collector) {
     for (long id : collector.namedIds.toLongArray()) {
       // A marker on a deleted or joined neighbour can take that out of effect.
       if (!collector.subjects.contains(id) && current.getNode(id).hasKind(EntryKind.DELETE)) {
@@ -278,6 +302,7 @@ public final class EditSubjects {
   private final class Collector implements StepSink {
     final LongSet subjects = new LongLinkedOpenHashSet(2);
     final LongSet namedIds = new LongLinkedOpenHashSet(2);
+    final Set<Change.Kind> kinds = EnumSet.noneOf(Change.Kind.class);
     boolean isTyping = true;
     private final LongSet createdIds = new LongOpenHashSet(0);
 
@@ -297,6 +322,7 @@ public final class EditSubjects {
         return;
       }
       namedIds.add(node);
+      kinds.addAll(CHANGE_KINDS.getOrDefault(entry.kind(), List.of()));
       isTyping &= !OWN_KINDS.contains(entry.kind());
       if (entry instanceof Entry.Tombstone tombstone) {
         addOwners(subjects, node, tombstone.toRun());

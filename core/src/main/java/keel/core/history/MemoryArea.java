@@ -137,7 +137,8 @@ public final class MemoryArea {
         root,
         (node, _) -> {
           if (match[0] == PackedIds.NONE
-              && SearchText.containsTerms(node.label(), node.text(), terms)
+              && SearchText.containsTerms(
+                  selectTitle(node.label(), node.attributes()), node.text(), terms)
               && !Joins.isJoined(nodes, nodes.getNode(nodes.sites.pack(node.id())))) {
             match[0] = nodes.sites.pack(node.id());
           }
@@ -199,7 +200,14 @@ public final class MemoryArea {
   private boolean containsTerms(Node node, Node loaded, List<String> terms) {
     Node family = node.textFamily == loaded.id ? loaded : nodes.getTextFamily(node);
     return SearchText.containsTerms(
-        NodeViews.getLabel(node), NodeText.of(nodes, node, family).getCharacters(), terms);
+        selectTitle(NodeViews.getLabel(node), NodeViews.getAttributes(node)),
+        NodeText.of(nodes, node, family).getCharacters(),
+        terms);
+  }
+
+  /** An entry of a DITA map may have its title in an attribute. */
+  private static String selectTitle(String label, Map<String, String> attributes) {
+    return label.isEmpty() ? attributes.getOrDefault("navtitle", "") : label;
   }
 
   /** A joined node or undone part without children has nothing that its host does not show. */

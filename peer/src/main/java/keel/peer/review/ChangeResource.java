@@ -254,17 +254,18 @@ final class ChangeResource {
     for (Map.Entry<Change, Id> change : nodesByChange.entrySet()) {
       json.writeStartObject();
       ChangeJson.writeFields(json, locator, change.getKey());
-      writeActivity(json, unread, change.getValue());
+      writeActivity(json, unread, change.getValue(), change.getKey().kind());
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
-  private static void writeActivity(JsonGenerator json, UnreadEdits unread, Id node)
-      throws IOException {
+  private static void writeActivity(
+      JsonGenerator json, UnreadEdits unread, Id node, Change.Kind kind) throws IOException {
     UnreadEdits.Activity activity = unread.getActivity(node);
+    List<String> authors = activity.listAuthors(kind);
     json.writeFieldName("authors");
-    json.writeArray(activity.authors.toArray(String[]::new), 0, activity.authors.size());
+    json.writeArray(authors.toArray(String[]::new), 0, authors.size());
     json.writeNumberField("timeMillis", activity.timeMillis);
     json.writeBooleanField("affectsReader", unread.affectsReader(node));
   }

@@ -2,6 +2,7 @@ package keel.peer.review;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
+import keel.core.Change;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
@@ -29,15 +30,25 @@ final class UnreadEdits {
 
   /** What other people did to one node or section. */
   static final class Activity {
-    final Set<String> authors = new TreeSet<>();
+    final Map<String, Set<Change.Kind>> kindsByAuthor = new TreeMap<>();
     long timeMillis;
 
     /** That of the last stored edit. */
     long position;
 
-    void addEdit(String author, long editMillis, long editPosition) {
+    /** Returns those whose edits can cause {@code kind}, or else all. */
+    List<String> listAuthors(Change.Kind kind) {
+      List<String> causing =
+          kindsByAuthor.entrySet().stream()
+              .filter(entry -> entry.getValue().contains(kind))
+              .map(Map.Entry::getKey)
+              .toList();
+      return causing.isEmpty() ? List.copyOf(kindsByAuthor.keySet()) : causing;
+    }
+
+    void addEdit(String author, Set<Change.Kind> kinds, long editMillis, long editPosition) {
       position = Math.max(position, editPosition);
-      authors.add(author);
+      kindsByAuthor.computeIfAbsent(author, _ -> EnumSet.noneOf(Change.Kind.class)).addAll(kinds);
       timeMillis = Math.max(timeMillis, editMillis);
     }
   }
@@ -95,7 +106,7 @@ final class UnreadEdits {
               if (added.contains(edit)) {
                 remainingCount[0] -= edit.lastCounter() - edit.firstCounter() + 1;
                 if (!subjects.isCreation(edit)) {
-                  addEdit(edit, subjects.listSubjects(edit));
+                  addEdit(edit, subjects);
                 }
               }
               return remainingCount[0] > 0 && editCount < maxCount;
@@ -158,7 +169,9 @@ final class UnreadEdits {
     return reportedOwnNodes.contains(node);
   }
 
-  private void addEdit(Edit edit, List<Id> nodes) {
+  private void addEdit(Edit edit, EditSubjects subjects) {
+    Set<Change.Kind> kinds = EnumSet.noneOf(Change.Kind.class);
+    List<Id> nodes = subjects.listSubjects(edit, kinds);
     if (nodes.isEmpty()) {
       return;
     }
@@ -175,7 +188,7 @@ final class UnreadEdits {
     for (Id node : nodes) {
       activities
           .computeIfAbsent(node, _ -> new Activity())
-          .addEdit(author, edit.wallClockMillis(), position);
+          .addEdit(author, kinds, edit.wallClockMillis(), position);
     }
   }
 
@@ -187,7 +200,8 @@ final class UnreadEdits {
       Activity merged = new Activity();
       for (Id edited : member.getValue()) {
         Activity cause = Objects.requireNonNull(activities.get(edited));
-        cause.authors.forEach(author -> merged.addEdit(author, cause.timeMillis, cause.position));
+        cause.kindsByAuthor.forEach(
+            (author, kinds) -> merged.addEdit(author, kinds, cause.timeMillis, cause.position));
       }
       changed.put(member.getKey(), merged);
     }
