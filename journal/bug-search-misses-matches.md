@@ -7,5 +7,6 @@
   The index was rebuilt after the reply.
 - **Fix:** The scan repeats until it has enough distinct hits. A space matches a run of spaces. A manual of up to 30,000 nodes
   rebuilds the index first.
-- **Test:** `PrintedTextApiTest`.
+- **Test:** `PrintedTextApiTest`. The oracle of `StoredSearchTest` required the fault; its space now matches one or more, and it still requires
+  the exact set of hits.
 - **Cost and remainder:** In a larger manual, the index of generated words can still lag, as documented.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.NodeContent;
@@ -82,10 +83,11 @@ class StoredSearchTest {
               .filter(phrase -> !foldText(phrase).isBlank())
               .limit(random.nextInt(1, 3))
               .toList();
-      List<String> terms = phrases.stream().map(StoredSearchTest::foldText).toList();
+      List<Pattern> terms = phrases.stream().map(StoredSearchTest::compilePhrase).toList();
       List<NodeView> expected = new ArrayList<>();
       for (int index = 0; index < nodes.size(); index++) {
-        if (terms.stream().allMatch(contents.get(index)::contains)) {
+        String content = contents.get(index);
+        if (terms.stream().allMatch(term -> term.matcher(content).find())) {
           expected.add(nodes.get(index));
         }
       }
@@ -100,6 +102,11 @@ class StoredSearchTest {
     int[] codePoints =
         random.ints(codePointCount, 0, ALPHABET.length).map(index -> ALPHABET[index]).toArray();
     return new String(codePoints, 0, codePointCount);
+  }
+
+  /** A space matches one or more. */
+  private static Pattern compilePhrase(String phrase) {
+    return Pattern.compile(Pattern.quote(foldText(phrase)).replace(" ", "\\E +\\Q"));
   }
 
   private static String foldText(String text) {
