@@ -167,17 +167,21 @@ public final class Document extends StateView {
 
   /**
    * Composes, transforms and applies remote edits, which are in causal order and not yet held. The
-   * call is atomic; with a change listener, each edit is.
+   * call is atomic; with a change listener, each edit is. The listener gets one overflow for all
+   * edits beyond the {@link EventBudget}.
    *
    * @throws MalformedDataException if an edit is invalid or a predecessor is missing
    * @throws ArchiveUnavailableException if an edit needs an archived node that is not fetched
    */
   public void integrate(List<Edit> edits) {
     checkNoPendingEdit();
-    if (listener != null) {
-      edits.forEach(edit -> integrateBatch(List.of(edit)));
-    } else if (!edits.isEmpty()) {
-      integrateBatch(edits);
+    EventBudget budget = new EventBudget();
+    int index = 0;
+    while (listener != null && index < edits.size() && !budget.isExhausted()) {
+      integrateBatch(List.of(edits.get(index++)), budget);
+    }
+    if (index < edits.size()) {
+      integrateBatch(edits.subList(index, edits.size()), null);
     }
   }
 
@@ -320,11 +324,16 @@ public final class Document extends StateView {
     records.forEachIndexed(mask, family, consumer);
   }
 
-  private void integrateBatch(List<Edit> edits) {
+  /** Computes no executed form if {@code budget} is null. */
+  private void integrateBatch(List<Edit> edits, @Nullable EventBudget budget) {
     List<TreeChange> changes =
         transaction.<@Nullable List<TreeChange>>callOrRollBack(
             () -> {
               transaction.applySteps(remoteEdits.compose(edits));
+              if (budget == null) {
+                return null;
+              }
+              budget.addMerges(nodes.getTouchedNodes());
               return computeChanges();
             });
     commitEdits(edits);

@@ -1,0 +1,32 @@
+package keel.core.document;
+
+import java.util.List;
+import keel.core.state.Node;
+
+/**
+ * Bounds the text merges for the events of one call of {@link Document#integrate}. The executed
+ * form of each edit of a text with several heads repeats its merge, which local saves wait for.
+ */
+final class EventBudget {
+  private static final long MAX_COST = 8000;
+
+  /** A merge costs about as much for this many characters as for one entry. */
+  private static final int CHARACTERS_PER_ENTRY = 200;
+
+  private long cost;
+
+  void addMerges(List<Node> touchedNodes) {
+    for (Node node : touchedNodes) {
+      if (node.hasDerivedText()) {
+        cost +=
+            node.getEntries().length
+                + node.listTombstones().size()
+                + node.text.length() / CHARACTERS_PER_ENTRY;
+      }
+    }
+  }
+
+  boolean isExhausted() {
+    return cost > MAX_COST;
+  }
+}

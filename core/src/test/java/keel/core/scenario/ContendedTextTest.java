@@ -1,0 +1,64 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Edit;
+import keel.core.TreeChange;
+import keel.core.document.ChangeListener;
+import org.junit.jupiter.api.Test;
+
+/** The work that concurrent edits of one paragraph cause on the thread that saves. */
+class ContendedTextTest {
+  private static final class RecordingListener implements ChangeListener {
+    final List<Edit> events = new ArrayList<>();
+    final List<Edit> overflows = new ArrayList<>();
+
+    @Override
+    public void onEdit(Edit edit, List<TreeChange> changes) {
+      events.add(edit);
+    }
+
+    @Override
+    public void onOverflow(Edit edit) {
+      overflows.add(edit);
+    }
+  }
+
+  @Test
+  void backlogOfContendedTextEndsInOneOverflow() {
+    List<Peer> peers = Scenario.createPeers("R(t'" + "check the valve ".repeat(200) + "')", 2);
+    Peer sender = peers.getFirst();
+    Peer receiver = peers.getLast();
+    receiver.spliceText("t", 3200, 0, "now");
+    for (int index = 0; index < 600; index++) {
+      sender.spliceText("t", index * 2, 1, "");
+    }
+    RecordingListener listener = new RecordingListener();
+    receiver.document.setChangeListener(listener);
+
+    receiver.receiveEdits(sender.log);
+
+    assertThat(listener.events).hasSizeBetween(25, 150);
+    assertThat(listener.overflows).containsExactly(sender.log.getLast());
+    assertThat(receiver.getText("t")).isEqualTo(sender.getText("t") + "now");
+  }
+
+  @Test
+  void storedMergeOfLongConflictHasNoStepForEachWord() {
+    String text = "a b c d ".repeat(5000);
+    List<Peer> peers = Scenario.createPeers("R(t'" + text + "')", 2);
+    peers.getFirst().spliceText("t", 8, 1000, "e f g h ".repeat(2500));
+    peers.getLast().spliceText("t", 500, 0, "x");
+    Peer.synchronize(peers);
+    String shown = peers.getLast().getText("t");
+
+    peers.getLast().spliceText("t", 0, 0, "y ");
+
+    // The hidden 20,000 characters are in a side and in a tombstone.
+    assertThat(peers.getLast().log.getLast().bytes().length).isBetween(40_000, 55_000);
+    Peer.synchronize(peers);
+    assertThat(peers.getFirst().getText("t")).isEqualTo("y " + shown);
+  }
+}
