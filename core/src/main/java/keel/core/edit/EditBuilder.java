@@ -1,4 +1,5 @@
 package keel.core.edit;
+import org.jspecify.annotations.Nullable;
 
 import java.util.List;
 import keel.core.DocumentView;
@@ -47,13 +48,17 @@ public final class EditBuilder {
   private final ValueOperations values;
   private final MarkOperations marks;
   private final TextOperations texts;
-  private final SideOperations sides;
+  private final CursorOperations cursors;
+private final SideOperations sides;
   private final TextReverter textReverter;
   private final ConflictOperations conflicts;
   private final EditRevisions revisions;
   private final EntryPinner pinner;
   private final EditContext edit;
   private final Workspace workspace;
+
+/** That of the splice which is the only operation. */
+private @Nullable String cursor;
 
   /** Starts the next edit of the site at {@code siteIndex}, and advances the version as it goes. */
   public EditBuilder(Workspace workspace, int siteIndex, long timestamp) {
@@ -73,7 +78,9 @@ public final class EditBuilder {
     marks = new MarkOperations(edit, revisions);
     sides = new SideOperations(edit);
     texts = new TextOperations(edit, revisions, marks, sides);
-    textReverter = new TextReverter(edit, texts, marks);
+    cursors = new CursorOperations(edit, workspace.revisions(), texts, marks);
+workspace.revisions().cursors.removeAbortedStates(workspace.version());
+textReverter = new TextReverter(edit, texts, marks);
     conflicts =
         new ConflictOperations(
             edit,
@@ -91,6 +98,7 @@ public final class EditBuilder {
   public void applyOperations(String author, List<Operation> operations) {
     if (!operations.isEmpty() && operations.getFirst() instanceof Operation.Splice splice) {
       texts.reserveIds(splice.insert());
+if (operations.size() == 1) { cursor = splice.cursor(); }
     }
     BaseVersion baseVersion = null;
     if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
@@ -246,8 +254,8 @@ public final class EditBuilder {
     KeepMarkers keeps = new KeepMarkers(edit);
     boolean isFirstText =
         splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
-    texts.spliceText(
-        node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
+    if (cursor == null) { texts.spliceText(
+        node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision()); } else { cursors.spliceText(node, splice, cursor); }
     new BoundaryCopies(edit).renewForText(node);
     if (isFirstText) {
       keeps.setKept(node, true);

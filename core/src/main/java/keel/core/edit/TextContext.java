@@ -34,7 +34,9 @@ final class TextContext {
     }
   }
 
-  void addIds(long[] ids) {
+  void addHead(Entry.TextHead head) { addId(head.id()); addIds(head.context()); }
+
+void addIds(long[] ids) {
     Arrays.stream(ids).forEach(this::addId);
   }
 

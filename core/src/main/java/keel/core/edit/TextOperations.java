@@ -1,4 +1,5 @@
 package keel.core.edit;
+import keel.core.state.OrderKeys;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Splices of text. */
 final class TextOperations {
-  private record ClientView(@Nullable String revisionName, long family) {}
+  /** A position between the characters of a text family. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Bound(long family, int[] key) {}
+
+private record ClientView(@Nullable String revisionName, long family) {}
 
   private final EditContext edit;
   private final EditRevisions revisions;
@@ -54,8 +59,8 @@ final class TextOperations {
     reservedId = insert.isEmpty() ? PackedIds.NONE : edit.createIds(insert.length());
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  void spliceText(
+  /** Returns the position after the inserted text. */
+@SuppressWarnings("ReferenceEquality") Bound spliceText(
       Node node, int offset, int deleteCount, String insert, @Nullable String revisionName) {
     Revision revision = revisions.openRevision(node, revisionName);
     Arguments.checkRange(revision, offset, (long) offset + deleteCount);
@@ -70,7 +75,7 @@ final class TextOperations {
     }
     int end = offset + deleteCount;
     Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0);
-    splicePart(first, offset, end, insert, revisionName, isStale);
+    Bound bound = splicePart(first, offset, end, insert, revisionName, isStale);
     for (Revision.Part part : revision.parts()) {
       if (part.offset() > offset && part.start() < part.getIndex(end)) {
         splicePart(part, offset, end, "", revisionName, isStale);
@@ -88,6 +93,7 @@ final class TextOperations {
       edit.texts.storeMerge(merger.merge());
       storedTexts.forEach((family, text) -> finishChange(edit.nodes.getNode(family), text));
     }
+return bound;
   }
 
   /** Replaces {@code current} by a new copy of {@code replacement}, and keeps what both have. */
@@ -129,7 +135,7 @@ final class TextOperations {
 
   /** Replaces what {@code part} has of the offsets {@code from} to {@code to} of its revision. */
   @SuppressWarnings("ReferenceEquality")
-  private void splicePart(
+  private Bound splicePart(
       Revision.Part part,
       int from,
       int to,
@@ -145,11 +151,11 @@ final class TextOperations {
     int[] left = cursor.getLeftKey();
     int[] right = cursor.getRightKey();
     int[] seenLeft =
-        start > part.start() ? part.familyText().getKey(start - 1) : part.range().lower();
+        part.getKeyBefore(start);
     if (seenLeft != null && edit.keys.isOrdered(left, seenLeft)) {
       left = seenLeft;
     }
-    int[] seenRight = start < part.end() ? part.familyText().getKey(start) : part.range().upper();
+    int[] seenRight = part.getKeyAt(start);
     if (seenRight != null && edit.keys.isOrdered(seenRight, right)) {
       right = seenRight;
     }
@@ -169,6 +175,8 @@ final class TextOperations {
     if (!isStale) {
       finishChange(family, before);
     }
+int[] last = run == null ? left : run.getKey(run.length() - 1);
+return new Bound(family.id, OrderKeys.getBoundAfter(last == null ? new int[0] : last));
   }
 
   /** Returns {@code text} without the characters of {@code removed}, and with {@code inserted}. */

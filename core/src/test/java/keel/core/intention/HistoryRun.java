@@ -37,7 +37,8 @@ final class HistoryRun {
         authors.size() < count; ) {
       authors.add(history.addAuthor(Character.toString('A' + authors.size()), random));
     }
-    stepCount = random.nextInt(4, workload.getMaxStepCount() + 1);
+    authors.forEach(workload::addAuthor);
+stepCount = random.nextInt(4, workload.getMaxStepCount() + 1);
     for (int step = 0; step < stepCount; step++) {
       RandomGenerator stepRandom = random.split();
       if (!omittedSteps.get(step)) {
@@ -132,7 +133,8 @@ final class HistoryRun {
   }
 
   private void mergeAll() {
-    Author first = authors.getFirst();
+    authors.forEach(workload::finishEditing);
+Author first = authors.getFirst();
     authors.forEach(source -> deliverActions(source, first, Integer.MAX_VALUE));
     for (Author target : authors) {
       history.deliverActions(first, target, Integer.MAX_VALUE);

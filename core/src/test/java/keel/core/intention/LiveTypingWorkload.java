@@ -1,86 +1,122 @@
 package keel.core.intention;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import keel.core.Edit;
+import keel.core.Id;
 import keel.core.NodeContent;
-import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.document.CachingView;
+import keel.core.document.TextComposition;
 
 /**
- * Authors type a sentence each at one point, key by key, while they receive each other's keys. A
- * sentence is garbled unless the result shows it in one piece.
+ * Authors type a sentence each at one point, key by key, while they receive each other's keys. As in the editor, a key names the revision of a page that may be outdated, a cursor, and the offset after the typist's last character that this page shows.
  */
 final class LiveTypingWorkload extends Workload {
-  /** A cursor is an offset in the revision that its author's previous key produced. */
+  private record Page(String revision, List<Id> characters) {}
+
   private static final class Typist {
+    final List<Id> typed = new ArrayList<>();
     String sentence;
-    int typedCount;
-    int offset;
-    String revision;
+    Page page;
   }
 
-  private static final String PREFIX = "Drain it.";
-
   private final Map<Author, Typist> typists = new LinkedHashMap<>();
+  private String prefix;
   private String suffix;
+
+/** Whether a typist has put the cursor into the merged text of two others. If it joins their unfinished words, whole sentences may end as the sides of a conflict. */
+private boolean hasStartedInMerge;
 
   @Override
   NodeContent createManual(RandomGenerator random) {
-    suffix = random.nextBoolean() ? "" : " Refill it.";
-    return createParent("section", List.of(createParagraph(PREFIX + suffix)));
+    prefix = pickElement(List.of("", "Drain it.", "Drain it. "), random);
+    suffix = random.nextBoolean() ? "" : prefix.endsWith(".") ? " Refill it." : "Refill it.";
+    return createParent("section", List.of(createParagraph(prefix + suffix)));
   }
 
   @Override
-  boolean hasUndo() {
-    return false;
+  void addAuthor(Author author) {
+    typists.put(author, new Typist());
+    typists.get(author).page = readPage(author);
   }
+
+  @Override
+  boolean hasUndo() { return false; }
 
   @Override
   void editRandomly(Author author, RandomGenerator random) {
-    NodeView paragraph = author.view.listNodes("para").getFirst();
-    Typist typist = typists.computeIfAbsent(author, _ -> new Typist());
+    Typist typist = typists.get(author);
     if (typist.sentence == null) {
-      typist.sentence = " " + String.join(" ", createWords(4, 0.3, random)) + ".";
-      typist.offset = PREFIX.length();
+      // Two numbers at the start of a paragraph compete.
+      String words = (prefix.isEmpty() ? createWord(false) + " " : "") + String.join(" ", createWords(4, 0.3, random)) + ".";
+      typist.sentence = prefix.endsWith(".") ? " " + words : words + " ";
     }
-    int end = Math.min(typist.sentence.length(), typist.typedCount + random.nextInt(1, 5));
-    for (; typist.typedCount < end; typist.typedCount++) {
-      String key = typist.sentence.substring(typist.typedCount, typist.typedCount + 1);
-      int offset = findCursor(author, paragraph, typist);
-      replaceText(author, paragraph.id(), offset, 0, key, false);
-      typist.offset = offset + 1;
-      typist.revision = author.document.getRevision(paragraph.id());
-    }
-  }
-
-  /** Lets the peer transform the cursor, by a tentative edit that inserts a marker there. */
-  private static int findCursor(Author author, NodeView paragraph, Typist typist) {
-    var probe =
-        author.document.prepareEdit(
-            author.name,
-            List.of(new Operation.Splice(paragraph.id(), typist.offset, 0, "|", typist.revision)),
-            1);
-    int offset = author.document.getNode(paragraph.id()).text().indexOf('|');
-    probe.abort();
-    checkEqual("typed key is shown", true, offset >= 0);
-    return offset;
+    if (random.nextBoolean()) { typist.page = readPage(author); hasStartedInMerge |= typist.typed.isEmpty() && history.listActions(author.view).stream().map(action -> action.edits().getFirst().site()).distinct().count() > 1; }
+ typeKeys(author, random.nextInt(1, 5));
   }
 
   @Override
+  void finishEditing(Author author) {
+    if (typists.get(author).sentence != null) { typeKeys(author, typists.get(author).sentence.length()); }
+  }
+
+  private void typeKeys(Author author, int count) {
+    Typist typist = typists.get(author);
+    Id node = author.view.listNodes("para").getFirst().id();
+    int end = Math.min(typist.sentence.length(), typist.typed.size() + count);
+    for (int index = typist.typed.size(); index < end; index++) {
+      String key = typist.sentence.substring(index, index + 1);
+      int offset = typist.typed.reversed().stream().map(id -> typist.page.characters.lastIndexOf(id) + 1).filter(each -> each > 0).findFirst().orElse(prefix.length());
+      Operation splice = new Operation.Splice(node, offset, 0, key, typist.page.revision, author.name);
+      Edit edit = history.perform(author, Action.Kind.TYPE, node, "'" + key + "'", splice).edits().getFirst();
+      typist.typed.add(new Id(edit.site(), edit.firstCounter()));
+      typist.page = readPage(author);
+    }
+  }
+
+  private static Page readPage(Author author) {
+    Id node = author.view.listNodes("para").getFirst().id();
+    List<Id> characters = new ArrayList<>();
+    for (TextComposition.CharacterRun run : new TextComposition(new CachingView(author.document)).listCharacterRuns(node)) {
+      for (int index = 0; index < run.length(); index++) {
+        characters.add(run.site() == 0 ? node : new Id(run.site(), Math.abs(run.start() + index)));
+      }
+    }
+    return new Page(author.document.getRevision(node), characters);
+  }
+
+  /** A typist has also seen their own text without the keys that had not reached their page. */
+  @Override
   void checkView(View view) {
-    TextRules.checkWordsAreAuthored(history, view);
+    List<String> ownWords = new ArrayList<>();
+    for (Typist typist : typists.values()) {
+      for (int count = 1; count <= typist.typed.size(); count++) {
+        ownWords.addAll(View.splitWords(prefix + typist.sentence.substring(0, count) + suffix));
+      }
+    }
+    history.listActions(view).forEach(action -> ownWords.addAll(action.after().listSideWords()));
+    TextRules.checkWordsAreAuthored(history, view, ownWords);
   }
 
   @Override
   void checkResult(View view) {
     String text = " " + String.join(" ", view.words) + " ";
+    String sides = " " + String.join(" ", view.listSideWords()) + " ";
+String rest = text;
     for (Typist typist : typists.values()) {
-      String typed = typist.sentence.substring(0, typist.typedCount).stripTrailing();
-      history.addCount("typed sentences", 1);
-      history.addCount(IntentionChecker.GARBLED_SENTENCES, text.contains(typed + " ") ? 0 : 1);
+      if (typist.sentence != null) {
+        String sentence = " " + typist.sentence.strip() + " ";
+        if (!text.contains(sentence) && !(hasStartedInMerge && sides.contains(sentence))) { throw new Violation("garbled sentence", sentence); }
+        history.addCount("typed sentences", 1);
+        rest = rest.replace(sentence, " ");
+      }
     }
+    if (hasStartedInMerge) { return; }
+checkEqual("other text", (prefix + suffix).strip(), rest.strip());
     history.addCount(IntentionChecker.NEEDLESS_CONFLICTS, view.conflicts.size());
   }
 }

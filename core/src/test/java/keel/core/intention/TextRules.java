@@ -1,4 +1,5 @@
 package keel.core.intention;
+import java.util.List;
 
 import java.util.HashSet;
 import java.util.Set;
@@ -8,9 +9,13 @@ final class TextRules {
   private TextRules() {}
 
   /** Each word, shown or in a conflict's side, was whole in a view that an author wrote. */
-  static void checkWordsAreAuthored(History history, View view) {
+  static void checkWordsAreAuthored(History history, View view) { checkWordsAreAuthored(history, view, List.of()); }
+
+/** As above, where authors also wrote {@code hiddenWords} in versions that they were not shown. */
+static void checkWordsAreAuthored(History history, View view, List<String> hiddenWords) {
     Set<String> authored = new HashSet<>(history.getInitialView().words);
-    for (Action action : history.listActions(view)) {
+    authored.addAll(hiddenWords);
+for (Action action : history.listActions(view)) {
       if (action.kind() != Action.Kind.UNDO) {
         authored.addAll(action.after().words);
       }

@@ -1,0 +1,78 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Keys that name a cursor, on peers that exchange their edits after each key. */
+class LiveTypingTest {
+  private static final class Typist {
+    final Peer peer;
+    final String keys;
+    final int offset;
+    final String revision;
+
+    Typist(Peer peer, int offset, String keys) {
+      this.peer = peer;
+      this.offset = offset;
+      this.keys = keys;
+      revision = peer.getRevision("t");
+    }
+
+    /** Each key names the first revision, as if the page never showed the earlier ones. */
+    void typeKey(int index) {
+      if (0 <= index && index < keys.length()) {
+        peer.apply(new Operation.Splice(peer.getId("t"), offset, 0, keys.substring(index, index + 1), revision, keys));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2"})
+  void numbersInEmptyCellAreWholeSides(int delay) {
+    List<Peer> peers = Scenario.createPeers("R(t'')", 2);
+    Typist first = new Typist(peers.getFirst(), 0, "2500");
+    Typist second = new Typist(peers.getLast(), 0, "3000");
+    for (int index = 0; index < 6; index++) {
+      first.typeKey(index);
+      second.typeKey(index - delay);
+      Peer.synchronize(peers);
+    }
+
+    assertThat(peers.getFirst().getText("t")).isIn("2500", "3000");
+    assertThat(peers.getFirst().document.listConflicts()).flatMap(Conflict::sides).map(Conflict.Side::value).containsExactlyInAnyOrder("2500", "3000");
+  }
+
+  @Test
+  void concurrentJoinDropsNoDigit() {
+    List<Peer> peers = Scenario.createPeers("R(t'Part ' u'Open it.')", 2);
+    Typist typist = new Typist(peers.getFirst(), 5, "1234567890. ");
+    for (int index = 0; index < typist.keys.length(); index++) {
+      typist.typeKey(index);
+      if (index == 4) { peers.getLast().joinText("u", "t"); }
+      Peer.synchronize(peers);
+    }
+
+    assertThat(peers.getLast().getText("t")).isEqualTo("Part 1234567890. Open it.");
+    assertThat(peers.getLast().describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void abortedKeyIsNotContinued() {
+    List<Peer> peers = Scenario.createPeers("R(t'50')", 2);
+    Peer peer = peers.getFirst();
+    String revision = peer.getRevision("t");
+    peer.document.prepareEdit("", List.of(new Operation.Splice(peer.getId("t"), 0, 0, "1", revision, "c")), 1000).abort();
+    peers.getLast().spliceText("t", 2, 0, "5");
+    Peer.synchronize(peers);
+
+    peer.apply(new Operation.Splice(peer.getId("t"), 1, 0, "7", revision, "c"));
+
+    assertThat(peer.document.listConflicts()).flatMap(Conflict::sides).map(Conflict.Side::value).containsExactly("570", "505");
+  }
+}
