@@ -55,13 +55,24 @@ public sealed interface Operation {
    */
   record JoinText(Id node, Id target) implements Operation {}
 
-  /** Removes {@code deleteCount} code units at {@code offset} and inserts {@code insert} there.
- *
- * @param cursor names one run of typing, in which each splice's range ends where the previous insertion did. It counts only if the edit has no other operation */
-record Splice(Id node, int offset, int deleteCount, String insert, @Nullable String revision, @Nullable String cursor)
-implements Operation {
-public Splice(Id node, int offset, int deleteCount, String insert, @Nullable String revision) { this(node, offset, deleteCount, insert, revision, null); }
-}
+  /**
+   * Removes {@code deleteCount} code units at {@code offset} and inserts {@code insert} there.
+   *
+   * @param cursor names one run of typing, in which each splice's range ends where the previous
+   *     insertion did. It counts only if the edit has no other operation
+   */
+  record Splice(
+      Id node,
+      int offset,
+      int deleteCount,
+      String insert,
+      @Nullable String revision,
+      @Nullable String cursor)
+      implements Operation {
+    public Splice(Id node, int offset, int deleteCount, String insert, @Nullable String revision) {
+      this(node, offset, deleteCount, insert, revision, null);
+    }
+  }
 
   /** Sets an attribute; a null value removes it. */
   record SetAttribute(Id node, String name, @Nullable String value) implements Operation {}

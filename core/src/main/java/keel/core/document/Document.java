@@ -167,8 +167,8 @@ public final class Document extends StateView {
 
   /**
    * Composes, transforms and applies remote edits, which are in causal order and not yet held. The
-   * call is atomic; with a change listener, each edit is. The listener gets one overflow for all
-   * edits beyond the {@link EventBudget}.
+   * call is atomic; with a change listener, each edit is. The listener gets overflows instead of
+   * the edits beyond the {@link EventBudget}.
    *
    * @throws MalformedDataException if an edit is invalid or a predecessor is missing
    * @throws ArchiveUnavailableException if an edit needs an archived node that is not fetched
@@ -334,7 +334,7 @@ public final class Document extends StateView {
                 return null;
               }
               budget.addMerges(nodes.getTouchedNodes());
-              return computeChanges();
+              return budget.isExhausted() ? null : computeChanges();
             });
     commitEdits(edits);
     notifyListener(edits.getLast(), changes);

@@ -1,6 +1,7 @@
 package keel.core.document;
 
 import java.util.List;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 
 /**
@@ -17,7 +18,7 @@ final class EventBudget {
 
   void addMerges(List<Node> touchedNodes) {
     for (Node node : touchedNodes) {
-      if (node.hasDerivedText()) {
+      if (node.getList(EntryKind.TEXT_HEAD).size() > 1) {
         cost +=
             node.getEntries().length
                 + node.listTombstones().size()

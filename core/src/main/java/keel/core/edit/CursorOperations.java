@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import java.util.Arrays;
 import java.util.List;
 import keel.core.Operation;
 import keel.core.edit.TypingCursors.State;
@@ -9,51 +10,99 @@ import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.Run;
 import keel.core.state.Text;
-import keel.core.tree.TextDifference;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextConflicts;
+import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splices that name a cursor. Where others are changing the same words, such a splice stores no merge and extends its author's own version, exactly as if their edits had not arrived yet. A keystroke thus never continues in another author's side of a conflict.
+ * Splices that name a cursor. Where others are changing the same words, such a splice stores no
+ * merge and extends its author's own version, exactly as if their edits had not arrived yet. A
+ * keystroke thus never continues in another author's side of a conflict.
  */
-record CursorOperations(EditContext edit, RevisionCache cache, TextOperations texts, MarkOperations marks) {
-/** Applies {@code splice}, the only operation of the edit. */
-void spliceText(Node node, Operation.Splice splice, String cursor) {
-if (trySpliceOwnVersion(node, splice, cursor)) { return; }
+record CursorOperations(
+    EditContext edit, RevisionCache cache, TextOperations texts, MarkOperations marks) {
+  private static final long MAX_KEY_INTERVAL_MICROS = 2_000_000;
 
-TextOperations.Bound end = texts.spliceText(node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
-edit.texts.finish();
-TextLocation location = TextLocation.ofKey(edit.nodes, end.family(), end.key());
-cache.cursors.setState(cursor, new State(location.text(), location.offset(), listHeads(node).getFirst()));
-}
+  /** Applies {@code splice}, the only operation of the edit. */
+  void spliceText(Node node, Operation.Splice splice, String cursor) {
+    if (trySpliceOwnVersion(node, splice, cursor)) {
+      return;
+    }
+
+    State state = cache.cursors.findState(cursor);
+    TextOperations.Bound end =
+        state != null && splice.deleteCount() == 0 && followsLocalTyping(node, state)
+            ? insertAtCursor(state, splice.insert())
+            : texts.spliceText(
+                node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
+    edit.texts.finish();
+    TextLocation location = TextLocation.ofKey(edit.nodes, end.family(), end.key());
+    cache.cursors.setState(
+        cursor, new State(location.text(), location.offset(), listHeads(node).getFirst()));
+  }
 
   /** Applies {@code splice} to its author's own version and returns true, or changes nothing. */
   private boolean trySpliceOwnVersion(Node node, Operation.Splice splice, String cursor) {
     State state = cache.cursors.findState(cursor);
     boolean isFirst = state == null;
     state = state == null ? findInitialState(node, splice) : state;
-    if (state == null || !isLatestOwnVersion(node, state) || !canRemove(state, splice.deleteCount())
+    if (state == null
+        || !isLatestOwnVersion(node, state)
+        || !canRemove(state, splice.deleteCount())
         || splice.deleteCount() + splice.insert().length() == 0) {
       return false;
     }
     TextLocation shown = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
-    boolean hasUnseenChange = splice.revision() != null
-        && !splice.revision().equals(NodeText.of(edit.nodes, node).getRevision(edit.sites))
-        && !shown.getSurroundings().equals(Surroundings.of(state.text(), state.offset(), state.offset()));
+    boolean hasUnseenChange =
+        splice.revision() != null
+            && !splice.revision().equals(NodeText.of(edit.nodes, node).getRevision(edit.sites))
+            && !shown
+                .getSurroundings()
+                .equals(Surroundings.of(state.text(), state.offset(), state.offset()));
     if (!hasUnseenChange && (isFirst || !isInConflict(shown))) {
       return false;
     }
-    cache.cursors.setState(cursor, spliceVersion(state, splice.deleteCount(), Arguments.checkText("insert", splice.insert())));
+    cache.cursors.setState(
+        cursor,
+        spliceVersion(state, splice.deleteCount(), Arguments.checkText("insert", splice.insert())));
     return true;
+  }
+
+  /**
+   * Returns whether only clients of this peer have typed since the cursor's last key, a moment ago.
+   * They share one version, so their keys apply in the order of arrival.
+   */
+  private boolean followsLocalTyping(Node node, State state) {
+    List<Entry.TextHead> heads = listHeads(node);
+    Revision.Part part = state.text().findPartEndingAt(state.offset());
+    return state.text().node() == node.id
+        && edit.timestamp - state.head().timestamp() <= MAX_KEY_INTERVAL_MICROS
+        && heads.size() == 1
+        && edit.isOwnSite(heads.getFirst().id())
+        && heads.getFirst().id() != state.head().id()
+        && Arrays.equals(heads.getFirst().context(), state.head().context())
+        && TextDifference.compute(
+                part.familyText(), edit.nodes.getNode(part.family()).text, edit.sites)
+            .stream()
+            .allMatch(difference -> difference.deleteCount() == 0);
+  }
+
+  private TextOperations.Bound insertAtCursor(State state, String insert) {
+    TextLocation location = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
+    return texts.spliceText(
+        edit.nodes.getNode(location.text().node()), location.offset(), 0, insert, null);
   }
 
   /** A version can be rebuilt exactly only while the later removals have their tombstones. */
   private @Nullable State findInitialState(Node node, Operation.Splice splice) {
     String name = splice.revision();
     Entry.TextHead head = name == null ? null : cache.findHead(name);
-    if (name == null || head == null || edit.nodes.getTextFamily(node).getList(EntryKind.TEXT_GAP).stream().anyMatch(gap -> !head.covers(gap.id()))) {
+    if (name == null
+        || head == null
+        || edit.nodes.getTextFamily(node).getList(EntryKind.TEXT_GAP).stream()
+            .anyMatch(gap -> !head.covers(gap.id()))) {
       return null;
     }
     Revision text = cache.getRevision(node.id, name);
@@ -61,16 +110,23 @@ cache.cursors.setState(cursor, new State(location.text(), location.offset(), lis
     return new State(text, splice.offset() + splice.deleteCount(), head);
   }
 
-  /** Returns whether only other sites have edited the text since: a head covers all of its own site. */
+  /**
+   * Returns whether only other sites have edited the text since: a head covers all of its own site.
+   */
   private boolean isLatestOwnVersion(Node node, State state) {
-    if (node.isUndonePart() || Joins.listConnectedFamilies(edit.nodes, node).stream().noneMatch(family -> family.id == state.text().findPartEndingAt(state.offset()).family())) {
+    if (node.isUndonePart()
+        || Joins.listConnectedFamilies(edit.nodes, node).stream()
+            .noneMatch(
+                family -> family.id == state.text().findPartEndingAt(state.offset()).family())) {
       return false;
     }
     List<Entry.TextHead> heads = listHeads(node);
     TextContext context = new TextContext();
     heads.forEach(context::addHead);
     for (long id : context.toIds()) {
-      if (edit.isOwnSite(id) && !state.head().covers(id)) { return false; }
+      if (edit.isOwnSite(id) && !state.head().covers(id)) {
+        return false;
+      }
     }
     return heads.stream().anyMatch(head -> !state.head().covers(head.id()));
   }
@@ -79,14 +135,23 @@ cache.cursors.setState(cursor, new State(location.text(), location.offset(), lis
   private boolean canRemove(State state, int count) {
     Revision.Part part = state.text().findPartEndingAt(state.offset());
     int from = state.offset() - count;
-    if (count <= 0 || from < part.offset()) { return count == 0; }
+    if (count <= 0 || from < part.offset()) {
+      return count == 0;
+    }
     Text removed = part.familyText().slice(part.getIndex(from), part.getIndex(state.offset()));
     return !Character.isLowSurrogate(removed.charAt(0))
-        && TextDifference.findCommonParts(edit.nodes.getNode(part.family()).text, removed, edit.sites).stream().mapToInt(Text::length).sum() == count;
+        && TextDifference.findCommonParts(
+                    edit.nodes.getNode(part.family()).text, removed, edit.sites)
+                .stream()
+                .mapToInt(Text::length)
+                .sum()
+            == count;
   }
 
   private boolean isInConflict(TextLocation location) {
-    return TextConflicts.findAmong(edit.nodes, edit.nodes.getNode(location.text().node()), _ -> true).stream()
+    return TextConflicts.findAmong(
+            edit.nodes, edit.nodes.getNode(location.text().node()), _ -> true)
+        .stream()
         .map(conflict -> conflict.spans().getFirst())
         .anyMatch(span -> span.from() <= location.offset() && location.offset() <= span.to());
   }
@@ -102,11 +167,21 @@ cache.cursors.setState(cursor, new State(location.text(), location.offset(), lis
       edit.texts.removeCharacters(family, removed);
       marks.removeEmptyMarks(family);
     }
-    Run run = insert.isEmpty() ? null : edit.texts.insertCharacters(family, part.getKeyBefore(index), part.getKeyAt(index), insert, firstId);
+    Run run =
+        insert.isEmpty()
+            ? null
+            : edit.texts.insertCharacters(
+                family, part.getKeyBefore(index), part.getKeyAt(index), insert, firstId);
     Text changed = part.familyText().replace(index, deleteCount, run, insert);
     Revision text = state.text().replaceFamilyText(family.id, changed, edit.sites);
     Surroundings words = Surroundings.of(text, from, from + insert.length());
-    edit.inverses.add(new Inverse.RevertSplice(family.id, removed, changed.slice(index, index + insert.length()), words.before(), words.after()));
+    edit.inverses.add(
+        new Inverse.RevertSplice(
+            family.id,
+            removed,
+            changed.slice(index, index + insert.length()),
+            words.before(),
+            words.after()));
     return new State(text, from + insert.length(), replaceHead(family, state.head()));
   }
 
@@ -123,6 +198,8 @@ cache.cursors.setState(cursor, new State(location.text(), location.offset(), lis
   }
 
   private List<Entry.TextHead> listHeads(Node node) {
-    return Joins.listConnectedFamilies(edit.nodes, node).stream().flatMap(family -> family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).stream()).toList();
+    return Joins.listConnectedFamilies(edit.nodes, node).stream()
+        .flatMap(family -> family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).stream())
+        .toList();
   }
 }

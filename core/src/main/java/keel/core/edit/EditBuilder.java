@@ -1,5 +1,4 @@
 package keel.core.edit;
-import org.jspecify.annotations.Nullable;
 
 import java.util.List;
 import keel.core.DocumentView;
@@ -26,6 +25,7 @@ import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one local edit. Each operation is applied at once, so the next one sees its result. */
 public final class EditBuilder {
@@ -49,7 +49,7 @@ public final class EditBuilder {
   private final MarkOperations marks;
   private final TextOperations texts;
   private final CursorOperations cursors;
-private final SideOperations sides;
+  private final SideOperations sides;
   private final TextReverter textReverter;
   private final ConflictOperations conflicts;
   private final EditRevisions revisions;
@@ -57,8 +57,8 @@ private final SideOperations sides;
   private final EditContext edit;
   private final Workspace workspace;
 
-/** That of the splice which is the only operation. */
-private @Nullable String cursor;
+  /** That of the splice which is the only operation. */
+  private @Nullable String cursor;
 
   /** Starts the next edit of the site at {@code siteIndex}, and advances the version as it goes. */
   public EditBuilder(Workspace workspace, int siteIndex, long timestamp) {
@@ -79,8 +79,8 @@ private @Nullable String cursor;
     sides = new SideOperations(edit);
     texts = new TextOperations(edit, revisions, marks, sides);
     cursors = new CursorOperations(edit, workspace.revisions(), texts, marks);
-workspace.revisions().cursors.removeAbortedStates(workspace.version());
-textReverter = new TextReverter(edit, texts, marks);
+    workspace.revisions().cursors.removeAbortedStates(workspace.version());
+    textReverter = new TextReverter(edit, texts, marks);
     conflicts =
         new ConflictOperations(
             edit,
@@ -98,7 +98,9 @@ textReverter = new TextReverter(edit, texts, marks);
   public void applyOperations(String author, List<Operation> operations) {
     if (!operations.isEmpty() && operations.getFirst() instanceof Operation.Splice splice) {
       texts.reserveIds(splice.insert());
-if (operations.size() == 1) { cursor = splice.cursor(); }
+      if (operations.size() == 1) {
+        cursor = splice.cursor();
+      }
     }
     BaseVersion baseVersion = null;
     if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
@@ -254,8 +256,12 @@ if (operations.size() == 1) { cursor = splice.cursor(); }
     KeepMarkers keeps = new KeepMarkers(edit);
     boolean isFirstText =
         splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
-    if (cursor == null) { texts.spliceText(
-        node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision()); } else { cursors.spliceText(node, splice, cursor); }
+    if (cursor == null) {
+      texts.spliceText(
+          node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
+    } else {
+      cursors.spliceText(node, splice, cursor);
+    }
     new BoundaryCopies(edit).renewForText(node);
     if (isFirstText) {
       keeps.setKept(node, true);

@@ -15,6 +15,7 @@ import keel.core.codec.EditEncoder;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.EntryOrder;
 import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
@@ -214,7 +215,7 @@ final class EditContext implements StepSink {
   @Override
   public void removeEntry(long node, long entryId) {
     Node holder = nodes.getNode(node);
-    int index = holder.findEntry(entryId);
+    int index = new EntryOrder(sites).findEntry(holder, entryId);
     if (index < 0) {
       return;
     }

@@ -1,14 +1,14 @@
 package keel.core.edit;
-import keel.core.state.SiteTable;
-import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.state.KeyRange;
+import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link NodeText} of {@code node} at one time. Immutable; it holds ids, never nodes. */
 record Revision(long node, List<Part> parts) implements CharSequence {
@@ -21,11 +21,15 @@ record Revision(long node, List<Part> parts) implements CharSequence {
       return offset + end - start;
     }
 
-    int @Nullable [] getKeyBefore(int index) { return index > start ? familyText.getKey(index - 1) : range.lower(); }
+    int @Nullable [] getKeyBefore(int index) {
+      return index > start ? familyText.getKey(index - 1) : range.lower();
+    }
 
-int @Nullable [] getKeyAt(int index) { return index < end ? familyText.getKey(index) : range.upper(); }
+    int @Nullable [] getKeyAt(int index) {
+      return index < end ? familyText.getKey(index) : range.upper();
+    }
 
-/** Returns the index in {@code familyText} that is nearest to an offset of the whole text. */
+    /** Returns the index in {@code familyText} that is nearest to an offset of the whole text. */
     int getIndex(int textOffset) {
       return Math.clamp((long) start + textOffset - offset, start, end);
     }
@@ -50,16 +54,23 @@ int @Nullable [] getKeyAt(int index) { return index < end ? familyText.getKey(in
   }
 
   /** Returns the same key ranges with {@code text} as the text of {@code family}. */
-Revision replaceFamilyText(long family, Text text, SiteTable sites) {
-List<Part> changed = new ArrayList<>(parts.size());
-for (Part part : parts) {
-Text own = part.family == family ? text : part.familyText;
-changed.add(new Part(part.family, own, part.range, part.range.getStart(own, sites), part.range.getEnd(own, sites), changed.isEmpty() ? 0 : changed.getLast().getEndOffset()));
-}
-return new Revision(node, changed);
-}
+  Revision replaceFamilyText(long family, Text text, SiteTable sites) {
+    List<Part> changed = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      Text own = part.family == family ? text : part.familyText;
+      changed.add(
+          new Part(
+              part.family,
+              own,
+              part.range,
+              part.range.getStart(own, sites),
+              part.range.getEnd(own, sites),
+              changed.isEmpty() ? 0 : changed.getLast().getEndOffset()));
+    }
+    return new Revision(node, changed);
+  }
 
-/** Returns the first part that ends at or after {@code offset}. */
+  /** Returns the first part that ends at or after {@code offset}. */
   Part findPartEndingAt(int offset) {
     int index = 0;
     while (parts.get(index).getEndOffset() < offset) {

@@ -1,28 +1,29 @@
 package keel.core.edit;
-import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import keel.core.state.Entry;
-import keel.core.state.Node;
-import keel.core.state.EntryKind;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import keel.core.InvalidOperationException;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.tree.ExecutedForm;
 import keel.core.tree.NodeText;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the texts that clients were shown, most recent first and up to a size, so that an edit
  * against one of them can be transformed. A revision is a hash, so the current text needs no entry.
  */
 public final class RevisionCache implements ExecutedForm.RevisionIssuer {
-  private static final Entry.TextHead INITIAL_HEAD = new Entry.TextHead(PackedIds.NONE, 0, new long[0]);
+  private static final Entry.TextHead INITIAL_HEAD =
+      new Entry.TextHead(PackedIds.NONE, 0, new long[0]);
 
-private static final long MAX_BYTES = 4 << 20;
+  private static final long MAX_BYTES = 4 << 20;
 
   private static final long PART_BYTES = 100;
 
@@ -31,16 +32,16 @@ private static final long MAX_BYTES = 4 << 20;
 
   final TypingCursors cursors = new TypingCursors();
 
-private final SiteTable sites;
+  private final SiteTable sites;
   private final LinkedHashMap<String, Revision> revisions = new LinkedHashMap<>(16, 0.75f, true);
 
   /** For each {@link Text#getLineage lineage}, the number of its revisions in the cache. */
   private final Object2IntOpenHashMap<Text.Lineage> lineageCounts = new Object2IntOpenHashMap<>();
 
   /** For each revision that is the version of one head, that head. */
-private final Map<String, Entry.TextHead> heads = new HashMap<>();
+  private final Map<String, Entry.TextHead> heads = new HashMap<>();
 
-private long byteCount;
+  private long byteCount;
 
   public RevisionCache(SiteTable sites) {
     this.sites = sites;
@@ -52,13 +53,13 @@ private long byteCount;
     Revision revision = Revision.of(text);
     Revision replaced = revisions.put(name, revision);
     heads.compute(name, (_, _) -> findOnlyHead(text.segments().getFirst().slice().family()));
-addBytes(revision, 1);
+    addBytes(revision, 1);
     if (replaced != null) {
       addBytes(replaced, -1);
     }
     while (byteCount > MAX_BYTES && revisions.size() > 1) {
       heads.remove(revisions.firstEntry().getKey());
-addBytes(revisions.pollFirstEntry().getValue(), -1);
+      addBytes(revisions.pollFirstEntry().getValue(), -1);
     }
     return name;
   }
@@ -77,15 +78,23 @@ addBytes(revisions.pollFirstEntry().getValue(), -1);
     return revision;
   }
 
-  Entry.@Nullable TextHead findHead(String name) { return heads.get(name); }
+  Entry.@Nullable TextHead findHead(String name) {
+    return heads.get(name);
+  }
 
-private static Entry.@Nullable TextHead findOnlyHead(Node family) {
-if (family.hasDerivedText()) { return null; }
-if (family.hasKind(EntryKind.TEXT_HEAD)) { return family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).getFirst(); }
-return family.text.isInitial() && !family.hasKind(EntryKind.TEXT_BOUNDARY) ? INITIAL_HEAD : null;
-}
+  private static Entry.@Nullable TextHead findOnlyHead(Node family) {
+    if (family.hasDerivedText()) {
+      return null;
+    }
+    if (family.hasKind(EntryKind.TEXT_HEAD)) {
+      return family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).getFirst();
+    }
+    return family.text.isInitial() && !family.hasKind(EntryKind.TEXT_BOUNDARY)
+        ? INITIAL_HEAD
+        : null;
+  }
 
-/** Adds the estimated size of {@code revision} if {@code sign} is 1, and subtracts it if -1. */
+  /** Adds the estimated size of {@code revision} if {@code sign} is 1, and subtracts it if -1. */
   private void addBytes(Revision revision, int sign) {
     long previousFamily = PackedIds.NONE;
     for (Revision.Part part : revision.parts()) {

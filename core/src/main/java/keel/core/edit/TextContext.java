@@ -34,9 +34,12 @@ final class TextContext {
     }
   }
 
-  void addHead(Entry.TextHead head) { addId(head.id()); addIds(head.context()); }
+  void addHead(Entry.TextHead head) {
+    addId(head.id());
+    addIds(head.context());
+  }
 
-void addIds(long[] ids) {
+  void addIds(long[] ids) {
     Arrays.stream(ids).forEach(this::addId);
   }
 

@@ -1,12 +1,12 @@
 package keel.core.edit;
-import java.util.function.ToIntFunction;
-import keel.core.state.Text;
-import keel.core.state.KeyRange;
-import keel.core.state.EntryKind;
-import keel.core.state.OrderKeys;
 
+import java.util.function.ToIntFunction;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
+import keel.core.state.Text;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import org.jspecify.annotations.Nullable;
@@ -15,32 +15,33 @@ import org.jspecify.annotations.Nullable;
 record TextLocation(Revision text, int offset) {
   /** Returns the location in the range of {@code member} nearest to {@code index} of its family. */
   static TextLocation of(NodeSource nodes, long member, int index) {
-return of(nodes, member, _ -> index);
-}
+    return of(nodes, member, _ -> index);
+  }
 
-private static TextLocation of(NodeSource nodes, long member, ToIntFunction<Text> indexFinder) {
+  private static TextLocation of(NodeSource nodes, long member, ToIntFunction<Text> indexFinder) {
     NodeText text = NodeText.of(nodes, nodes.getNode(Joins.findHost(nodes, member)));
     Revision revision = Revision.of(text);
     Revision.Part part = revision.parts().get(text.findSegment(member));
     int index = indexFinder.applyAsInt(part.familyText());
-return new TextLocation(
+    return new TextLocation(
         revision, part.offset() + Math.clamp(index, part.start(), part.end()) - part.start());
   }
 
   /** Returns where the bound {@code key} of {@code family} lies in the shown text. */
-static TextLocation ofKey(NodeSource nodes, long family, int[] key) {
-long member = KeyRange.findOwner(nodes.getNode(family), EntryKind.TEXT_BOUNDARY, key, nodes.sites);
-return of(nodes, member, text -> text.getRank(key, nodes.sites));
-}
+  static TextLocation ofKey(NodeSource nodes, long family, int[] key) {
+    long member =
+        KeyRange.findOwner(nodes.getNode(family), EntryKind.TEXT_BOUNDARY, key, nodes.sites);
+    return of(nodes, member, text -> text.getRank(key, nodes.sites));
+  }
 
-/** Returns where {@code offset} of an earlier {@code revision} lies in the shown text. */
-static TextLocation ofOffset(NodeSource nodes, Revision revision, int offset) {
-Revision.Part part = revision.findPartEndingAt(offset);
-int[] left = part.getKeyBefore(part.getIndex(offset));
-return ofKey(nodes, part.family(), OrderKeys.getBoundAfter(left == null ? new int[0] : left));
-}
+  /** Returns where {@code offset} of an earlier {@code revision} lies in the shown text. */
+  static TextLocation ofOffset(NodeSource nodes, Revision revision, int offset) {
+    Revision.Part part = revision.findPartEndingAt(offset);
+    int[] left = part.getKeyBefore(part.getIndex(offset));
+    return ofKey(nodes, part.family(), OrderKeys.getBoundAfter(left == null ? new int[0] : left));
+  }
 
-/** Returns where {@code member} starts, or would start if its split were repeated. */
+  /** Returns where {@code member} starts, or would start if its split were repeated. */
   static TextLocation ofStart(NodeSource nodes, Node member) {
     if (!member.isUndonePart() || member.textFamily == member.id) {
       return of(nodes, member.id, 0);

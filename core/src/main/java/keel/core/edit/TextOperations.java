@@ -1,5 +1,4 @@
 package keel.core.edit;
-import keel.core.state.OrderKeys;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -7,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Splices of text. */
 final class TextOperations {
   /** A position between the characters of a text family. */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Bound(long family, int[] key) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Bound(long family, int[] key) {}
 
-private record ClientView(@Nullable String revisionName, long family) {}
+  private record ClientView(@Nullable String revisionName, long family) {}
 
   private final EditContext edit;
   private final EditRevisions revisions;
@@ -60,7 +60,8 @@ private record ClientView(@Nullable String revisionName, long family) {}
   }
 
   /** Returns the position after the inserted text. */
-@SuppressWarnings("ReferenceEquality") Bound spliceText(
+  @SuppressWarnings("ReferenceEquality")
+  Bound spliceText(
       Node node, int offset, int deleteCount, String insert, @Nullable String revisionName) {
     Revision revision = revisions.openRevision(node, revisionName);
     Arguments.checkRange(revision, offset, (long) offset + deleteCount);
@@ -93,7 +94,7 @@ private record ClientView(@Nullable String revisionName, long family) {}
       edit.texts.storeMerge(merger.merge());
       storedTexts.forEach((family, text) -> finishChange(edit.nodes.getNode(family), text));
     }
-return bound;
+    return bound;
   }
 
   /** Replaces {@code current} by a new copy of {@code replacement}, and keeps what both have. */
@@ -150,8 +151,7 @@ return bound;
     TextCursor cursor = TextCursor.transformOffset(family, part, from, from < to, edit.sites);
     int[] left = cursor.getLeftKey();
     int[] right = cursor.getRightKey();
-    int[] seenLeft =
-        part.getKeyBefore(start);
+    int[] seenLeft = part.getKeyBefore(start);
     if (seenLeft != null && edit.keys.isOrdered(left, seenLeft)) {
       left = seenLeft;
     }
@@ -175,8 +175,8 @@ return bound;
     if (!isStale) {
       finishChange(family, before);
     }
-int[] last = run == null ? left : run.getKey(run.length() - 1);
-return new Bound(family.id, OrderKeys.getBoundAfter(last == null ? new int[0] : last));
+    int[] last = run == null ? left : run.getKey(run.length() - 1);
+    return new Bound(family.id, OrderKeys.getBoundAfter(last == null ? new int[0] : last));
   }
 
   /** Returns {@code text} without the characters of {@code removed}, and with {@code inserted}. */

@@ -15,15 +15,24 @@ final class TypingCursors {
 
   private final LinkedHashMap<String, State> states = new LinkedHashMap<>();
 
-  @Nullable State findState(String cursor) { return states.get(cursor); }
+  @Nullable State findState(String cursor) {
+    return states.get(cursor);
+  }
 
-  
-  void setState(String cursor, State state) { states.putLast(cursor, state);
-    if (states.size() > MAX_COUNT) { states.pollFirstEntry(); }
+  void setState(String cursor, State state) {
+    states.putLast(cursor, state);
+    if (states.size() > MAX_COUNT) {
+      states.pollFirstEntry();
+    }
   }
 
   /** Call it before each edit, which would reuse the ids of an aborted one. */
   void removeAbortedStates(VersionVector version) {
-    states.values().removeIf(state -> PackedIds.getCounter(state.head.id()) > version.getCounterAt(PackedIds.getSiteIndex(state.head.id())));
+    states
+        .values()
+        .removeIf(
+            state ->
+                PackedIds.getCounter(state.head.id())
+                    > version.getCounterAt(PackedIds.getSiteIndex(state.head.id())));
   }
 }

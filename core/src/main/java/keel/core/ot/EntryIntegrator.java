@@ -48,7 +48,7 @@ final class EntryIntegrator {
    * Returns null for a no-op, as when a concurrent edit has removed the entry.
    */
   @Nullable EntryKind removeEntry(Node node, long entryId, int kindMask) {
-    int index = node.findEntry(entryId);
+    int index = order.findEntry(node, entryId);
     if (index < 0 || (node.getKind(index).getMask() & kindMask) == 0) {
       return null;
     }

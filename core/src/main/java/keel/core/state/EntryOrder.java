@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.Arrays;
 import java.util.Comparator;
 
 /**
@@ -7,6 +8,8 @@ import java.util.Comparator;
  * transformation has no false ties and satisfies TP2.
  */
 public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
+  private static final int MAX_SCANNED_COUNT = 128;
+
   @Override
   public int compare(Entry first, Entry second) {
     if (first instanceof Entry.Placement a
@@ -32,6 +35,31 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
       order = OrderKeys.compare(a.key(), b.key(), sites);
     }
     return order != 0 ? order : sites.compareIds(first.id(), second.id());
+  }
+
+  /** As {@link Node#findEntry}, but logarithmic in the lists that are ordered by id. */
+  public int findEntry(Node node, long id) {
+    Entry[] entries = node.getEntries();
+    if (entries.length <= MAX_SCANNED_COUNT) {
+      return node.findEntry(id);
+    }
+    int start = node.getStart(EntryKind.TEXT_HEAD);
+    for (int index = 0; index < start; index++) {
+      if (Entry.getId(entries[index]) == id) {
+        return index;
+      }
+    }
+    Entry sample = new Entry.Dismissal(id, 0);
+    for (int end; start < entries.length; start = end) {
+      end = node.getEnd(entries[start].kind());
+      int index =
+          Arrays.binarySearch(
+              entries, start, end, sample, (a, b) -> sites.compareIds(a.id(), b.id()));
+      if (index >= 0) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** Compares by timestamp, site and counter: a strict order that extends causal order. */

@@ -38,7 +38,7 @@ final class HistoryRun {
       authors.add(history.addAuthor(Character.toString('A' + authors.size()), random));
     }
     authors.forEach(workload::addAuthor);
-stepCount = random.nextInt(4, workload.getMaxStepCount() + 1);
+    stepCount = random.nextInt(4, workload.getMaxStepCount() + 1);
     for (int step = 0; step < stepCount; step++) {
       RandomGenerator stepRandom = random.split();
       if (!omittedSteps.get(step)) {
@@ -134,7 +134,7 @@ stepCount = random.nextInt(4, workload.getMaxStepCount() + 1);
 
   private void mergeAll() {
     authors.forEach(workload::finishEditing);
-Author first = authors.getFirst();
+    Author first = authors.getFirst();
     authors.forEach(source -> deliverActions(source, first, Integer.MAX_VALUE));
     for (Author target : authors) {
       history.deliverActions(first, target, Integer.MAX_VALUE);

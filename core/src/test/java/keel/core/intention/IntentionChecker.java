@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * <p>Arguments: {@code HISTORY_COUNT [FIRST_SEED [WORKLOAD...]]}. The count is for each workload.
  */
 public final class IntentionChecker {
-  
+
   static final String NEEDLESS_CONFLICTS = "needless conflicts";
 
   enum WorkloadType {

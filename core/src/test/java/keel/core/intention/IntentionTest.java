@@ -21,7 +21,7 @@ class IntentionTest {
 
     assertThat(result.failures()).isEmpty();
     assertThat(result.counters().get("actions")).isGreaterThan(HISTORY_COUNT);
-    
+
     // Replacements on both sides of an unchanged number conflict.
     assertThat(result.counters().getOrDefault(IntentionChecker.NEEDLESS_CONFLICTS, 0L))
         .isLessThanOrEqualTo(type == WorkloadType.REPLACEMENTS ? HISTORY_COUNT / 30 : 0);

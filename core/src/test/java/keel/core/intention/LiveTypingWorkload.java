@@ -13,7 +13,9 @@ import keel.core.document.CachingView;
 import keel.core.document.TextComposition;
 
 /**
- * Authors type a sentence each at one point, key by key, while they receive each other's keys. As in the editor, a key names the revision of a page that may be outdated, a cursor, and the offset after the typist's last character that this page shows.
+ * Authors type a sentence each at one point, key by key, while they receive each other's keys. As
+ * in the editor, a key names the revision of a page that may be outdated, a cursor, and the offset
+ * after the typist's last character that this page shows.
  */
 final class LiveTypingWorkload extends Workload {
   private record Page(String revision, List<Id> characters) {}
@@ -28,8 +30,8 @@ final class LiveTypingWorkload extends Workload {
   private String prefix;
   private String suffix;
 
-/** Whether a typist has put the cursor into the merged text of two others. If it joins their unfinished words, whole sentences may end as the sides of a conflict. */
-private boolean hasStartedInMerge;
+  /** Whether a typist has put the cursor beside another's unfinished text. */
+  private boolean hasLateTypist;
 
   @Override
   NodeContent createManual(RandomGenerator random) {
@@ -45,23 +47,33 @@ private boolean hasStartedInMerge;
   }
 
   @Override
-  boolean hasUndo() { return false; }
+  boolean hasUndo() {
+    return false;
+  }
 
   @Override
   void editRandomly(Author author, RandomGenerator random) {
     Typist typist = typists.get(author);
     if (typist.sentence == null) {
       // Two numbers at the start of a paragraph compete.
-      String words = (prefix.isEmpty() ? createWord(false) + " " : "") + String.join(" ", createWords(4, 0.3, random)) + ".";
+      String words =
+          (prefix.isEmpty() ? createWord(false) + " " : "")
+              + String.join(" ", createWords(4, 0.3, random))
+              + ".";
       typist.sentence = prefix.endsWith(".") ? " " + words : words + " ";
     }
-    if (random.nextBoolean()) { typist.page = readPage(author); hasStartedInMerge |= typist.typed.isEmpty() && history.listActions(author.view).stream().map(action -> action.edits().getFirst().site()).distinct().count() > 1; }
- typeKeys(author, random.nextInt(1, 5));
+    if (random.nextBoolean()) {
+      typist.page = readPage(author);
+      hasLateTypist |= typist.typed.isEmpty() && !author.actions.isEmpty();
+    }
+    typeKeys(author, random.nextInt(1, 5));
   }
 
   @Override
   void finishEditing(Author author) {
-    if (typists.get(author).sentence != null) { typeKeys(author, typists.get(author).sentence.length()); }
+    if (typists.get(author).sentence != null) {
+      typeKeys(author, typists.get(author).sentence.length());
+    }
   }
 
   private void typeKeys(Author author, int count) {
@@ -70,9 +82,19 @@ private boolean hasStartedInMerge;
     int end = Math.min(typist.sentence.length(), typist.typed.size() + count);
     for (int index = typist.typed.size(); index < end; index++) {
       String key = typist.sentence.substring(index, index + 1);
-      int offset = typist.typed.reversed().stream().map(id -> typist.page.characters.lastIndexOf(id) + 1).filter(each -> each > 0).findFirst().orElse(prefix.length());
-      Operation splice = new Operation.Splice(node, offset, 0, key, typist.page.revision, author.name);
-      Edit edit = history.perform(author, Action.Kind.TYPE, node, "'" + key + "'", splice).edits().getFirst();
+      int offset =
+          typist.typed.reversed().stream()
+              .map(id -> typist.page.characters.lastIndexOf(id) + 1)
+              .filter(each -> each > 0)
+              .findFirst()
+              .orElse(prefix.length());
+      Operation splice =
+          new Operation.Splice(node, offset, 0, key, typist.page.revision, author.name);
+      Edit edit =
+          history
+              .perform(author, Action.Kind.TYPE, node, "'" + key + "'", splice)
+              .edits()
+              .getFirst();
       typist.typed.add(new Id(edit.site(), edit.firstCounter()));
       typist.page = readPage(author);
     }
@@ -81,7 +103,8 @@ private boolean hasStartedInMerge;
   private static Page readPage(Author author) {
     Id node = author.view.listNodes("para").getFirst().id();
     List<Id> characters = new ArrayList<>();
-    for (TextComposition.CharacterRun run : new TextComposition(new CachingView(author.document)).listCharacterRuns(node)) {
+    for (TextComposition.CharacterRun run :
+        new TextComposition(new CachingView(author.document)).listCharacterRuns(node)) {
       for (int index = 0; index < run.length(); index++) {
         characters.add(run.site() == 0 ? node : new Id(run.site(), Math.abs(run.start() + index)));
       }
@@ -106,17 +129,25 @@ private boolean hasStartedInMerge;
   void checkResult(View view) {
     String text = " " + String.join(" ", view.words) + " ";
     String sides = " " + String.join(" ", view.listSideWords()) + " ";
-String rest = text;
+    String rest = text;
+    // Such a third typist can store a conflict between the other two, which then stays.
+    boolean mayConflict =
+        hasLateTypist
+            && typists.values().stream().filter(typist -> typist.sentence != null).count() > 2;
     for (Typist typist : typists.values()) {
       if (typist.sentence != null) {
         String sentence = " " + typist.sentence.strip() + " ";
-        if (!text.contains(sentence) && !(hasStartedInMerge && sides.contains(sentence))) { throw new Violation("garbled sentence", sentence); }
+        if (!text.contains(sentence) && !(mayConflict && sides.contains(sentence))) {
+          throw new Violation("garbled sentence", sentence);
+        }
         history.addCount("typed sentences", 1);
         rest = rest.replace(sentence, " ");
       }
     }
-    if (hasStartedInMerge) { return; }
-checkEqual("other text", (prefix + suffix).strip(), rest.strip());
+    if (mayConflict) {
+      return;
+    }
+    checkEqual("other text", (prefix + suffix).strip(), rest.strip());
     history.addCount(IntentionChecker.NEEDLESS_CONFLICTS, view.conflicts.size());
   }
 }

@@ -17,12 +17,12 @@ abstract class Workload {
   abstract NodeContent createManual(RandomGenerator random);
 
   /** Called when {@code author} holds only the initial manual. */
-void addAuthor(Author author) {}
+  void addAuthor(Author author) {}
 
-/** Completes what {@code author} has started, before the last deliveries. */
-void finishEditing(Author author) {}
+  /** Completes what {@code author} has started, before the last deliveries. */
+  void finishEditing(Author author) {}
 
-/** Makes at most one undoable action, and checks its effect on the author's own view. */
+  /** Makes at most one undoable action, and checks its effect on the author's own view. */
   abstract void editRandomly(Author author, RandomGenerator random);
 
   /** Checks a view that an edit or a delivery has produced. */

@@ -27,7 +27,7 @@ class ContendedTextTest {
   }
 
   @Test
-  void backlogOfContendedTextEndsInOneOverflow() {
+  void backlogOfContendedTextEndsInOverflow() {
     List<Peer> peers = Scenario.createPeers("R(t'" + "check the valve ".repeat(200) + "')", 2);
     Peer sender = peers.getFirst();
     Peer receiver = peers.getLast();
@@ -41,7 +41,7 @@ class ContendedTextTest {
     receiver.receiveEdits(sender.log);
 
     assertThat(listener.events).hasSizeBetween(25, 150);
-    assertThat(listener.overflows).containsExactly(sender.log.getLast());
+    assertThat(listener.overflows).hasSize(2).endsWith(sender.log.getLast());
     assertThat(receiver.getText("t")).isEqualTo(sender.getText("t") + "now");
   }
 

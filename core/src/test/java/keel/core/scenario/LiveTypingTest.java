@@ -24,10 +24,17 @@ class LiveTypingTest {
       revision = peer.getRevision("t");
     }
 
-    /** Each key names the first revision, as if the page never showed the earlier ones. */
+    /** The first key names the revision in which the cursor was placed. */
     void typeKey(int index) {
       if (0 <= index && index < keys.length()) {
-        peer.apply(new Operation.Splice(peer.getId("t"), offset, 0, keys.substring(index, index + 1), revision, keys));
+        peer.apply(
+            new Operation.Splice(
+                peer.getId("t"),
+                Math.min(offset + index, peer.getText("t").length()),
+                0,
+                keys.substring(index, index + 1),
+                index == 0 ? revision : peer.getRevision("t"),
+                keys));
       }
     }
   }
@@ -45,7 +52,10 @@ class LiveTypingTest {
     }
 
     assertThat(peers.getFirst().getText("t")).isIn("2500", "3000");
-    assertThat(peers.getFirst().document.listConflicts()).flatMap(Conflict::sides).map(Conflict.Side::value).containsExactlyInAnyOrder("2500", "3000");
+    assertThat(peers.getFirst().document.listConflicts())
+        .flatMap(Conflict::sides)
+        .map(Conflict.Side::value)
+        .containsExactlyInAnyOrder("2500", "3000");
   }
 
   @Test
@@ -54,7 +64,9 @@ class LiveTypingTest {
     Typist typist = new Typist(peers.getFirst(), 5, "1234567890. ");
     for (int index = 0; index < typist.keys.length(); index++) {
       typist.typeKey(index);
-      if (index == 4) { peers.getLast().joinText("u", "t"); }
+      if (index == 4) {
+        peers.getLast().joinText("u", "t");
+      }
       Peer.synchronize(peers);
     }
 
@@ -67,12 +79,31 @@ class LiveTypingTest {
     List<Peer> peers = Scenario.createPeers("R(t'50')", 2);
     Peer peer = peers.getFirst();
     String revision = peer.getRevision("t");
-    peer.document.prepareEdit("", List.of(new Operation.Splice(peer.getId("t"), 0, 0, "1", revision, "c")), 1000).abort();
+    peer.document
+        .prepareEdit(
+            "", List.of(new Operation.Splice(peer.getId("t"), 0, 0, "1", revision, "c")), 1000)
+        .abort();
     peers.getLast().spliceText("t", 2, 0, "5");
     Peer.synchronize(peers);
 
     peer.apply(new Operation.Splice(peer.getId("t"), 1, 0, "7", revision, "c"));
 
-    assertThat(peer.document.listConflicts()).flatMap(Conflict::sides).map(Conflict.Side::value).containsExactly("570", "505");
+    assertThat(peer.document.listConflicts())
+        .flatMap(Conflict::sides)
+        .map(Conflict.Side::value)
+        .containsExactly("570", "505");
+  }
+
+  @Test
+  void twoClientsOfOnePeerLoseNoKey() {
+    Peer peer = Scenario.createPeers("R(t'Close')", 1).getFirst();
+    peer.apply(new Operation.Splice(peer.getId("t"), 0, 0, "C", peer.getRevision("t"), "first"));
+    peer.apply(new Operation.Splice(peer.getId("t"), 0, 0, "W", peer.getRevision("t"), "second"));
+    String revision = peer.getRevision("t");
+
+    peer.apply(new Operation.Splice(peer.getId("t"), 2, 0, "h", revision, "first"));
+    peer.apply(new Operation.Splice(peer.getId("t"), 1, 0, "a", revision, "second"));
+
+    assertThat(peer.getText("t")).isEqualTo("WaChClose");
   }
 }

@@ -46,6 +46,9 @@ public final class Merger {
 
   private boolean isForwarding;
 
+  /** The stream at which the last round ran out of time, so that none starves. */
+  private int firstInboxIndex;
+
   /** {@code onQueueCleared} must cancel the downloads, which may depend on dropped differences. */
   public Merger(Context context, Streams streams, Runnable afterRound, Runnable onQueueCleared) {
     this.onQueueCleared = onQueueCleared;
@@ -94,7 +97,7 @@ public final class Merger {
 
   private void runRound() {
     long deadlineNanos = context.scheduler.getNanoTime() + ROUND_NANOS;
-    repeatUntil(deadlineNanos, this::mergeNextItems);
+    repeatUntil(deadlineNanos, () -> mergeNextItems(deadlineNanos));
     streams.forwardCompositions(queue);
     if (repeatUntil(deadlineNanos, this::mergeQueued)) {
       scheduleRound(0); // It may have covered a marker.
@@ -120,10 +123,20 @@ public final class Merger {
     return hasProgress;
   }
 
-  /** Merges the first item of each stream; returns whether there was any. */
-  private boolean mergeNextItems() {
+  /**
+   * Merges the first item of each stream, until {@code deadlineNanos}; returns whether there was
+   * any.
+   */
+  private boolean mergeNextItems(long deadlineNanos) {
     boolean hasProgress = false;
-    for (Inbox inbox : streams.listInboxes()) {
+    List<Inbox> inboxes = streams.listInboxes();
+    for (int count = 0; count < inboxes.size(); count++) {
+      int index = (firstInboxIndex + count) % inboxes.size();
+      if (hasProgress && context.scheduler.getNanoTime() - deadlineNanos >= 0) {
+        firstInboxIndex = index;
+        break;
+      }
+      Inbox inbox = inboxes.get(index);
       StreamItem item = inbox.peekItem();
       if (item != null && !isPaused() && !inbox.connection.isClosed()) {
         hasProgress = true;

@@ -119,7 +119,12 @@ final class OperationParser {
     String insert = takeNullableString("insert");
     int offset = takeInt("offset");
     return new Operation.Splice(
-        takeId("node"), offset, deleteCount, insert == null ? "" : insert, takeRevision(), takeNullableString("cursor"));
+        takeId("node"),
+        offset,
+        deleteCount,
+        insert == null ? "" : insert,
+        takeRevision(),
+        takeNullableString("cursor"));
   }
 
   private Operation createSetAttribute() throws IOException {

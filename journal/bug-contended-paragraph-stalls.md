@@ -1,0 +1,11 @@
+# A contended paragraph blocked saves
+
+- **Found by** an independent tester of busy paragraphs (a model).
+- **Showed as** saves of 10 to 77 s while eight peers typed in one paragraph, or after half of a 200 KB paragraph had been replaced offline.
+- **Cause.** With an event stream open, each remote edit repeated the whole text merge on the thread that saves, for up to 32 KiB of edits at a time.
+  A long disputed text was also one cell, one step and one tombstone for each word.
+- **Fix.** `EventBudget` bounds the merges of one group of edits; the rest is merged at once and reported as one reset. The middle of a long piece is one cell.
+  Exchanging three stored merges of a 60 KB paragraph among four documents went from 10.5 s to 1.2 s by the second change alone (single runs, busy machine).
+  That alone left saves of 7 s on twelve peers. A round of merging now also ends between two links, and removing an entry no longer scans the thousands of its node.
+- **Test.** `ContendedTextTest`, which counts events and bytes.
+- **Cost.** A client of the event stream gets a reset when a contended paragraph has a backlog.
