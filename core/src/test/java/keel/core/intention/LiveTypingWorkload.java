@@ -30,9 +30,6 @@ final class LiveTypingWorkload extends Workload {
   private String prefix;
   private String suffix;
 
-  /** Whether a typist has put the cursor beside another's unfinished text. */
-  private boolean hasLateTypist;
-
   @Override
   NodeContent createManual(RandomGenerator random) {
     prefix = pickElement(List.of("", "Drain it.", "Drain it. "), random);
@@ -64,7 +61,6 @@ final class LiveTypingWorkload extends Workload {
     }
     if (random.nextBoolean()) {
       typist.page = readPage(author);
-      hasLateTypist |= typist.typed.isEmpty() && !author.actions.isEmpty();
     }
     typeKeys(author, random.nextInt(1, 5));
   }
@@ -130,9 +126,9 @@ final class LiveTypingWorkload extends Workload {
     String text = " " + String.join(" ", view.words) + " ";
     String sides = " " + String.join(" ", view.listSideWords()) + " ";
     String rest = text;
-    // Such a third typist can store a conflict between the other two, which then stays.
+    // Where unfinished words touch, a third typist can store a conflict between the other two.
     boolean mayConflict =
-        hasLateTypist
+        !prefix.endsWith(".")
             && typists.values().stream().filter(typist -> typist.sentence != null).count() > 2;
     for (Typist typist : typists.values()) {
       if (typist.sentence != null) {
