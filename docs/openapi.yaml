@@ -935,6 +935,7 @@ components:
         delete: { type: integer }
         insert: { type: string }
         revision: { type: string }
+        cursor: { type: string, description: Names one run of typing. }
     SetAttributeOperation:
       type: object
       required: [op, node, name, value]

@@ -61,6 +61,7 @@ export type Operation =
       delete?: number;
       insert?: string;
       revision?: string;
+      cursor?: string;
     }
   | { op: "setAttribute"; node: NodeId; name: string; value: string | null }
   | ({ op: "addMark"; attributes?: Attributes } & TextRange)
@@ -100,7 +101,7 @@ export interface EditEvent {
 export interface Device {
   id: string;
   name: string;
-  status: "self" | "linked" | "member" | "revoked";
+  status: "self" | "linked" | "member" | "excluded" | "revoked";
   lastSeen: string;
 }
 

@@ -1,7 +1,14 @@
 import type { Page } from "@playwright/test";
 import { expect, test as base, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import { editConcurrently, openPanel } from "../support/shell";
-import { createManual, createParagraph, expectTexts, placeCaret, pressKey } from "./support";
+import {
+  createManual,
+  createParagraph,
+  expectTexts,
+  placeCaret,
+  pressKey,
+  readTexts,
+} from "./support";
 
 const TEXT = "Torque to 50 Nm now";
 
@@ -138,5 +145,24 @@ test("two people who type in one title at once both keep their text", async ({ p
     // The heading holds the badge, which names the hidden side.
     await expect(page.locator(".ProseMirror h1")).toContainText("Main cooling Pumps");
     await expect(page.locator(".ProseMirror h1")).toContainText("Pumps and their valves");
+  }
+});
+
+test("two words typed at one offset stay whole, although their keys cross", async ({ pair }) => {
+  const node = (await pair.ann.locator("[data-text]").last().getAttribute("data-text"))!;
+  for (const page of [pair.ann, pair.bo]) await placeCaret(page, node, 0);
+  for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
+    await pair.editApart(async () => {
+      await pair.ann.keyboard.type(annKey!);
+      await waitUntilSaved(pair.ann);
+      await pair.bo.keyboard.type(boKey!);
+      await waitUntilSaved(pair.bo);
+    });
+  }
+  for (const page of [pair.ann, pair.bo]) {
+    await expect
+      .poll(async () => (await readTexts(page))[0])
+      .toMatch(/^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/);
+    await expect(page.locator(".page-conflict")).toHaveCount(0);
   }
 });

@@ -12,6 +12,8 @@ import type { Change, Intent, LocalNode, NodeOperation, SeenText } from "../sync
 import type { PageSession } from "../sync/session";
 import type { EditedValue } from "./value-marks";
 
+import { findContestedOrigin, isAtPosition, type TypingRun } from "./typing-run";
+
 /** Returns false if it does not apply, so that the key keeps its default meaning. */
 export type Command = (draft: Draft) => boolean | void;
 
@@ -40,6 +42,9 @@ export class Draft {
   keepsScrollPosition = false;
   /** The value that the previous input changed; afterwards, the one that this input changed. */
   editedValue: EditedValue | undefined;
+  /** The run of typing that a splice which ends at `runEnd` continues. */
+  run: TypingRun | undefined;
+  private runEnd: Position | undefined;
   private group: string | undefined;
 
   /**
@@ -215,10 +220,17 @@ export class Draft {
   private spliceText(node: NodeId, from: number, to: number, text: string): void {
     const { runs } = this.getNode(node);
     const last = this.getLastUnsentIntent();
+    const run = (isAtPosition(this.runEnd ?? this.to, node, to) && this.run) || {
+      cursor: createLocalId(),
+    };
+    const { cursor } = run;
+    this.run = { cursor };
+    this.runEnd = createTextPosition(node, from + text.length);
     if (last?.kind === "splice") {
       const [own] = findRanges(runs, [{ source: last.source, start: 0, length: last.text.length }]);
       if (own && own.from <= from && to <= own.to) {
         const merged = last.text.slice(0, from - own.from) + text + last.text.slice(to - own.from);
+        if (to < own.to || last.cursor !== cursor) this.run = undefined;
         this.session.withdrawIntents(1);
         if (merged !== "" || last.removed.length > 0) this.addChange({ ...last, text: merged });
         return;
@@ -227,7 +239,25 @@ export class Draft {
     const anchor = createAnchor(this.model, createTextPosition(node, from));
     const removed = sliceRuns(runs, from, to);
     const seen = this.copyText(node);
-    this.addChange({ kind: "splice", anchor, removed, text, source: createLocalId(), seen });
+    const origin = from === to ? findContestedOrigin(run, anchor, seen.text) : undefined;
+    this.addChange({
+      kind: "splice",
+      anchor,
+      removed,
+      text,
+      source: createLocalId(),
+      seen,
+      cursor,
+      ...origin,
+    });
+  }
+
+  /** Returns the run of typing that the next key at the caret continues, if any. */
+  findContinuedRun(): TypingRun | undefined {
+    const { runEnd: end } = this;
+    return end && this.isCollapsed && isAtPosition(this.from, end.node, end.offset)
+      ? this.run
+      : undefined;
   }
 
   private copyText(node: NodeId): SeenText {

@@ -77,7 +77,7 @@ export function createBatch(
     intents.forEach((intent, index) => {
       // The peer takes a split's revision as all that its author saw, without this edit's splices.
       if (hasOtherText(intent.kind === "splice" ? preview : model, intent)) {
-        const revision = `seen-${index}`;
+        const revision = (intent.kind === "splice" && intent.revision) || `seen-${index}`;
         texts[revision] = intent.seen;
         operations.push(createSeenOperation(intent, revision, createdIds));
       } else {
@@ -153,7 +153,15 @@ function createSeenOperation(
     return { op: "splitText", node, offset, revision };
   }
   const deleteCount = intent.removed.reduce((sum, { length }) => sum + length, 0);
-  return { op: "text", node, offset, delete: deleteCount, insert: intent.text, revision };
+  return {
+    op: "text",
+    node,
+    offset,
+    delete: deleteCount,
+    insert: intent.text,
+    revision,
+    cursor: intent.cursor,
+  };
 }
 
 function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]): Operation[] {
@@ -171,6 +179,7 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
         delete: to - from,
         insert: index === 0 ? intent.text : "",
         revision: node.revision,
+        cursor: intent.cursor,
       }));
     }
     case "splitText": {

@@ -35,6 +35,10 @@ export type Change =
   | {
       kind: "splice";
       anchor: Anchor;
+      /** Names the run of typing that it belongs to. */
+      cursor?: string;
+      /** The name of `seen`, if the peer has issued one. */
+      revision?: string;
       removed: Run[];
       text: string;
       source: string;

@@ -14,6 +14,7 @@ import { Draft, type Command } from "../commands/draft";
 import { listFormats, setFormats, toggleFormat } from "../commands/format-commands";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
+import { startRun, type TypingRun } from "../commands/typing-run";
 import { createAnchor, isSameField, resolveAnchor } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
@@ -62,6 +63,8 @@ export class Editor {
   private editedValue: EditedValue | undefined;
   /** Earlier selections on which a command will still run. */
   private readonly heldSelections = new Set<AnchoredSelection | null>();
+  /** It ends when `selection` is replaced. */
+  private caretRun: { selection: AnchoredSelection; run: TypingRun } | null = null;
   private typing: { group: string; timeMillis: number } | null = null;
   private composition: { start: Position; end?: Position; formats: Set<Format> } | null = null;
   private readonly cache = new RenderCache<Node[]>();
@@ -149,6 +152,7 @@ export class Editor {
   setCaret(position: Position | null): void {
     const anchor = position && createAnchor(this.session.model, position);
     this.selection = anchor && { anchor, head: anchor };
+    this.startTypingRun();
     this.deletionPrompt.discardInput();
     this.chosenFields = [];
   }
@@ -175,7 +179,10 @@ export class Editor {
   }
 
   applyAliases(aliases: Aliases): void {
-    applyAliases([this.selection, this.chosenFields, ...this.heldSelections], aliases);
+    applyAliases(
+      [this.selection, this.chosenFields, this.caretRun?.run, ...this.heldSelections],
+      aliases,
+    );
     this.history.applyAliases(aliases);
   }
 
@@ -193,7 +200,9 @@ export class Editor {
     const head = this.caret;
     if (!head) return;
     const anchor = resolveAnchor(model, this.selection!.anchor) ?? head;
+    const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
     this.selection = { anchor: createAnchor(model, anchor), head: createAnchor(model, head) };
+    this.caretRun = run && { selection: this.selection, run };
   }
 
   /** Makes ProseMirror read a selection or text change that the browser has not yet reported. */
@@ -413,6 +422,11 @@ export class Editor {
     if (unconfirmedDeletion) void this.deletionPrompt.queueInput(unconfirmedDeletion, input);
   }
 
+  private startTypingRun(): void {
+    const { selection } = this;
+    this.caretRun = selection && { selection, run: startRun(this.session, selection.head) };
+  }
+
   private createDraft(isTyping: boolean, range = this.getRange()): Draft | null {
     if (!range) return null;
     const draft = new Draft(this.session, this.index.fields, ...range, () => {
@@ -424,6 +438,12 @@ export class Editor {
       this.typing = isTyping ? { group, timeMillis } : null;
       return group;
     });
+    if (
+      this.caretRun?.selection === this.selection &&
+      draft.isCollapsed &&
+      this.caret?.offset === draft.to.offset
+    )
+      draft.run = this.caretRun.run;
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
     draft.editedValue = this.editedValue;
     draft.confirmedDeletion = this.deletionPrompt.confirmedSize;
@@ -435,6 +455,7 @@ export class Editor {
     if (draft.caret) {
       this.setCaret(draft.from);
       if (!draft.isCollapsed) this.extendSelection(draft.caret);
+      if (this.caretRun) this.caretRun.run = draft.findContinuedRun() ?? this.caretRun.run;
     }
     if (draft.hasChanges) {
       this.changeCount++;
@@ -470,6 +491,7 @@ export class Editor {
       first && second && !isBlock
         ? { anchor: createAnchor(model, first), head: createAnchor(model, second) }
         : null;
+    this.startTypingRun();
     const extent = this.getExtent();
     this.chosenFields = extent?.ranges ?? [];
     if (!this.composition) this.typing = this.chosenFormats = null;

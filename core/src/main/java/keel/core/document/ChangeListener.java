@@ -9,7 +9,10 @@ public interface ChangeListener {
   /** Called once {@code edit} is committed. May read the document, but not change it. */
   void onEdit(Edit edit, List<TreeChange> changes);
 
-  /** An edit that certainly has more changes than this is passed to {@link #onOverflow} instead. */
+  /**
+   * An edit that certainly has more changes than this is passed to {@link #onOverflow} instead. So
+   * is the rest of a group of edits whose text merges cost as much.
+   */
   default int getMaxChangeCount() {
     return Integer.MAX_VALUE;
   }

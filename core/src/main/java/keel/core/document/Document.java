@@ -153,6 +153,7 @@ public final class Document extends StateView {
     try {
       transaction.rememberCounter(siteIndex);
       EditBuilder builder = new EditBuilder(workspace, siteIndex, timestamp);
+      builder.setWallClock(wallClockMillis);
       builder.applyOperations(author, operations);
       PendingEdit pending = new LocalEdit(builder, wallClockMillis, author);
       isEditPending = true;
@@ -177,7 +178,7 @@ public final class Document extends StateView {
     checkNoPendingEdit();
     EventBudget budget = new EventBudget();
     int index = 0;
-    while (listener != null && index < edits.size() && !budget.isExhausted()) {
+    while (listener != null && index < edits.size() && !budget.isExhausted(listener)) {
       integrateBatch(List.of(edits.get(index++)), budget);
     }
     if (index < edits.size()) {
@@ -334,7 +335,7 @@ public final class Document extends StateView {
                 return null;
               }
               budget.addMerges(nodes.getTouchedNodes());
-              return budget.isExhausted() ? null : computeChanges();
+              return listener == null || budget.isExhausted(listener) ? null : computeChanges();
             });
     commitEdits(edits);
     notifyListener(edits.getLast(), changes);

@@ -9,7 +9,8 @@ import keel.core.state.Node;
  * form of each edit of a text with several heads repeats its merge, which local saves wait for.
  */
 final class EventBudget {
-  private static final long MAX_COST = 8000;
+  /** A merge costs about as much for one entry as an event does for this many changes. */
+  private static final int CHANGES_PER_ENTRY = 3;
 
   /** A merge costs about as much for this many characters as for one entry. */
   private static final int CHARACTERS_PER_ENTRY = 200;
@@ -27,7 +28,7 @@ final class EventBudget {
     }
   }
 
-  boolean isExhausted() {
-    return cost > MAX_COST;
+  boolean isExhausted(ChangeListener listener) {
+    return cost * CHANGES_PER_ENTRY > listener.getMaxChangeCount();
   }
 }

@@ -7,6 +7,7 @@ import keel.core.edit.TypingCursors.State;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.Run;
 import keel.core.state.Text;
@@ -25,6 +26,22 @@ record CursorOperations(
     EditContext edit, RevisionCache cache, TextOperations texts, MarkOperations marks) {
   private static final long MAX_KEY_INTERVAL_MICROS = 2_000_000;
 
+  /**
+   * Returns the cursor of an edit that is one splice. Any other edit ends the cursors that it
+   * names.
+   */
+  @Nullable String selectCursor(List<Operation> operations) {
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Splice splice && splice.cursor() != null) {
+        if (operations.size() == (operations.getLast() instanceof Operation.Base ? 2 : 1)) {
+          return splice.cursor();
+        }
+        cache.cursors.removeState(splice.cursor());
+      }
+    }
+    return null;
+  }
+
   /** Applies {@code splice}, the only operation of the edit. */
   void spliceText(Node node, Operation.Splice splice, String cursor) {
     if (trySpliceOwnVersion(node, splice, cursor)) {
@@ -33,7 +50,9 @@ record CursorOperations(
 
     State state = cache.cursors.findState(cursor);
     TextOperations.Bound end =
-        state != null && splice.deleteCount() == 0 && followsLocalTyping(node, state)
+        state != null
+                && splice.deleteCount() == 0
+                && (followsLocalTyping(node, state) || isAfterShownKey(node, state))
             ? insertAtCursor(state, splice.insert())
             : texts.spliceText(
                 node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
@@ -55,13 +74,16 @@ record CursorOperations(
       return false;
     }
     TextLocation shown = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
-    boolean hasUnseenChange =
+    Surroundings own = Surroundings.of(state.text(), state.offset(), state.offset());
+    boolean isUnseen =
         splice.revision() != null
-            && !splice.revision().equals(NodeText.of(edit.nodes, node).getRevision(edit.sites))
-            && !shown
-                .getSurroundings()
-                .equals(Surroundings.of(state.text(), state.offset(), state.offset()));
-    if (!hasUnseenChange && (isFirst || !isInConflict(shown))) {
+            && !splice.revision().equals(NodeText.of(edit.nodes, node).getRevision(edit.sites));
+    // Nobody reacts between two keys. But a join would hide all that is typed in the own version.
+    boolean isInBurst =
+        !isFirst && isRecent(state) && shown.text().parts().size() == state.text().parts().size();
+    if (!(isUnseen && !own.equals(shown.getSurroundings()))
+        && !(isInBurst && !own.hasEdgeWordsOf(shown.getSurroundings()))
+        && (isFirst || !isInConflict(shown))) {
       return false;
     }
     cache.cursors.setState(
@@ -78,7 +100,7 @@ record CursorOperations(
     List<Entry.TextHead> heads = listHeads(node);
     Revision.Part part = state.text().findPartEndingAt(state.offset());
     return state.text().node() == node.id
-        && edit.timestamp - state.head().timestamp() <= MAX_KEY_INTERVAL_MICROS
+        && isRecent(state)
         && heads.size() == 1
         && edit.isOwnSite(heads.getFirst().id())
         && heads.getFirst().id() != state.head().id()
@@ -87,6 +109,26 @@ record CursorOperations(
                 part.familyText(), edit.nodes.getNode(part.family()).text, edit.sites)
             .stream()
             .allMatch(difference -> difference.deleteCount() == 0);
+  }
+
+  /** A client's own offset is wrong after its last key was hidden, and has come back. */
+  private boolean isAfterShownKey(Node node, State state) {
+    if (state.offset() == 0 || !isLatestOwnVersion(node, state)) {
+      return false;
+    }
+    TextLocation shown = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
+    return shown.text().node() == node.id
+        && Arrays.equals(
+            getKeyBefore(shown.text(), shown.offset()), getKeyBefore(state.text(), state.offset()));
+  }
+
+  private static int @Nullable [] getKeyBefore(Revision text, int offset) {
+    Revision.Part part = text.findPartEndingAt(offset);
+    return part.getKeyBefore(part.getIndex(offset));
+  }
+
+  private boolean isRecent(State state) {
+    return edit.textTimestamp - state.head().timestamp() <= MAX_KEY_INTERVAL_MICROS;
   }
 
   private TextOperations.Bound insertAtCursor(State state, String insert) {
@@ -167,11 +209,11 @@ record CursorOperations(
       edit.texts.removeCharacters(family, removed);
       marks.removeEmptyMarks(family);
     }
+    KeyRange keys = marks.excludeMarkEnds(family, part.getKeyBefore(index), part.getKeyAt(index));
     Run run =
         insert.isEmpty()
             ? null
-            : edit.texts.insertCharacters(
-                family, part.getKeyBefore(index), part.getKeyAt(index), insert, firstId);
+            : edit.texts.insertCharacters(family, keys.lower(), keys.upper(), insert, firstId);
     Text changed = part.familyText().replace(index, deleteCount, run, insert);
     Revision text = state.text().replaceFamilyText(family.id, changed, edit.sites);
     Surroundings words = Surroundings.of(text, from, from + insert.length());
@@ -192,7 +234,8 @@ record CursorOperations(
     TextContext context = new TextContext();
     context.addHead(previous);
     long id = edit.createHeadId();
-    Entry.TextHead head = new Entry.TextHead(id, edit.timestamp, context.toIdsWithoutSiteOf(id));
+    Entry.TextHead head =
+        new Entry.TextHead(id, edit.textTimestamp, context.toIdsWithoutSiteOf(id));
     edit.insertEntry(family.id, head);
     return head;
   }

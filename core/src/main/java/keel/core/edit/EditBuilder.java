@@ -89,6 +89,11 @@ public final class EditBuilder {
             new TextConflictResolver(edit, texts, marks, sides, this::splitText, this::joinText));
   }
 
+  /** Call it before the operations. */
+  public void setWallClock(long wallClockMillis) {
+    edit.setWallClock(wallClockMillis);
+  }
+
   /** Has a large insert run {@code committer} between its parts, so that few nodes are objects. */
   public void setPartCommitter(Runnable committer) {
     inserts.partCommitter = committer;
@@ -98,10 +103,8 @@ public final class EditBuilder {
   public void applyOperations(String author, List<Operation> operations) {
     if (!operations.isEmpty() && operations.getFirst() instanceof Operation.Splice splice) {
       texts.reserveIds(splice.insert());
-      if (operations.size() == 1) {
-        cursor = splice.cursor();
-      }
     }
+    cursor = cursors.selectCursor(operations);
     BaseVersion baseVersion = null;
     if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
       revisions.seenTexts = base.texts();

@@ -29,11 +29,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The local edit being built: allocates its ids, and both encodes and applies each step. */
 final class EditContext implements StepSink {
+  private static final long MAX_CLOCK_LEAD_MILLIS = 10_000;
+
   final NodeTable nodes;
   final SiteTable sites;
   final KeyFactory keys;
   final TextRecorder texts = new TextRecorder(this);
   final long timestamp;
+
+  /** That of the text heads, from which a merge tells whether their authors were typing live. */
+  long textTimestamp;
+
   final List<Id> createdNodes = new ArrayList<>();
 
   /** What reverts each operation so far, in the order of the operations. */
@@ -66,11 +72,19 @@ final class EditContext implements StepSink {
     this.version = version;
     this.integrator = integrator;
     this.timestamp = timestamp;
+    textTimestamp = timestamp;
     keys = new KeyFactory(sites, siteIndex);
     firstId = PackedIds.pack(siteIndex, version.getCounterAt(siteIndex) + 1);
     nextId = firstId;
     lastEntryId = firstId - 1;
     encoder = new EditEncoder(sites, firstId, timestamp);
+  }
+
+  /** After an edit from a fast clock, hybrid timestamps stand still until the time catches up. */
+  void setWallClock(long wallClockMillis) {
+    if (timestamp / 1000 - wallClockMillis > MAX_CLOCK_LEAD_MILLIS) {
+      textTimestamp = Math.max(1, wallClockMillis * 1000);
+    }
   }
 
   /** Returns the node that a client names. */

@@ -24,6 +24,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.table.ColumnPins;
+import keel.core.text.Confirmations;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextDifference;
@@ -138,7 +139,8 @@ final class InverseRecorder implements StepSink {
         step.run();
         addInverse(new Inverse.RevertEntry(node.id, entry, isInsert));
       }
-      case Entry.TextSides sides when isInsert && sides.isClosed() -> {
+      case Entry.TextSides sides
+          when isInsert && sides.isClosed() && !Confirmations.isConfirmation(sides) -> {
         step.run();
         addInverse(new Inverse.RevertEntry(node.id, sides, false));
       }

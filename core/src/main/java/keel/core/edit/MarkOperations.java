@@ -1,16 +1,17 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Text;
+import keel.core.text.Markups;
+import keel.core.text.TextRange;
 import keel.core.tree.NodeText;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class MarkOperations {
   /** The keys of the first and last character of a range. */
   private record Span(Node family, int[] first, int[] last) {}
+
+  /** An erasure matters only to a concurrent edit of the same mark, so a text keeps a few. */
+  private static final int MAX_ERASURE_COUNT = 64;
 
   private final EditContext edit;
   private final EditRevisions revisions;
@@ -30,9 +34,13 @@ final class MarkOperations {
   void addMark(Node node, Mark mark, @Nullable String revision) {
     for (Span span : findSpans(node, mark.from(), mark.to(), revision)) {
       insertMarkup(
-          span,
-          Arguments.checkName("mark type", mark.type()),
-          Arguments.checkAttributes(mark.attributes()));
+          span.family(),
+          new Entry.Markup(
+              PackedIds.NONE,
+              span.first(),
+              span.last(),
+              Arguments.checkName("mark type", mark.type()),
+              Arguments.checkAttributes(mark.attributes())));
     }
   }
 
@@ -42,13 +50,24 @@ final class MarkOperations {
     }
   }
 
-  void revertMark(Node family, Entry.Markup markup, boolean wasInserted) {
-    if (wasInserted) {
-      removeEqualMarkup(family, markup);
-    } else {
-      insertMarkup(
-          new Span(family, markup.first(), markup.last()), markup.type(), markup.attributes());
+  /** Returns the keys between two adjacent characters that no mark reaches by an erased end. */
+  KeyRange excludeMarkEnds(Node family, int @Nullable [] leftKey, int @Nullable [] rightKey) {
+    int[] left = leftKey;
+    int[] right = rightKey;
+    List<Entry.Markup> marks = family.getList(EntryKind.MARK);
+    for (Entry.Markup markup : marks) {
+      if (edit.keys.isOrdered(left, markup.last())
+          && edit.keys.isOrdered(markup.last(), right)
+          && !edit.keys.isOrdered(leftKey, markup.first())) {
+        left = markup.last();
+      }
     }
+    for (Entry.Markup markup : marks) {
+      if (edit.keys.isOrdered(left, markup.first()) && edit.keys.isOrdered(markup.first(), right)) {
+        right = markup.first();
+      }
+    }
+    return new KeyRange(left, right);
   }
 
   /** Removes the marks that have no character left, so that they do not capture later typing. */
@@ -59,8 +78,7 @@ final class MarkOperations {
               >= family.text.getRankAfter(markup.last(), edit.sites)
           && !removeIfDuplicate(family, markup, marks)) {
         removeMarkup(family, markup);
-        long id = edit.createId();
-        edit.insertEntry(family.id, new Entry.MarkTombstone(id, markup.copy(id)));
+        insertTombstone(family, markup);
       }
     }
   }
@@ -80,17 +98,72 @@ final class MarkOperations {
       if (markup.type().equals(type)
           && Math.max(start, markStart) < Math.min(end, markEnd)
           && !removeIfDuplicate(family, markup, marks)) {
-        removeMarkup(family, markup);
-        if (markStart < start) {
-          insertMarkup(
-              new Span(family, markup.first(), text.getKey(start - 1)), type, markup.attributes());
-        }
-        if (end < markEnd) {
-          insertMarkup(
-              new Span(family, text.getKey(end), markup.last()), type, markup.attributes());
-        }
+        Entry.Markup range = Markups.copyWithRange(markup, span.first(), span.last());
+        cutMarkup(family, markup, range);
+        insertErasure(family, Markups.intersectRanges(markup, range, edit.sites));
       }
     }
+  }
+
+  /** Replaces {@code markup} by its parts outside {@code range}. */
+  void cutMarkup(Node family, Entry.Markup markup, Entry.Markup range) {
+    removeMarkup(family, markup);
+    Markups.subtractRange(markup, range, family.text, edit.sites)
+        .forEach(rest -> restoreMarkup(family, rest));
+  }
+
+  /**
+   * Inserts a mark that its characters had before, and so belongs to no one version of them.
+   * Returns its id.
+   */
+  long restoreMarkup(Node family, Entry.Markup markup) {
+    renewEmptyErasure(family, markup);
+    insertMarkup(family, markup);
+    return edit.getLatestId();
+  }
+
+  void insertTombstone(Node family, Entry.Markup markup) {
+    long id = edit.createId();
+    edit.insertEntry(family.id, new Entry.MarkTombstone(id, markup.copy(id)));
+  }
+
+  private void insertErasure(Node family, Entry.Markup erased) {
+    List<Entry.MarkTombstone> erasures =
+        family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+            .filter(Markups::isErasure)
+            .toList();
+    if (erasures.size() >= MAX_ERASURE_COUNT) {
+      edit.removeEntry(family.id, erasures.getFirst().id());
+    }
+    edit.insertEntry(family.id, Markups.createErasure(edit.createId(), erased));
+  }
+
+  /** An emptied erasure stays, to show that the new mark replaced an older one. */
+  private void withdrawRemovals(Node family, Entry.Markup added) {
+    for (Entry.MarkTombstone tombstone :
+        family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
+      Entry.Markup removed = Markups.getRemovedMarkup(tombstone);
+      if (Markups.isErasure(tombstone) && Markups.shareRange(removed, added, edit.sites)) {
+        edit.removeEntry(family.id, tombstone.id());
+        Markups.subtractRange(removed, added, family.text, edit.sites)
+            .forEach(rest -> insertErasure(family, rest));
+        renewEmptyErasure(family, added);
+      } else if (Markups.haveSameValue(removed, added)) {
+        edit.removeEntry(family.id, tombstone.id());
+        renewEmptyErasure(family, added);
+      }
+    }
+  }
+
+  private void renewEmptyErasure(Node family, Entry.Markup format) {
+    Entry.Markup empty = Markups.copyWithRange(format, TextRange.MIN_KEY, TextRange.MIN_KEY);
+    for (Entry.MarkTombstone tombstone :
+        family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
+      if (Markups.haveSameValue(Markups.getRemovedMarkup(tombstone), empty)) {
+        edit.removeEntry(family.id, tombstone.id());
+      }
+    }
+    insertErasure(family, empty);
   }
 
   /**
@@ -99,7 +172,7 @@ final class MarkOperations {
    */
   private boolean removeIfDuplicate(Node family, Entry.Markup markup, List<Entry.Markup> marks) {
     for (Entry.Markup other : marks) {
-      if (hasSameValue(other, markup)) {
+      if (Markups.haveSameValue(other, markup)) {
         boolean isDuplicate = getDeviceId(other) != getDeviceId(markup);
         if (isDuplicate) {
           edit.removeEntry(family.id, markup.id());
@@ -137,36 +210,19 @@ final class MarkOperations {
     return spans;
   }
 
-  private void insertMarkup(Span span, String type, Map<String, String> attributes) {
-    Entry.Markup inserted =
-        new Entry.Markup(edit.createId(), span.first(), span.last(), type, attributes);
-    edit.insertEntry(span.family().id, inserted);
-    edit.inverses.add(new Inverse.RevertMark(span.family().id, inserted, true));
+  void insertMarkup(Node family, Entry.Markup markup) {
+    withdrawRemovals(family, markup);
+    Entry.Markup inserted = markup.copy(edit.createId());
+    edit.insertEntry(family.id, inserted);
+    edit.inverses.add(new Inverse.RevertMark(family.id, inserted, true));
   }
 
-  private void removeMarkup(Node family, Entry.Markup markup) {
+  void removeMarkup(Node family, Entry.Markup markup) {
     edit.removeEntry(family.id, markup.id());
     edit.inverses.add(new Inverse.RevertMark(family.id, markup, false));
   }
 
-  /** Matches by value, as a redo inserts the markup under a new id. */
-  private void removeEqualMarkup(Node family, Entry.Markup expected) {
-    for (Entry.Markup markup : family.<Entry.Markup>getList(EntryKind.MARK).reversed()) {
-      if (hasSameValue(markup, expected)) {
-        removeMarkup(family, markup);
-        return;
-      }
-    }
-  }
-
   private int getDeviceId(Entry entry) {
     return edit.sites.getDeviceId(PackedIds.getSiteIndex(entry.id()));
-  }
-
-  private static boolean hasSameValue(Entry.Markup first, Entry.Markup second) {
-    return first.type().equals(second.type())
-        && first.attributes().equals(second.attributes())
-        && Arrays.equals(first.first(), second.first())
-        && Arrays.equals(first.last(), second.last());
   }
 }

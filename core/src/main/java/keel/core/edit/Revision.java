@@ -3,8 +3,10 @@ package keel.core.edit;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.state.KeyRange;
+import keel.core.state.Node;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.TextRange;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
@@ -27,6 +29,14 @@ record Revision(long node, List<Part> parts) implements CharSequence {
 
     int @Nullable [] getKeyAt(int index) {
       return index < end ? familyText.getKey(index) : range.upper();
+    }
+
+    /**
+     * Returns the keys between the characters that adjoin the offsets {@code from} to {@code to}.
+     */
+    TextRange getKeyRange(Node holder, int from, int to) {
+      return TextRange.of(
+          holder, new KeyRange(getKeyBefore(getIndex(from)), getKeyAt(getIndex(to))));
     }
 
     /** Returns the index in {@code familyText} that is nearest to an offset of the whole text. */

@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import keel.core.state.Text;
 import keel.core.text.Change;
 import keel.core.text.Heads;
 import keel.core.text.Lifetime;
+import keel.core.text.Markups;
 import keel.core.text.Patch;
 import keel.core.text.Piece;
 import keel.core.text.TextMerger;
@@ -48,7 +50,7 @@ final class RevisionMerger implements Heads {
   RevisionMerger(EditContext edit, Revision revision) {
     this.edit = edit;
     sites = edit.sites;
-    merger = new TextMerger(this, sites);
+    merger = new TextMerger(this, sites, edit.nodes.getRules());
     othersId = revision.node();
     for (Revision.Part part : revision.parts()) {
       for (Entry.TextHead head : edit.texts.listFormerHeads(part.family())) {
@@ -67,12 +69,20 @@ final class RevisionMerger implements Heads {
 
   @Override
   public long getTimestamp(int head) {
-    return head == CLIENT ? edit.timestamp : othersTimestamp;
+    return head == CLIENT ? edit.textTimestamp : othersTimestamp;
   }
 
+  /** The marks that others removed with their characters return with those. */
   @Override
   public Change getChange(Node family, long id) {
-    return Change.COMMON;
+    return family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+            .anyMatch(
+                each ->
+                    each.id() == id
+                        && (!Markups.isErasure(each)
+                            || Arrays.equals(each.markup().last(), TextRange.MIN_KEY)))
+        ? createChange(edit.isNew(id) ? CLIENT : OTHERS, id)
+        : Change.COMMON;
   }
 
   /** Adds the next part of the revision, which others may have split since. */

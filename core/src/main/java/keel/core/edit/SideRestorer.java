@@ -18,16 +18,21 @@ import keel.core.tree.TextConflict.Span;
  */
 record SideRestorer(EditContext edit, TextOperations texts) {
   /**
-   * Returns the spans of {@code conflict} afterwards. They lack those characters of {@code version}
-   * whose keys are unknown, or lie in another paragraph.
+   * Returns the {@code current} spans of a conflict afterwards. They lack those characters of
+   * {@code version} whose keys are unknown, or lie in another paragraph.
    */
-  List<Span> restoreSide(TextConflict conflict, TextConflict.Version version) {
+  List<Span> restoreSide(List<Span> current, TextConflict.Version version) {
     HiddenSide side = Objects.requireNonNull(version.hidden());
     int from = version.hiddenOffset();
-    int to = from + conflict.shownText().length() - version.text().length() + side.text().length();
+    int to =
+        from
+            + current.stream().mapToInt(span -> span.to() - span.from() + 1).sum()
+            - 1
+            - version.text().length()
+            + side.text().length();
     List<Span> spans = new ArrayList<>();
     int spanOffset = 0;
-    for (Span span : conflict.spans()) {
+    for (Span span : current) {
       int shift = span.from() - spanOffset;
       Span replaced =
           new Span(

@@ -33,6 +33,11 @@ record Surroundings(String before, String after) {
     return keepTwoWords(text.subSequence(offset, windowEnd).toString());
   }
 
+  boolean hasEdgeWordsOf(Surroundings other) {
+    return getEdgeWord(reverse(before)).equals(getEdgeWord(reverse(other.before)))
+        && getEdgeWord(after).equals(getEdgeWord(other.after));
+  }
+
   /** Returns whether no word spans this point, or else the word that spanned {@code earlier}. */
   boolean keepsWordOf(Surroundings earlier) {
     String left = getEdgeWord(reverse(before));

@@ -2,7 +2,10 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -10,7 +13,12 @@ import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.Mark;
 import keel.core.NodeState;
+import keel.core.state.Entry;
+import keel.core.state.HiddenSide;
 import keel.core.state.Node;
+import keel.core.text.Confirmations;
+import keel.core.text.Marks;
+import keel.core.text.Patch;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextConflict;
@@ -33,14 +41,51 @@ record TextConflictResolver(
     for (TextConflict conflict : TextConflicts.findOpen(edit.nodes, node)) {
       if (conflict.spans().getFirst().from() == listed.from()) {
         sides.closeSides(conflict);
-        if (sideIndex >= 0
-            && !conflict.versions().get(sideIndex).text().equals(conflict.shownText())) {
+        if (sideIndex >= 0 && conflict.isShown(conflict.versions().get(sideIndex))) {
+          confirmShownText(conflict.spans());
+        } else if (sideIndex >= 0) {
           TextConflict.Version version = conflict.versions().get(sideIndex);
+          checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
+          // Joined first, the paragraphs are split by an undo only between the words that they had.
+          List<Span> spans =
+              version.text().contains(BREAK)
+                  ? conflict.spans()
+                  : joinSpans(conflict.spans(), version);
           writeVersion(
-              joinSpans(new SideRestorer(edit, texts).restoreSide(conflict, version), version),
+              joinSpans(new SideRestorer(edit, texts).restoreSide(spans, version), version),
               version);
         }
       }
+    }
+  }
+
+  /** A marker that an author typed has keys. */
+  private static void checkComplete(HiddenSide side, int sideIndex) {
+    StringBuilder keyless = new StringBuilder(side.text());
+    side.sources()
+        .reversed()
+        .forEach(
+            source -> keyless.delete(source.offset(), source.offset() + source.run().length()));
+    if (keyless.indexOf(Words.UNKNOWN_TEXT) >= 0) {
+      throw Arguments.createBadRequest(
+          "side="
+              + sideIndex
+              + " has "
+              + Words.UNKNOWN_TEXT
+              + " for text that is no longer kept; type the right text and keep that");
+    }
+  }
+
+  /** Gives a concurrent choice of another side something to conflict with. */
+  private void confirmShownText(List<Span> spans) {
+    for (Span span : spans) {
+      SideReader reader =
+          SideReader.of(NodeText.of(edit.nodes, edit.nodes.getNode(span.host())), edit.sites);
+      Patch.Item<Entry.TextSides> range =
+          SideRanges.createEntry(
+              edit, reader.text(), span.from(), span.to(), span.host(), List.of());
+      HiddenSide shown = reader.readSide(range.content().id(), span.from(), span.to());
+      edit.insertEntry(range.family(), Confirmations.createConfirmation(range.content(), shown));
     }
   }
 
@@ -104,23 +149,37 @@ record TextConflictResolver(
             .map(index -> span.from() + index)
             .toArray();
     Arrays.stream(breaks).forEach(offset -> texts.spliceText(host, offset, 0, " ", null));
-    List<Mark> present = new ArrayList<>(NodeText.of(edit.nodes, host).getMarks(edit.sites));
-    for (Mark whole : version.marks()) {
-      Mark mark =
-          new Mark(
-                  Math.max(start, whole.from()),
-                  Math.min(end, whole.to()),
-                  whole.type(),
-                  whole.attributes())
-              .shift(span.from() - start);
-      if (mark.from() < mark.to() && present.stream().noneMatch(outer -> covers(outer, mark))) {
-        marks.addMark(host, mark, null);
-        present.add(mark);
-      }
+    writeMarks(
+        host,
+        span.from(),
+        span.from() + text.length(),
+        Marks.sliceMarks(version.marks(), start, end, span.from()));
+    if (breaks.length == 0) {
+      confirmShownText(List.of(new Span(host.id, span.from(), span.from() + text.length())));
     }
     for (int index = breaks.length - 1; index >= 0 && host.state == NodeState.LIVE; index--) {
       texts.spliceText(host, breaks[index], 1, "", null);
       splitter.accept(texts.findSplitPoint(host, breaks[index], null));
+    }
+  }
+
+  private void writeMarks(Node host, int from, int to, List<Mark> expected) {
+    Map<Marks.Format, BitSet> coverage = Marks.computeCoverage(expected);
+    for (Mark mark :
+        Marks.sliceMarks(NodeText.of(edit.nodes, host).getMarks(edit.sites), from, to, from)) {
+      if (coverage
+              .getOrDefault(new Marks.Format(mark.type(), mark.attributes()), new BitSet())
+              .nextClearBit(mark.from())
+          < mark.to()) {
+        marks.removeMark(host, mark.from(), mark.to(), mark.type(), null);
+      }
+    }
+    List<Mark> present = new ArrayList<>(NodeText.of(edit.nodes, host).getMarks(edit.sites));
+    for (Mark mark : expected) {
+      if (present.stream().noneMatch(outer -> covers(outer, mark))) {
+        marks.addMark(host, mark, null);
+        present.add(mark);
+      }
     }
   }
 

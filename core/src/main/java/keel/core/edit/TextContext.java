@@ -19,7 +19,8 @@ final class TextContext {
     }
     for (Entry entry : family.getEntries()) {
       switch (entry.kind()) {
-        case TEXT_BOUNDARY, JOIN, JOIN_CONTEXT, MARK_TOMBSTONE, TEXT_SIDE -> addId(entry.id());
+        case TEXT_BOUNDARY, JOIN, JOIN_CONTEXT, MARK, MARK_TOMBSTONE, TEXT_SIDE ->
+            addId(entry.id());
         case TOMBSTONE -> addTombstone((Entry.Tombstone) entry);
         case TEXT_MERGE -> {
           addId(entry.id());

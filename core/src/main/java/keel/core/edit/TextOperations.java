@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
@@ -75,6 +76,7 @@ final class TextOperations {
       isStale |= seenTexts.get(part.family()) != storedTexts.get(part.family());
     }
     int end = offset + deleteCount;
+    SideRanges ranges = isStale ? null : new SideRanges(edit, revision, offset, end);
     Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0);
     Bound bound = splicePart(first, offset, end, insert, revisionName, isStale);
     for (Revision.Part part : revision.parts()) {
@@ -93,6 +95,9 @@ final class TextOperations {
 
       edit.texts.storeMerge(merger.merge());
       storedTexts.forEach((family, text) -> finishChange(edit.nodes.getNode(family), text));
+    }
+    if (ranges != null) {
+      ranges.updateSides();
     }
     return bound;
   }
@@ -165,7 +170,8 @@ final class TextOperations {
     if (!insert.isEmpty()) {
       long firstId = reservedId == PackedIds.NONE ? edit.createIds(insert.length()) : reservedId;
       reservedId = PackedIds.NONE;
-      run = edit.texts.insertCharacters(family, left, right, insert, firstId);
+      KeyRange keys = marks.excludeMarkEnds(family, left, right);
+      run = edit.texts.insertCharacters(family, keys.lower(), keys.upper(), insert, firstId);
     }
     if (revisionName != null) {
       ClientView view = new ClientView(revisionName, family.id);

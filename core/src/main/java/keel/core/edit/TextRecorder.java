@@ -264,7 +264,7 @@ final class TextRecorder {
       }
       long headId = edit.createHeadId();
       edit.insertEntry(
-          id, new Entry.TextHead(headId, edit.timestamp, context.toIdsWithoutSiteOf(headId)));
+          id, new Entry.TextHead(headId, edit.textTimestamp, context.toIdsWithoutSiteOf(headId)));
     }
     formerHeads.clear();
     changedMembers.clear();
@@ -316,7 +316,7 @@ final class TextRecorder {
     edit.insertEntry(
         family,
         entry instanceof Entry.TextSides side
-            ? side.copy(id, false)
+            ? side.copy(id, side.isClosed())
             : ((Entry.Markup) entry).copy(id));
   }
 }

@@ -25,7 +25,7 @@ final class TextReverter {
 
   private final EditContext edit;
   private final TextOperations texts;
-  private final MarkOperations marks;
+  private final MarkReverter marks;
   private final List<Reverted> reverted = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
@@ -33,7 +33,7 @@ final class TextReverter {
   TextReverter(EditContext edit, TextOperations texts, MarkOperations marks) {
     this.edit = edit;
     this.texts = texts;
-    this.marks = marks;
+    this.marks = new MarkReverter(edit, marks);
   }
 
   void revertSplice(Node family, Inverse.RevertSplice splice) {
@@ -43,30 +43,43 @@ final class TextReverter {
     Reverted last = new Reverted(range, current, splice);
     if (isUnchanged(range, current, splice)
         && (lastSkippedStep == null || !areAdjacent(lastSkippedStep, last))) {
-      texts.replaceText(family, current, splice.removed());
+      if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
+        new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
+      }
+      marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
       reverted.add(last);
       return;
     }
     edit.reportSkipped(range.locateStart(edit.nodes).text().node());
     lastSkippedStep = last;
+    List<Reverted> kept = new ArrayList<>(List.of(last));
     while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
       last = reverted.removeLast();
       texts.replaceText(last.range.family(), last.splice.removed(), last.replaced);
+      kept.add(last);
     }
+    kept.forEach(step -> marks.restoreMarks(step.range.family(), step.replaced));
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
   }
 
   void reset() {
+    marks.reset();
     reverted.clear();
     lastSkipped = null;
     lastSkippedStep = null;
   }
 
-  /** A mark whose text was not restored would cover what others have written there. */
+  /** The marks of a skipped range stay as they are, like its text. */
   void revertMark(Node family, Entry.Markup markup, boolean wasInserted) {
     SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), edit.sites);
-    if (wasInserted || !adjoinsSkipped(range)) {
-      marks.revertMark(family, markup, wasInserted);
+    edit.texts.openText(family);
+    if (adjoinsSkipped(range)) {
+      return;
+    }
+    if (wasInserted) {
+      marks.revertInsertion(family, markup);
+    } else {
+      marks.revertRemoval(family, markup);
     }
   }
 
@@ -112,7 +125,8 @@ final class TextReverter {
   private boolean isUnchanged(SplicedRange range, Text current, Inverse.RevertSplice splice) {
     if (!TextDifference.compute(current, splice.inserted(), edit.sites).isEmpty()
         || !range.isContiguous(edit.nodes)
-        || adjoinsSkipped(range)) {
+        || adjoinsSkipped(range)
+        || EqualChanges.isTypedByOthers(range.family(), current)) {
       return false;
     }
     if (splice.before() == null || splice.after() == null) {

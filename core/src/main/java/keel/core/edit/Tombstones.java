@@ -13,6 +13,8 @@ import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.text.Markups;
+import keel.core.text.RangeIndex;
 import keel.core.text.SideIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +32,12 @@ final class Tombstones {
   private static final int TOMBSTONES_PER_CONFLICT = 32;
   private static final int MIN_CONTENDED_CONFLICT_COUNT = 4;
 
-  /** The weight of a tombstone, to which each of its characters adds 1. */
+  /** The weight of a tombstone, without its characters. */
   private static final int TOMBSTONE_WEIGHT = 64;
 
-  /** The same if it adjoins the previous tombstone, as when Backspace is held. */
+  private static final int CHARACTERS_PER_WEIGHT = 128;
+
+  /** The weight of a tombstone that adjoins the previous tombstone, as when Backspace is held. */
   private static final int CONTINUATION_WEIGHT = 8;
 
   /** Bounds what a keystroke writes when it extends a tombstone. */
@@ -125,11 +129,29 @@ final class Tombstones {
     }
     if (!excess.isEmpty()) {
       new GapWriter(edit, family, excess).replaceTombstones();
-      // These only keep the marks of a concurrent author's side, or spare them a second conflict.
-      edit.removeEntries(family, EntryKind.MARK_TOMBSTONE);
+      removeUnusedMarks(edit, family);
+      // These only spare a concurrent author a second conflict.
       new SideIndex(family)
           .listUnusedClosedEntries()
           .forEach(entry -> edit.removeEntry(family.id, entry.id()));
+    }
+  }
+
+  /** A mark's tombstone stays as long as that of one of its characters. */
+  private static void removeUnusedMarks(EditContext edit, Node family) {
+    if (!family.hasKind(EntryKind.MARK_TOMBSTONE)) {
+      return;
+    }
+    RangeIndex<Entry.Tombstone> kept =
+        new RangeIndex<>(
+            family.listTombstones(), Entry.Tombstone::key, Entry.Tombstone::getLastKey, edit.sites);
+    for (Entry.MarkTombstone tombstone :
+        family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
+      if (!Markups.isErasure(tombstone)
+          && kept.listOverlapping(tombstone.markup().first(), tombstone.markup().last())
+              .isEmpty()) {
+        edit.removeEntry(family.id, tombstone.id());
+      }
     }
   }
 
@@ -158,7 +180,7 @@ final class Tombstones {
     for (Entry.TextMerge merge : older) {
       weight += TOMBSTONE_WEIGHT;
       for (Entry.Tombstone tombstone : merge.tombstones()) {
-        weight += CONTINUATION_WEIGHT + tombstone.characters().length();
+        weight += CONTINUATION_WEIGHT + getCharacterWeight(tombstone.characters().length());
       }
       keptCount += weight <= maxWeight / 4 * 3L ? 1 : 0;
     }
@@ -201,6 +223,11 @@ final class Tombstones {
             && run.getSiteIndex() == previous.getSiteIndex()
             && (run.getEndOffset() == previous.getOffset()
                 || previous.getEndOffset() == run.getOffset());
-    return run.length() + (adjoins ? CONTINUATION_WEIGHT : TOMBSTONE_WEIGHT);
+    return getCharacterWeight(run.length()) + (adjoins ? CONTINUATION_WEIGHT : TOMBSTONE_WEIGHT);
+  }
+
+  /** One long removal must not exceed the limit, or it would be pruned at once. */
+  private static int getCharacterWeight(int length) {
+    return Math.min(length, TOMBSTONE_WEIGHT) + length / CHARACTERS_PER_WEIGHT;
   }
 }

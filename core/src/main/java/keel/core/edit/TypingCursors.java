@@ -26,6 +26,10 @@ final class TypingCursors {
     }
   }
 
+  void removeState(String cursor) {
+    states.remove(cursor);
+  }
+
   /** Call it before each edit, which would reuse the ids of an aborted one. */
   void removeAbortedStates(VersionVector version) {
     states

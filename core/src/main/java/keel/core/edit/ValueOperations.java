@@ -55,12 +55,26 @@ final class ValueOperations {
     List<Entry.Value> current = listValues(node, sample.kind(), sample.name());
     List<Entry.Value> added = subtractValues(change.after(), change.before());
     List<Entry.Value> result = subtractValues(current, added);
-    boolean hasOthers = !subtractValues(current, change.after()).isEmpty();
+    List<Entry.Value> replaced = subtractValues(change.before(), change.after());
+    List<Entry.Value> fallbacks =
+        current.stream()
+            .filter(value -> value.isInitial() && hasOrigin(replaced, value.origin()))
+            .toList();
+    boolean hasOthers =
+        !subtractValues(
+                subtractValues(current, change.after()), added.isEmpty() ? List.of() : fallbacks)
+            .isEmpty();
     if (added.isEmpty() ? hasOthers : result.size() == current.size()) {
       return false;
     }
     if (!hasOthers) {
-      result.addAll(subtractValues(change.before(), change.after()));
+      result.addAll(replaced);
+    } else if (!replaced.isEmpty()) {
+      // The other value may be undone concurrently. Without a timestamp, this one is no conflict.
+      Entry.Value value = replaced.getFirst();
+      result.add(
+          new Entry.Value(
+              value.id(), value.kind(), 0, value.name(), value.value(), value.origin()));
     }
     // A redo retracts the values that it replaces, which nobody has thereby rejected.
     if (current.stream()

@@ -234,8 +234,12 @@ final class Cell {
         && isIn(holder)
         && !isIn(other)
         && !isRemovedUnseen(holder, other)
-        && (listChanges().stream().anyMatch(each -> !each.isAuthored() && other.hasSeen(each))
+        && (isChangedByMergeIn(other)
             || copies.stream().anyMatch(copy -> !copy.insertion().isAuthored()));
+  }
+
+  boolean isChangedByMergeIn(Branch branch) {
+    return listChanges().stream().anyMatch(each -> !each.isAuthored() && branch.hasSeen(each));
   }
 
   boolean isInAny(BitSet heads) {
@@ -254,6 +258,21 @@ final class Cell {
   /** Returns whether one change decides which heads have this cell, and it is its insertion. */
   boolean isPlainInsertion() {
     return copies.size() == 1 && !hasRemoval();
+  }
+
+  /**
+   * Returns whether an author typed this word of {@code holder}, and {@code other} never saw it.
+   */
+  boolean isTypedUnseen(Branch holder, Branch other) {
+    return kind == Kind.WORD
+        && isIn(holder)
+        && isPlainInsertion()
+        && copies.getFirst().insertion().isAuthored()
+        && !other.hasSeen(copies.getFirst().insertion());
+  }
+
+  boolean isRemovedOrRestored() {
+    return hasRemoval() || (!isCommon && copies.getFirst().copy() != Run.ORIGINAL);
   }
 
   int countHolders(List<Branch> branches) {

@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import keel.core.MergeRules;
 
 /**
  * Finds the ranges of cells in which versions differ. A range ends at white space that all versions
@@ -14,6 +15,7 @@ final class HunkFinder {
 
   private final List<Cell> cells;
   private final List<Branch> branches;
+  private final MergeRules rules;
   private final BitSet heads = new BitSet();
   private final List<Range> hunks = new ArrayList<>();
 
@@ -22,7 +24,11 @@ final class HunkFinder {
   private boolean followsNumber;
   private boolean continuesSentence;
 
-  HunkFinder(List<Cell> cells, List<Branch> branches) {
+  /** Whether only the unchanged first groups of a number follow a hunk in its sentence. */
+  private boolean followsLeadingGroup;
+
+  HunkFinder(List<Cell> cells, List<Branch> branches, MergeRules rules) {
+    this.rules = rules;
     this.cells = cells;
     this.branches = branches;
     branches.forEach(branch -> heads.set(branch.head()));
@@ -43,6 +49,7 @@ final class HunkFinder {
         start = index + 1;
         if (cell.kind != Cell.Kind.SPACE && !isDisputed(cell)) {
           followsHunk = false;
+          followsLeadingGroup = false;
           followsNumber = false;
           continuesSentence = false;
         }
@@ -98,7 +105,12 @@ final class HunkFinder {
     }
     String word = Cell.renderView(block, branches.getFirst());
     if (!word.isEmpty()) {
-      followsHunk &= followsNumber && Words.isDigitGroup(word);
+      followsLeadingGroup =
+          rules != MergeRules.FORMAT_2
+              && (followsLeadingGroup
+                  ? isDigitGroup(word)
+                  : followsHunk && continuesSentence && Words.isLeadingGroup(word));
+      followsHunk &= followsNumber && isDigitGroup(word);
       addLastWords(List.of(word));
     }
   }
@@ -112,12 +124,13 @@ final class HunkFinder {
       lastWords.add(words.isEmpty() ? "" : words.getLast());
     }
     boolean extendsHunk =
-        followsHunk
+        (followsHunk || (followsLeadingGroup && firstWords.stream().allMatch(this::isDigitGroup)))
             && (followsNumber
                 || (continuesSentence && firstWords.stream().anyMatch(Words::hasDigit)))
             && mayChangeQuantity(firstWords);
     hunks.add(new Range(extendsHunk ? hunks.removeLast().from() : from, to));
     followsHunk = mayChangeQuantity(lastWords);
+    followsLeadingGroup = false;
     addLastWords(lastWords);
   }
 
@@ -142,7 +155,7 @@ final class HunkFinder {
     followsNumber &= lastWords.contains("");
     continuesSentence &= lastWords.contains("");
     for (String word : lastWords) {
-      boolean isInSentence = !word.isEmpty() && !Words.endsSentence(word);
+      boolean isInSentence = !word.isEmpty() && !Words.endsSentence(word, rules);
       continuesSentence |= isInSentence;
       followsNumber |= isInSentence && Words.hasDigit(word);
     }
@@ -151,8 +164,12 @@ final class HunkFinder {
   /**
    * Returns false if the versions agree on the word at one edge of a block, and it ends a number.
    */
-  private static boolean mayChangeQuantity(List<String> edgeWords) {
+  private boolean mayChangeQuantity(List<String> edgeWords) {
     String word = edgeWords.getFirst();
-    return word.isEmpty() || Words.isDigitGroup(word) || !edgeWords.stream().allMatch(word::equals);
+    return word.isEmpty() || isDigitGroup(word) || !edgeWords.stream().allMatch(word::equals);
+  }
+
+  private boolean isDigitGroup(String word) {
+    return Words.isDigitGroup(word, rules);
   }
 }

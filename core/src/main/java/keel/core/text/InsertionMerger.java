@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import keel.core.MergeRules;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,11 @@ final class InsertionMerger {
   private final List<Cell> hunk;
   private final List<Branch> branches;
   private final boolean isLive;
+  private final MergeRules rules;
 
-  InsertionMerger(List<Cell> cells, HunkFinder.Range range, List<Branch> branches) {
+  InsertionMerger(
+      List<Cell> cells, HunkFinder.Range range, List<Branch> branches, MergeRules rules) {
+    this.rules = rules;
     this.cells = cells;
     this.range = range;
     this.branches = branches;
@@ -171,7 +175,7 @@ final class InsertionMerger {
   /** They are if they start a sentence, or follow a word that may have just been typed. */
   private boolean areSeparateTexts(@Nullable Cell previousWord) {
     return previousWord != null
-        && (Words.endsSentence(previousWord.render())
+        && (Words.endsSentence(previousWord.render(), rules)
             || (isLive && hasOneTypist(List.of(previousWord))));
   }
 
@@ -239,7 +243,7 @@ final class InsertionMerger {
     String leftWord = Cell.renderView(left, leftAuthor);
     boolean isLeftNumber = Words.hasDigit(leftWord);
     boolean isRightNumber = Words.hasDigit(Cell.renderView(right, rightAuthor));
-    if (Words.endsSentence(leftWord) || !(isLeftNumber || isRightNumber)) {
+    if (Words.endsSentence(leftWord, rules) || !(isLeftNumber || isRightNumber)) {
       return true;
     }
     boolean areNew =

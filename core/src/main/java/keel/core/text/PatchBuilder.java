@@ -1,6 +1,9 @@
 package keel.core.text;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -16,9 +19,12 @@ final class PatchBuilder {
   private final List<Cell> cells;
   private final Heads heads;
   private final SiteTable sites;
+  private final MergeRules rules;
+  private final Map<Long, MarkMerger> marksByFamily = new LinkedHashMap<>();
   private final Patch patch = Patch.createMutable();
 
-  PatchBuilder(List<Cell> cells, Heads heads, SiteTable sites) {
+  PatchBuilder(List<Cell> cells, Heads heads, SiteTable sites, MergeRules rules) {
+    this.rules = rules;
     this.cells = cells;
     this.heads = heads;
     this.sites = sites;
@@ -34,7 +40,13 @@ final class PatchBuilder {
         index++;
       }
     }
-    hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites).addSides(patch));
+    hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites, rules).addSides(patch));
+    if (rules != MergeRules.FORMAT_2) {
+      addMarks(hunks);
+      marksByFamily
+          .values()
+          .forEach(marks -> Confirmations.openOverridden(marks.family, cells, heads, sites, patch));
+    }
     return patch;
   }
 
@@ -83,9 +95,30 @@ final class PatchBuilder {
     Node family = cell.range.family();
     (isShown ? patch.insertedText() : patch.removedText())
         .add(new Patch.Item<>(family.id, cell.text));
-    if (isShown) {
+    if (isShown && rules == MergeRules.FORMAT_2) {
       restoreMarks(family, cell.text);
     }
+  }
+
+  private void addMarks(List<Hunk> hunks) {
+    for (Cell cell : cells) {
+      Node family = cell.range.family();
+      MarkMerger marks =
+          marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
+      if (cell.isShown && cell.isRemovedOrRestored()) {
+        marks.restoreMarks(cell.text);
+      }
+    }
+    for (Hunk hunk : hunks) {
+      if (hunk.showsFirstSide() && hunk.sides().size() > 1) {
+        HunkMarks hunkMarks =
+            new HunkMarks(cells.subList(hunk.from(), hunk.to()), heads, sites, rules);
+        marksByFamily
+            .values()
+            .forEach(marks -> marks.showMarksOf(hunkMarks, hunk.sides().getFirst()));
+      }
+    }
+    marksByFamily.values().forEach(marks -> marks.addToPatch(patch));
   }
 
   private void restoreMarks(Node family, Text restored) {

@@ -4,11 +4,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import keel.core.Mark;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -37,6 +35,7 @@ final class SideBuilder {
   private final List<Cell> cells;
   private final Heads heads;
   private final SiteTable sites;
+  private final HunkMarks marks;
   private final Node family;
   private final int[] lower;
   private final long upperFamily;
@@ -44,12 +43,14 @@ final class SideBuilder {
   private final BitSet sideHeads = new BitSet();
   private @Nullable CharacterIndex characters;
 
-  SideBuilder(List<Cell> allCells, Hunk hunk, Heads heads, SiteTable sites) {
+  SideBuilder(List<Cell> allCells, Hunk hunk, Heads heads, SiteTable sites, MergeRules rules) {
     this.hunk = hunk;
     this.heads = heads;
     this.sites = sites;
     hunk.sides().forEach(branch -> sideHeads.set(branch.head()));
     cells = allCells.subList(hunk.from(), hunk.to());
+    hunk.equalSides().forEach(branch -> sideHeads.set(branch.head()));
+    marks = new HunkMarks(cells, heads, sites, rules);
     TextRange first = cells.getFirst().range;
     TextRange last = cells.getLast().range;
     family = first.family();
@@ -78,7 +79,7 @@ final class SideBuilder {
         index.listOpenSides(entry).forEach(side -> listedVersions.add(new VersionKey(side)));
       }
     }
-    if (hunk.listHiddenSides().isEmpty()) {
+    if (hunk.listHiddenSides().isEmpty() && hunk.equalSides().isEmpty()) {
       return;
     }
     List<Change> changes = rankChanges();
@@ -100,6 +101,12 @@ final class SideBuilder {
       }
     }
     insertEntry(entry, patch);
+    for (Branch branch : hunk.equalSides().stream().limit(1).toList()) {
+      HiddenSide shown = createSide(hunk.sides().getFirst(), findAuthor(branch, changes));
+      patch
+          .insertedEntries()
+          .add(new Patch.Item<>(family.id, Confirmations.createConfirmation(entry, shown)));
+    }
   }
 
   private boolean overlapsHunk(Entry.TextSides entry) {
@@ -207,22 +214,12 @@ final class SideBuilder {
   private HiddenSide createSide(Branch branch, long author) {
     StringBuilder text = new StringBuilder();
     List<HiddenSide.Source> sources = new ArrayList<>();
-    Map<Long, Mark> marks = new LinkedHashMap<>();
-    for (Cell cell : listSideCells(branch)) {
-      for (Entry.Markup markup : listMarks(cell.range.family(), branch)) {
-        int from = text.length() + cell.text.getRank(markup.first(), sites);
-        int to = text.length() + cell.text.getRankAfter(markup.last(), sites);
-        if (from < to) {
-          marks.merge(
-              markup.id(),
-              new Mark(from, to, markup.type(), markup.attributes()),
-              (start, end) -> new Mark(start.from(), end.to(), end.type(), end.attributes()));
-        }
-      }
+    List<Cell> own = listSideCells(branch);
+    for (Cell cell : own) {
       addSources(cell, text.length(), sources);
       text.append(cell.render());
     }
-    return new HiddenSide(author, text.toString(), List.copyOf(marks.values()), sources);
+    return new HiddenSide(author, text.toString(), marks.renderMarks(own, branch), sources);
   }
 
   private static void addSources(Cell cell, int cellOffset, List<HiddenSide.Source> sources) {
@@ -243,16 +240,5 @@ final class SideBuilder {
       }
       offset += run.length();
     }
-  }
-
-  private List<Entry.Markup> listMarks(Node holder, Branch branch) {
-    List<Entry.Markup> marks = new ArrayList<>(holder.getList(EntryKind.MARK));
-    for (Entry.MarkTombstone tombstone :
-        holder.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
-      if (!heads.getChange(holder, tombstone.id()).isSeenBy(branch.head())) {
-        marks.add(tombstone.markup());
-      }
-    }
-    return marks;
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -28,10 +29,12 @@ public final class TextMerger {
 
   private final Heads heads;
   private final SiteTable sites;
+  private final MergeRules rules;
   private final List<Cell> cells = new ArrayList<>();
   private final Map<Long, Node> earlierFamilies = new HashMap<>();
 
-  public TextMerger(Heads heads, SiteTable sites) {
+  public TextMerger(Heads heads, SiteTable sites, MergeRules rules) {
+    this.rules = rules;
     this.heads = heads;
     this.sites = sites;
   }
@@ -110,7 +113,7 @@ public final class TextMerger {
     while (!queue.isEmpty()) {
       // The key of a gap follows its first code unit, and so may lie inside a surrogate pair.
       int rank = stored.getRank(queue.element().run().key(), sites);
-      if (queue.element().kind() == Piece.Kind.GAP
+      if (skipsPair(queue.element())
           && rank < stored.length()
           && Character.isLowSurrogate(stored.charAt(rank))) {
         rank++;
@@ -132,7 +135,8 @@ public final class TextMerger {
     for (int head = 0; head < heads.size(); head++) {
       branches.add(Branch.ofHead(head, heads.getTimestamp(head)));
     }
-    return new PatchBuilder(cells, heads, sites).build(new HunkMerger(cells).merge(branches));
+    return new PatchBuilder(cells, heads, sites, rules)
+        .build(new HunkMerger(cells, heads, sites, rules).merge(branches));
   }
 
   /**
@@ -153,7 +157,7 @@ public final class TextMerger {
       length =
           Math.min(
               length,
-              queue.element().kind() == Piece.Kind.GAP
+              skipsPair(queue.element())
                   ? Words.findCodePointEnd(first.characters(), count)
                   : count);
     }
@@ -188,6 +192,10 @@ public final class TextMerger {
       addCell(kind, range, Text.EMPTY, false, copies, joins);
     }
     return isStored ? length : 0;
+  }
+
+  private boolean skipsPair(Piece piece) {
+    return piece.kind() == Piece.Kind.GAP && rules != MergeRules.FORMAT_2;
   }
 
   private void addCommonText(TextRange range, int from, int to, List<Gap> gaps) {

@@ -2,6 +2,8 @@ package keel.core.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import keel.core.MergeRules;
 import keel.core.state.Text;
 
 /** Finds words and numbers. Peers must agree on them, so it uses no Unicode table of the JDK. */
@@ -13,6 +15,15 @@ public final class Words {
   public static final String UNKNOWN_TEXT = "[…]";
 
   private static final int DIGIT_GROUP_LENGTH = 3;
+
+  private static final Pattern LEADING_GROUP = Pattern.compile("[-+−±~<>≤≥(]*[0-9]{1,3}");
+
+  /** Those that stand before a number. */
+  private static final Pattern ABBREVIATION =
+      Pattern.compile(
+          "\\(?(max|min|approx|appr|abt|ca|nos?|nr|figs?|ref|tol|dia|diam|qty|nom|incl|excl|avg|temp"
+              + "|vol|pos|rev|sect?|para|chap|ch|tab|pp?|art|dwg|cyl|wt|resp|cf|e\\.g|i\\.e)\\.",
+          Pattern.CASE_INSENSITIVE);
 
   private Words() {}
 
@@ -76,13 +87,22 @@ public final class Words {
     return false;
   }
 
-  public static boolean endsSentence(String word) {
-    return word.endsWith(".") || word.endsWith("!") || word.endsWith("?");
+  static boolean endsSentence(String word, MergeRules rules) {
+    return word.endsWith("!")
+        || word.endsWith("?")
+        || (word.endsWith(".")
+            && (rules == MergeRules.FORMAT_2 || !ABBREVIATION.matcher(word).matches()));
+  }
+
+  /** Returns whether {@code word} can be the first group of a number such as {@code -1 500}. */
+  static boolean isLeadingGroup(String word) {
+    return LEADING_GROUP.matcher(word).matches();
   }
 
   /** Returns whether {@code word} can continue a number such as {@code 1 500}. */
-  static boolean isDigitGroup(String word) {
-    return word.length() == DIGIT_GROUP_LENGTH && word.chars().allMatch(Words::isDigit);
+  static boolean isDigitGroup(String word, MergeRules rules) {
+    return word.chars().takeWhile(Words::isDigit).count() == DIGIT_GROUP_LENGTH
+        && (word.length() == DIGIT_GROUP_LENGTH || rules != MergeRules.FORMAT_2);
   }
 
   /** Returns the end of the word or the white space at {@code start}, at most {@code limit}. */

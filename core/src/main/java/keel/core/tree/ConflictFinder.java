@@ -176,7 +176,7 @@ public final class ConflictFinder {
       if (differs && kind == EntryKind.LABEL) {
         addConflict(Conflict.Kind.CONCURRENT_LABEL, sides);
       } else if (differs) {
-        addConflict(Conflict.Kind.CONCURRENT_ATTRIBUTE, shown.name(), 0, 0, sides);
+        addConflict(Conflict.Kind.CONCURRENT_ATTRIBUTE, shown.name(), 0, 0, sides, 0);
       }
     }
   }
@@ -185,7 +185,12 @@ public final class ConflictFinder {
     for (TextConflict conflict : TextConflicts.findOpen(nodes, node)) {
       TextConflict.Span span = conflict.spans().getFirst();
       addConflict(
-          Conflict.Kind.CONCURRENT_TEXT, null, span.from(), span.to(), conflict.createSides(sites));
+          Conflict.Kind.CONCURRENT_TEXT,
+          null,
+          span.from(),
+          span.to(),
+          conflict.createSides(sites),
+          conflict.hashContent());
     }
   }
 
@@ -201,16 +206,19 @@ public final class ConflictFinder {
   }
 
   private void addConflict(Conflict.Kind kind, List<Conflict.Side> sides) {
-    addConflict(kind, null, 0, 0, sides);
+    addConflict(kind, null, 0, 0, sides, 0);
   }
 
   private void addConflict(
-      Conflict.Kind kind, @Nullable String attribute, int from, int to, List<Conflict.Side> sides) {
+      Conflict.Kind kind,
+      @Nullable String attribute,
+      int from,
+      int to,
+      List<Conflict.Side> sides,
+      long contentHash) {
     Id nodeId = sites.unpack(node.id);
-    String id =
-        nodeId.toString()
-            + ID_SEPARATOR
-            + Long.toString(computeFingerprint(kind, sides), Character.MAX_RADIX);
+    long hash = (computeFingerprint(kind, sides) + contentHash) & Long.MAX_VALUE;
+    String id = nodeId.toString() + ID_SEPARATOR + Long.toString(hash, Character.MAX_RADIX);
     // The same changes can conflict in several ranges of a text.
     int repeatCount =
         kind == Conflict.Kind.CONCURRENT_TEXT ? idCounts.merge(id, 1, Integer::sum) - 1 : 0;

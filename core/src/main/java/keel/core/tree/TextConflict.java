@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import keel.core.Conflict;
+import keel.core.Hashes;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.HiddenSide;
 import keel.core.state.SiteTable;
+import keel.core.text.Marks;
 import keel.core.text.Patch;
 import keel.core.text.Words;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * An open conflict about a range of text.
  *
  * @param spans the range in each paragraph that it touches; the first one lists the conflict
+ * @param shownMarks null under the rules of format 2, which compare no marks
  * @param versions the shown one first, unless the conflict dates from format 1
  * @param entries the hidden sides, which a resolution closes
  */
 public record TextConflict(
     List<Span> spans,
     String shownText,
+    @Nullable List<Mark> shownMarks,
     List<Version> versions,
     List<Patch.Item<Entry.TextSides>> entries) {
   /** The offsets from {@code from} to before {@code to} of the text that {@code host} shows. */
@@ -64,7 +68,27 @@ public record TextConflict(
 
   /** Returns false if each side is the shown text. */
   public boolean isDisputed() {
-    return versions.stream().anyMatch(version -> !version.text.equals(shownText));
+    return versions.stream().anyMatch(version -> !isShown(version));
+  }
+
+  /**
+   * Typing changes a side, but not its author. A conflict of format 1 keeps its id until then, so
+   * its hash is 0.
+   */
+  long hashContent() {
+    if (versions.stream()
+        .anyMatch(version -> version.hidden != null && version.text.equals(shownText))) {
+      return 0;
+    }
+    return versions.stream()
+        .mapToLong(version -> version.text.hashCode())
+        .reduce(shownText.hashCode(), Hashes::combine);
+  }
+
+  public boolean isShown(Version version) {
+    return version.text.equals(shownText)
+        && (shownMarks == null
+            || Marks.computeCoverage(version.marks).equals(Marks.computeCoverage(shownMarks)));
   }
 
   public List<Conflict.Side> createSides(SiteTable sites) {

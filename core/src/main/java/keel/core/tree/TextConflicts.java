@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.Mark;
+import keel.core.MergeRules;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -26,6 +27,7 @@ import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
+import keel.core.text.Marks;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
@@ -161,6 +163,7 @@ public final class TextConflicts {
       spans.add(
           new Span(host.id, Words.findStart(characters, from), Words.findEnd(characters, to)));
     }
+    keepSpanOfSources(side, spans);
     while (spans.size() > 1 && spans.getLast().from() == spans.getLast().to()) {
       spans.removeLast();
     }
@@ -183,17 +186,23 @@ public final class TextConflicts {
     spans.set(0, new Span(node.id, from, spans.getFirst().to()));
     String shownText = renderSpans(spans);
     String words = shownText.replace(Words.PARAGRAPH_BREAK, ' ');
+    boolean comparesMarks = nodes.getRules() != MergeRules.FORMAT_2;
+    List<Mark> shownMarks = comparesMarks ? readMarks(spans) : List.of();
     List<Version> versions = new ArrayList<>();
     for (Located located : group) {
       int start = located.getFrom() - from;
       // After a move, two sides can span different paragraphs, so one's end may lie in a word.
       int end = Words.findEnd(words, located.getTo() - from);
       for (HiddenSide side : located.sides) {
+        List<Mark> marks = Marks.sliceMarks(shownMarks, 0, start, 0);
+        side.marks().forEach(mark -> marks.add(mark.shift(start)));
+        marks.addAll(
+            Marks.sliceMarks(shownMarks, end, shownText.length(), start + side.text().length()));
         versions.add(
             new Version(
                 side.author(),
                 shownText.substring(0, start) + side.text() + shownText.substring(end),
-                side.marks().stream().map(mark -> mark.shift(start)).toList(),
+                marks,
                 side,
                 start));
       }
@@ -207,10 +216,48 @@ public final class TextConflicts {
             Comparator.comparing(
                     (Long id) -> versions.stream().noneMatch(each -> each.author() == id))
                 .thenComparing(sites::compareIds))
-        .ifPresent(winner -> versions.addFirst(new Version(winner, shownText, List.<Mark>of())));
-    Set<String> texts = new HashSet<>();
-    versions.removeIf(version -> !texts.add(version.text()));
-    return new TextConflict(spans, shownText, versions, group.stream().map(Located::item).toList());
+        .ifPresent(winner -> versions.addFirst(new Version(winner, shownText, shownMarks)));
+    Set<List<Object>> contents = new HashSet<>();
+    versions.removeIf(
+        version ->
+            !contents.add(
+                List.of(
+                    version.text(),
+                    Marks.computeCoverage(comparesMarks ? version.marks() : List.of()))));
+    return new TextConflict(
+        spans,
+        shownText,
+        comparesMarks ? shownMarks : null,
+        versions,
+        group.stream().map(Located::item).toList());
+  }
+
+  private List<Mark> readMarks(List<Span> spans) {
+    List<Mark> marks = new ArrayList<>();
+    int offset = 0;
+    for (Span span : spans) {
+      marks.addAll(
+          Marks.sliceMarks(
+              paragraphs.get(span.host()).text.getMarks(sites), span.from(), span.to(), offset));
+      offset += span.to() - span.from() + 1;
+    }
+    return marks;
+  }
+
+  /** An empty range lies where the side's characters do, so that a choice can restore them. */
+  private void keepSpanOfSources(TextSides entry, List<Span> spans) {
+    List<HiddenSide.Source> sources = entry.sides().getFirst().sources();
+    if (nodes.getRules() != MergeRules.FORMAT_2
+        && spans.size() > 1
+        && !sources.isEmpty()
+        && spans.stream().allMatch(span -> span.from() == span.to())) {
+      long host =
+          Joins.findHost(
+              nodes, findMember(sources.getFirst().family(), sources.getFirst().run().key()));
+      if (spans.stream().anyMatch(span -> span.host() == host)) {
+        spans.removeIf(span -> span.host() != host);
+      }
+    }
   }
 
   private String renderSpans(List<Span> spans) {

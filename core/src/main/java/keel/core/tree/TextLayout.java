@@ -38,7 +38,7 @@ final class TextLayout {
   TextLayout(NodeSource nodes, Joins joins, List<Node> families, TextHeads heads) {
     this.nodes = nodes;
     this.joins = joins;
-    merger = new TextMerger(heads, nodes.sites);
+    merger = new TextMerger(heads, nodes.sites, nodes.getRules());
     for (Node family : families) {
       FamilyVersions versions = new FamilyVersions(nodes, family, heads);
       TextSlice.listMembers(family).forEach(member -> familiesByMember.put(member, versions));

@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -60,11 +63,12 @@ final class TextMembers {
   /** Adds the boundaries and marks that {@code node} has and {@code other} lacks. */
   private void addMissingEntries(Node node, Node other) {
     LongSet otherIds = new LongOpenHashSet(other.getEntries().length);
-    for (Entry entry : other.getEntries()) {
-      otherIds.add(entry.id());
-    }
+    // A side that the merge adds has a provisional id, which may be that of a removed boundary.
+    Boundaries.KINDS.forEach(
+        kind -> other.getList(kind).forEach(entry -> otherIds.add(entry.id())));
+    Set<Entry> otherMarks = new HashSet<>(other.getList(EntryKind.MARK)); // A merge cuts marks.
     for (Entry entry : node.getEntries()) {
-      if (entry instanceof Entry.Markup markup && !otherIds.contains(entry.id())) {
+      if (entry instanceof Entry.Markup markup && !otherMarks.contains(entry)) {
         addKeyRange(markup.first(), markup.last());
       } else if (entry instanceof Entry.Boundary boundary && !otherIds.contains(entry.id())) {
         addKeyRange(boundary.key(), boundary.key());

@@ -2,8 +2,10 @@ package keel.core.intention;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,6 +28,12 @@ import keel.core.intention.Action.Kind;
 final class History {
   final List<Action> actions = new ArrayList<>();
   final Map<String, Long> counters = new TreeMap<>();
+
+  /**
+   * The words beside a space when an author erased it with a key, in a text with a conflict. Its
+   * sides keep them apart.
+   */
+  final Set<String> separatedWords = new HashSet<>();
 
   private final Map<Id, String> names = new HashMap<>();
   private final List<Supplier<String>> trace = new ArrayList<>();

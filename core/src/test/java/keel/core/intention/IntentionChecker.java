@@ -27,6 +27,8 @@ public final class IntentionChecker {
     REPLACEMENTS,
     SEPARATE_RANGES,
     LIVE_TYPING,
+    MARKS,
+    RESOLUTIONS,
     TRACED_CHARACTERS,
     SURROGATE_PAIRS,
     TRACED_WORDS,
@@ -47,6 +49,8 @@ public final class IntentionChecker {
             case TRACED_CHARACTERS -> new TracedCharacterWorkload('A');
             case SURROGATE_PAIRS ->
                 new TracedCharacterWorkload(TracedCharacterWorkload.FIRST_SUPPLEMENTARY_LETTER);
+            case MARKS -> new MarkWorkload();
+            case RESOLUTIONS -> new ResolutionWorkload();
             case TRACED_WORDS -> new TracedWordWorkload();
             case HOT_PARAGRAPH -> new HotParagraphWorkload();
           };

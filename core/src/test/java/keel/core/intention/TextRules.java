@@ -29,6 +29,7 @@ final class TextRules {
         throw new Violation("invented word", word);
       }
     }
+    authored.addAll(history.separatedWords);
     for (String word : view.listSideWords()) {
       if (!authored.contains(word)) {
         throw new Violation("invented word in a side", word);

@@ -26,7 +26,7 @@ final class TokenRules {
       List<String> words, Set<String> typed, Set<String> erased, Set<String> restored) {}
 
   /** Flags a side that lacks pruned characters, and whose words may therefore be fragments. */
-  private static final String UNKNOWN_TEXT = "[…]";
+  static final String UNKNOWN_TEXT = "[…]";
 
   private final Function<String, List<String>> tokenizer;
   private final Map<Integer, Intent> intentsByAction = new HashMap<>();
@@ -82,6 +82,7 @@ final class TokenRules {
       spliced.addAll(erasuresByAction.getOrDefault(action.index(), Set.of()));
     }
     checkNone("invented word", subtract(new HashSet<>(view.words), authored));
+    authored.addAll(history.separatedWords);
     Set<String> sideWords = new HashSet<>();
     streamSides(view.conflicts)
         .filter(side -> !side.contains(UNKNOWN_TEXT))

@@ -120,6 +120,10 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
       Conflict conflict = pickElement(conflicts, random);
       int side = random.nextInt(conflict.sides().size());
       Operation resolution = new Operation.Resolve(conflict.id(), side);
+      if (conflict.sides().get(side).value().contains(TokenRules.UNKNOWN_TEXT)) {
+        history.addCount("sides that cannot be chosen", 1);
+        return;
+      }
       Action action =
           history.perform(author, Kind.TYPE, conflict.node(), "side " + side, resolution);
       rules.recordResolution(action, conflict, side);

@@ -97,6 +97,11 @@ abstract class Workload {
     if (isKeyByKey) {
       for (int end = offset + deleteCount; end > offset; end = text.offsetByCodePoints(end, -1)) {
         int start = text.offsetByCodePoints(end, -1);
+        if (text.charAt(start) == ' ' && !author.view.conflicts.isEmpty()) {
+          View.splitWords(text.substring(offset + deleteCount)).stream()
+              .limit(1)
+              .forEach(history.separatedWords::add);
+        }
         edits.add(List.of(new Operation.Splice(node, start, end - start, "", null)));
       }
       for (int index = 0; index < insert.length(); index = insert.offsetByCodePoints(index, 1)) {

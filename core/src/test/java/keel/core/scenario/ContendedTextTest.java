@@ -21,6 +21,11 @@ class ContendedTextTest {
     }
 
     @Override
+    public int getMaxChangeCount() {
+      return 20_000;
+    }
+
+    @Override
     public void onOverflow(Edit edit) {
       overflows.add(edit);
     }

@@ -60,7 +60,7 @@ final class OperationParser {
       Object value =
           switch (name) {
             case "op", "parent", "at", "target", "name", "edit", "conflict" -> reader.readString();
-            case "after", "label", "previous", "insert", "revision", "value" ->
+            case "after", "label", "previous", "insert", "revision", "cursor", "value" ->
                 reader.readNullableString();
             case "offset", "delete", "from", "to", "side" -> reader.readClampedInt();
             case "type" -> NodeJson.readType(reader);

@@ -1,0 +1,111 @@
+package keel.core.text;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import keel.core.state.Entry.TextSides;
+import keel.core.state.EntryKind;
+import keel.core.state.HiddenSide;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.SiteTable;
+
+/**
+ * A <i>confirmation</i> is a closed side with the shown text. Its author wrote the same text
+ * concurrently, or chose it in a conflict. It opens if a concurrent edit takes that text away.
+ */
+public final class Confirmations {
+  /**
+   * The text of a second side without keys, which tells a confirmation from a resolved conflict.
+   */
+  private static final String FLAG_TEXT = "\uffff";
+
+  private Confirmations() {}
+
+  /** Returns a confirmation of {@code shown} between the bounds of {@code range}. */
+  public static TextSides createConfirmation(TextSides range, HiddenSide shown) {
+    return new TextSides(
+        shown.author(),
+        shown.author(),
+        range.lower(),
+        range.upperFamily(),
+        range.upper(),
+        true,
+        List.of(shown, new HiddenSide(shown.author(), FLAG_TEXT, List.of(), List.of())));
+  }
+
+  public static boolean isConfirmation(TextSides entry) {
+    return entry.isClosed()
+        && entry.sides().getLast().text().equals(FLAG_TEXT)
+        && entry.sides().getLast().sources().isEmpty();
+  }
+
+  /** Each peer that stores a merge writes a copy, so it is enough to have seen one. */
+  static void openOverridden(
+      Node family, List<Cell> cells, Heads heads, SiteTable sites, Patch patch) {
+    for (List<TextSides> copies :
+        family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+            .filter(Confirmations::isConfirmation)
+            .collect(
+                Collectors.groupingBy(
+                    entry -> List.of(entry.winner(), entry.sides().getFirst().text()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values()) {
+      BitSet viewers = new BitSet();
+      copies.forEach(
+          copy -> viewers.or(heads.getChange(family, copy.id()).getViewers(heads.size())));
+      TextSides entry = copies.getFirst();
+      if (viewers.cardinality() < heads.size()) {
+        cells.stream()
+            .filter(
+                cell ->
+                    cell.range.family().id == family.id
+                        && cell.isRemovedOrRestored()
+                        && !(cell.isShown && isConfirmed(cell, entry))
+                        && isInRange(cell, entry, sites))
+            .flatMap(cell -> cell.listChanges().stream())
+            .filter(change -> change.isAuthored() && !change.isSeenByAny(viewers))
+            .findFirst()
+            .map(
+                change ->
+                    new TextSides(
+                        change.id(),
+                        change.id(),
+                        entry.lower(),
+                        entry.upperFamily(),
+                        entry.upper(),
+                        false,
+                        entry.sides().subList(0, 1)))
+            .filter(_ -> !isShown(entry, family, cells, sites))
+            .ifPresent(opened -> patch.insertedEntries().add(new Patch.Item<>(family.id, opened)));
+      }
+    }
+  }
+
+  private static boolean isShown(TextSides entry, Node family, List<Cell> cells, SiteTable sites) {
+    return cells.stream()
+        .filter(
+            cell ->
+                cell.isShown
+                    && cell.range.family().id == family.id
+                    && isInRange(cell, entry, sites))
+        .map(Cell::render)
+        .collect(Collectors.joining())
+        .equals(entry.sides().getFirst().text());
+  }
+
+  private static boolean isConfirmed(Cell cell, TextSides entry) {
+    return cell.text.length() > 0
+        && entry.sides().getFirst().sources().stream()
+            .anyMatch(source -> source.run().countSharedCharacters(cell.text.getRuns()[0]) > 0);
+  }
+
+  private static boolean isInRange(Cell cell, TextSides entry, SiteTable sites) {
+    return cell.text.length() > 0
+        && OrderKeys.compare(entry.lower(), cell.getFirstKey(), sites) < 0
+        && (entry.upperFamily() != cell.range.family().id
+            || OrderKeys.compare(cell.getLastKey(), entry.upper(), sites) < 0);
+  }
+}

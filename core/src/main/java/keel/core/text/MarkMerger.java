@@ -1,0 +1,93 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/** Decides which marks the merged text of one family has. */
+final class MarkMerger {
+  final Node family;
+  private final Heads heads;
+  private final SiteTable sites;
+  private final List<Entry.Markup> marks;
+
+  MarkMerger(Node family, Heads heads, SiteTable sites) {
+    this.family = family;
+    this.heads = heads;
+    this.sites = sites;
+    marks = new ArrayList<>(family.getList(EntryKind.MARK));
+  }
+
+  /** Brings back the marks that were removed with {@code text}, which is shown again. */
+  void restoreMarks(Text text) {
+    for (Entry.MarkTombstone tombstone : listDisputedTombstones()) {
+      Entry.Markup markup = tombstone.markup();
+      if (!Markups.isErasure(tombstone)
+          && Markups.countCharacters(markup, text, sites) > 0
+          && marks.stream().noneMatch(other -> Markups.haveSameValue(other, markup))) {
+        marks.add(markup);
+      }
+    }
+  }
+
+  /** Gives the characters that {@code shown} shares with hidden versions only its own marks. */
+  void showMarksOf(HunkMarks hunk, Branch shown) {
+
+    marks.removeIf(
+        markup ->
+            hunk.isOfOtherVersion(family, markup, shown)
+                && hunk.hunk().stream()
+                    .anyMatch(
+                        cell ->
+                            cell.isShown
+                                && cell.range.family().id == family.id
+                                && Markups.countCharacters(markup, cell.text, sites) > 0));
+    hunk.addHiddenMarks(family, shown, marks);
+  }
+
+  void addToPatch(Patch patch) {
+    listDisputedTombstones().stream().filter(Markups::isErasure).forEach(this::applyErasure);
+    List<Entry.Markup> stored = family.getList(EntryKind.MARK);
+    if (!marks.equals(stored)) {
+      stored.stream()
+          .filter(markup -> !marks.contains(markup))
+          .forEach(markup -> patch.removedEntries().add(new Patch.Item<>(family.id, markup)));
+      marks.stream()
+          .filter(markup -> !stored.contains(markup))
+          .forEach(markup -> patch.insertedEntries().add(new Patch.Item<>(family.id, markup)));
+    }
+  }
+
+  /**
+   * An erasure also applies to the equal marks that its author did not see, such as another
+   * removal's remainder.
+   */
+  private void applyErasure(Entry.MarkTombstone erasure) {
+    Entry.Markup erased = Markups.getRemovedMarkup(erasure);
+    BitSet viewers = heads.getChange(family, erasure.id()).getViewers(heads.size());
+    for (int index = marks.size() - 1; index >= 0; index--) {
+      Entry.Markup markup = marks.get(index);
+      if (Markups.shareRange(markup, erased, sites)
+          && !heads.getChange(family, markup.id()).isSeenByAny(viewers)) {
+        marks.remove(index);
+        marks.addAll(
+            index,
+            Markups.subtractRange(markup, erased, family.text, sites).stream()
+                .filter(
+                    rest -> marks.stream().noneMatch(other -> Markups.haveSameValue(other, rest)))
+                .toList());
+      }
+    }
+  }
+
+  private List<Entry.MarkTombstone> listDisputedTombstones() {
+    return family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+        .filter(each -> !heads.getChange(family, each.id()).isCommon())
+        .toList();
+  }
+}

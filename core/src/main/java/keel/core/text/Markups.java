@@ -1,0 +1,94 @@
+package keel.core.text;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import keel.core.state.Entry.MarkTombstone;
+import keel.core.state.Entry.Markup;
+import keel.core.state.OrderKeys;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/**
+ * Compares and cuts stored marks. An <i>erasure</i> is a mark's tombstone that records the range
+ * from which an author took the mark, while its characters stayed.
+ */
+public final class Markups {
+  /** No attribute of a mark has an empty name. */
+  private static final String ERASURE_ATTRIBUTE = "";
+
+  private Markups() {}
+
+  public static Markup copyWithRange(Markup markup, int[] first, int[] last) {
+    return new Markup(markup.id(), first, last, markup.type(), markup.attributes());
+  }
+
+  public static boolean haveSameFormat(Markup first, Markup second) {
+    return first.type().equals(second.type()) && first.attributes().equals(second.attributes());
+  }
+
+  public static boolean haveSameValue(Markup first, Markup second) {
+    return Arrays.equals(first.first(), second.first())
+        && Arrays.equals(first.last(), second.last())
+        && haveSameFormat(first, second);
+  }
+
+  /** Returns whether both have the same format and a key in common. */
+  public static boolean shareRange(Markup first, Markup second, SiteTable sites) {
+    return haveSameFormat(first, second)
+        && OrderKeys.compare(first.first(), second.last(), sites) <= 0
+        && OrderKeys.compare(second.first(), first.last(), sites) <= 0;
+  }
+
+  public static Markup intersectRanges(Markup markup, Markup other, SiteTable sites) {
+    return copyWithRange(
+        markup,
+        OrderKeys.compare(markup.first(), other.first(), sites) > 0
+            ? markup.first()
+            : other.first(),
+        OrderKeys.compare(markup.last(), other.last(), sites) < 0 ? markup.last() : other.last());
+  }
+
+  public static int countCharacters(Markup markup, Text text, SiteTable sites) {
+    return text.getRankAfter(markup.last(), sites) - text.getRank(markup.first(), sites);
+  }
+
+  /**
+   * Returns the parts before and after the overlapping {@code other} that have characters of {@code
+   * text}.
+   */
+  public static List<Markup> subtractRange(
+      Markup markup, Markup other, Text text, SiteTable sites) {
+    int start = text.getRank(other.first(), sites);
+    int end = text.getRankAfter(other.last(), sites);
+    List<Markup> parts = new ArrayList<>(2);
+    if (text.getRank(markup.first(), sites) < start) {
+      parts.add(copyWithRange(markup, markup.first(), text.getKey(start - 1)));
+    }
+    if (end < text.getRankAfter(markup.last(), sites)) {
+      parts.add(copyWithRange(markup, text.getKey(end), markup.last()));
+    }
+    return parts;
+  }
+
+  public static MarkTombstone createErasure(long id, Markup erased) {
+    Map<String, String> attributes = new TreeMap<>(erased.attributes());
+    attributes.put(ERASURE_ATTRIBUTE, "");
+    return new MarkTombstone(
+        id, new Markup(id, erased.first(), erased.last(), erased.type(), attributes));
+  }
+
+  public static boolean isErasure(MarkTombstone tombstone) {
+    return tombstone.markup().attributes().containsKey(ERASURE_ATTRIBUTE);
+  }
+
+  /** Returns the mark of a tombstone or an erasure. */
+  public static Markup getRemovedMarkup(MarkTombstone tombstone) {
+    Markup stored = tombstone.markup();
+    Map<String, String> attributes = new TreeMap<>(stored.attributes());
+    attributes.remove(ERASURE_ATTRIBUTE);
+    return new Markup(stored.id(), stored.first(), stored.last(), stored.type(), attributes);
+  }
+}

@@ -1,0 +1,238 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeView;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+
+/** Marks are content. In the expected texts, {@code ^} precedes each marked character. */
+class TextMarkTest {
+  private List<Peer> peers;
+  private Peer first;
+  private Peer second;
+
+  private void createPeers(String text, String marked) {
+    peers = Scenario.createPeers("R(t'" + text + "')", 2);
+    first = peers.getFirst();
+    second = peers.getLast();
+    if (!marked.isEmpty()) {
+      first.addMark("t", marked, "sup");
+    }
+    Peer.synchronize(peers);
+  }
+
+  private String mergeText() {
+    Peer.synchronize(peers);
+    second.restart();
+    assertThat(second.describeState()).isEqualTo(first.describeState());
+    NodeView node = first.getNode("t");
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < node.text().length(); index++) {
+      int offset = index;
+      text.append(
+              node.marks().stream().anyMatch(mark -> mark.from() <= offset && offset < mark.to())
+                  ? "^"
+                  : "")
+          .append(node.text().charAt(index));
+    }
+    return text.toString();
+  }
+
+  private static Id insertMarked(
+      Peer peer, int offset, String text, int markOffset, String target) {
+    return peer.apply(
+        new Operation.Splice(peer.getId("t"), offset, 0, text, null),
+        new Operation.AddMark(
+            peer.getId("t"),
+            new Mark(markOffset, markOffset + 1, "sup", Map.of("target", target)),
+            null));
+  }
+
+  @Test
+  void skippedUndoKeepsMarks() {
+    createPeers("Limit Pa", "");
+    Id paste = insertMarked(first, 6, "103 ", 8, "");
+    mergeText();
+    second.spliceText("t", 6, 0, "5x");
+    mergeText();
+    first.undoEdit(paste);
+    assertThat(mergeText()).isEqualTo("Limit 5x10^3 Pa");
+  }
+
+  @Test
+  void textThatOverridesAnUndoHasItsMarks() {
+    createPeers("Limit Pa now", "");
+    Id paste = insertMarked(first, 6, "103 ", 8, "");
+    mergeText();
+    first.undoEdit(paste);
+    second.replaceText("t", "Pa", "kPa");
+    assertThat(mergeText()).isEqualTo("Limit 10^3 kPa now");
+  }
+
+  @Test
+  void hiddenSideDoesNotMarkShownText() {
+    createPeers("Limit 106 Pa", "");
+    insertMarked(first, 6, "2x", 10, "");
+    second.replaceText("t", "1", "2");
+    assertThat(mergeText()).isEqualTo("Limit 206 Pa");
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 2x10^6 Pa");
+  }
+
+  @Test
+  void continuedSideGetsItsMarksBack() {
+    createPeers("Limit 106 Pa", "");
+    insertMarked(first, 6, "2x", 10, "");
+    second.replaceText("t", "1", "2");
+    second.receiveEdits(first.log);
+    second.spliceText("t", 0, 0, "The ");
+    first.typeText("t", 6, "11.");
+    assertThat(mergeText()).isEqualTo("The Limit 11.2x10^6 Pa");
+  }
+
+  @Test
+  void resolutionRemovesMarksOfOtherSide() {
+    createPeers("Limit 106 Pa", "");
+    first.replaceText("t", "1", "2");
+    insertMarked(second, 6, "2x", 10, "");
+    assertThat(mergeText()).isEqualTo("Limit 2x10^6 Pa");
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 206 Pa");
+  }
+
+  @Test
+  void oldRevisionBringsMarksBack() {
+    createPeers("Limit 5x103 Pa", "3");
+    String revision = first.getRevision("t");
+    second.replaceText("t", "3", "4");
+    mergeText();
+    first.apply(new Operation.Splice(first.getId("t"), 6, 1, "6", revision));
+    assertThat(mergeText()).isEqualTo("Limit 6x10^3 Pa");
+  }
+
+  @Test
+  void pruningKeepsMarksOfKeptCharacters() {
+    createPeers("Limit 5x103 Pa now ", "3");
+    first.replaceText("t", "3", "4");
+    for (int index = 0; index < 200; index++) {
+      first.spliceText("t", 19 + index, 0, "ab");
+      first.spliceText("t", 20 + index, 1, "");
+      second.relabelNode("t", "a" + index);
+      second.relabelNode("t", "b" + index);
+    }
+    second.replaceText("t", "5", "6");
+    assertThat(mergeText()).startsWith("Limit 6x10^3 Pa");
+  }
+
+  @Test
+  void concurrentRemovalsBothApply() {
+    createPeers("Never open it", "Never open it");
+    first.removeMark("t", "Never ", "sup");
+    second.removeMark("t", " it", "sup");
+    assertThat(mergeText()).isEqualTo("Never ^o^p^e^n it");
+    first.spliceText("t", 0, 0, "1. ");
+    mergeText();
+    assertThat(second.describeMarks("t")).containsExactly("sup:open");
+  }
+
+  @Test
+  void concurrentReplacementsOfOneMarkKeepIt() {
+    createPeers("abcde", "bcd");
+    for (Peer peer : peers) {
+      peer.removeMark("t", "bcd", "sup");
+      peer.addMark("t", peer.equals(first) ? "abcd" : "bcde", "sup");
+    }
+    assertThat(mergeText()).isEqualTo("^a^b^c^d^e");
+  }
+
+  @Test
+  void bothAuthorsUndoAnEqualMark() {
+    createPeers("open it", "");
+    Id firstMark = first.addMark("t", "it", "sup");
+    Id secondMark = second.addMark("t", "it", "sup");
+    Peer.synchronize(peers);
+    first.undoEdit(firstMark);
+    second.undoEdit(secondMark);
+    assertThat(mergeText()).isEqualTo("open it");
+  }
+
+  @Test
+  void undoneDeletionDoesNotOverrideRemovalOfMark() {
+    createPeers("Never open it", "open");
+    first.undoEdit(first.replaceText("t", "open ", ""));
+    second.removeMark("t", "open", "sup");
+    assertThat(mergeText()).isEqualTo("Never open it");
+  }
+
+  @Test
+  void erasedEndsOfMarkCoverNoTyping() {
+    createPeers("m123.", "123");
+    first.replaceText("t", "3", "");
+    first.replaceText("t", "1", "");
+    first.spliceText("t", 2, 0, " at");
+    first.spliceText("t", 1, 0, "m");
+    assertThat(mergeText()).isEqualTo("mm^2 at.");
+  }
+
+  @Test
+  void equalCharactersWithOtherMarksAreTwoChanges() {
+    createPeers("Drain it.", "");
+    insertMarked(first, 9, " See #.", 14, "a");
+    insertMarked(second, 9, " See #.", 14, "b");
+    assertThat(mergeText()).isEqualTo("Drain it. See ^#. See ^#.");
+  }
+
+  @Test
+  void equalNumbersWithOtherMarksConflict() {
+    createPeers("Limit Pa", "");
+    insertMarked(first, 6, "1003 ", 9, "");
+    second.spliceText("t", 6, 0, "1003 ");
+    assertThat(mergeText()).isEqualTo("Limit 1003 Pa");
+    Conflict conflict = first.document.listConflicts().getFirst();
+    first.apply(new Operation.Resolve(conflict.id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 100^3 Pa");
+  }
+
+  @Test
+  void undoOfExtensionKeepsAnotherAuthorsRemoval() {
+    createPeers("Never open", "Never open");
+    Id node = first.getId("t");
+    Id typing =
+        first.apply(
+            new Operation.Splice(node, 10, 0, " it", null),
+            new Operation.RemoveMark(node, 0, 13, "sup", null),
+            new Operation.AddMark(node, new Mark(0, 13, "sup", Map.of()), null));
+    mergeText();
+    second.removeMark("t", "Never ", "sup");
+    mergeText();
+    first.undoEdit(typing);
+    assertThat(mergeText()).isEqualTo("Never ^o^p^e^n");
+  }
+
+  @Test
+  void undoOfMarkAppliesAfterAnotherAuthorsExtension() {
+    createPeers("150 Nm", "");
+    Id mark = first.addMark("t", "0", "sup");
+    mergeText();
+    second.removeMark("t", "0", "sup");
+    second.addMark("t", "0 N", "sup");
+    mergeText();
+    first.undoEdit(mark);
+    assertThat(mergeText()).isEqualTo("150^ ^Nm");
+  }
+
+  @Test
+  void repeatedRevertAddsNoSecondMark() {
+    createPeers("103", "3");
+    Id removal = first.removeMark("t", "3", "sup");
+    first.revertEdits(removal);
+    first.revertEdits(removal);
+    assertThat(first.describeMarks("t")).containsExactly("sup:3");
+  }
+}

@@ -1,0 +1,14 @@
+# Live typing dropped characters
+
+- **Found by** an independent tester of the page (a model).
+- **Showed as** "Wheck the seal." for two sentences typed at one offset, "302" for 25 and 30 in one cell, and a lost digit when a colleague
+  joined the next paragraph.
+- **Cause.** Two unfinished words conflict, so one was hidden, and its typist went on in the other. The `live_typing` workload let the peer
+  follow the cursor and only typed after a leading space, so it missed this.
+- **Fix.** A splice can name a `cursor`. Where others are changing the same word, `CursorOperations` stores no merge and replaces only the
+  typist's own head, as if their edits had not arrived. The merge rule is unchanged. Merging live keys by characters was rejected without
+  building it, as it shows words that nobody wrote. Continuing the own version only during a conflict was built first, and left 10 of 6,000
+  histories with a conflict between two typists.
+- **Test.** `LiveTypingTest`, the `live_typing` workload, which now types as the editor does, and `text-conflicts.spec.ts`.
+- **Cost.** A typist's word can be hidden for a few keys. With three typists at one point, about 1 history in 200 ends in a conflict whose
+  sides have the whole sentences.
