@@ -1126,7 +1126,7 @@ components:
       properties:
         conflicts: { type: array, items: { $ref: "#/components/schemas/ExportedConflict" } }
         index: { type: integer, description: Of a deleted subtree among all children of its parent }
-        column: { type: string, description: The column id of a cell in a retained row; absent in a release }
+        column: { type: string, description: The column id of a cell in a retained row; only with scope=all }
     ExportedConflict:
       type: object
       required: [kind, values]

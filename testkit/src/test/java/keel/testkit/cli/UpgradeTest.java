@@ -102,11 +102,12 @@ class UpgradeTest {
   void textConflictOfTheReleaseKeepsItsSidesThroughAnEditAndCanBeResolved() throws Exception {
     PeerClient client = workspace.startPeer(copyFixture("workstation")).createClient();
     String node = "y7ep7gxv17ey-1d";
+    String conflict = client.getJson("/nodes/" + node + "/conflicts").at("/items/0/id").asText();
     client.postEdit(Map.of("op", "text", "node", node, "offset", 0, "delete", 6, "insert", "Turn"));
     assertThat(client.getJson("/nodes/" + node).get("text").asText())
         .isEqualTo("Turn the bolts to 60 Nm.");
 
-    client.postEdit(Map.of("op", "resolve", "conflict", node + "_1h2yyw7fggx3f", "side", 1));
+    client.postEdit(Map.of("op", "resolve", "conflict", conflict, "side", 1));
     assertThat(client.getJson("/nodes/" + node).get("text").asText())
         .isEqualTo("Turn the bolts to 55 Nm.");
   }
@@ -202,8 +203,13 @@ class UpgradeTest {
     assertThat(FIXTURES.resolve("expected", name, "version.txt"))
         .hasContent(client.getStatus().get("version").asText());
     assertExport(name, client.getExport("all"));
+    List<JsonNode> conflicts = readExpected(name, "conflicts");
+    // The id of a text conflict now depends on the values of its sides.
+    conflicts.stream()
+        .filter(item -> item.get("kind").asText().equals("concurrent_text"))
+        .forEach(item -> ((ObjectNode) item).remove("id"));
     assertFields(
-        Json.MAPPER.valueToTree(readExpected(name, "conflicts")),
+        Json.MAPPER.valueToTree(conflicts),
         omitCrossingMoves(client.getJson("/conflicts").get("items")));
     List<JsonNode> memory = readExpected(name, "memory");
     // On the laptop, the release counted a child that had been deleted separately.
