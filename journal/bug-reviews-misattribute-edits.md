@@ -9,3 +9,4 @@
 - **Test:** `ReviewApiTest`, and `ReviewHistoryGapTest.authorFilterListsAConflictWhoseEditsAreMissing`. `RecoveryPropertiesTest`
   required the merged values in each version, which is the fault. It now requires the merged values with the conflict sides of
   that version's edit.
+  `UpgradeTest` compares with histories that 0.1.0 recorded, and now allows a further version for a value that arrived hidden.

@@ -39,6 +39,10 @@ public final class NodeHistory {
   private final NodeSource replayed;
   private @Nullable NodeVersion latest;
 
+  // The merged values after the last edit; its version has those of its author.
+  private String shownLabel = "";
+  private Map<String, String> shownAttributes = Map.of();
+
   /** Starts the history of {@code node} in the state {@code current}, which has {@code version}. */
   public NodeHistory(NodeSource current, Node node, Version version) {
     this.current = current;
@@ -101,9 +105,9 @@ public final class NodeHistory {
     if (latest == null) {
       changes.add(Change.CREATED);
     } else {
-      addChange(changes, Change.LABEL, latest.label(), label);
+      addChange(changes, Change.LABEL, shownLabel, label);
       addChange(changes, Change.TEXT, latest.text(), text);
-      addChange(changes, Change.ATTRIBUTES, latest.attributes(), attributes);
+      addChange(changes, Change.ATTRIBUTES, shownAttributes, attributes);
       // Typing shifts the offsets of the marks.
       boolean isShifted = changes.contains(Change.TEXT) && latest.marks().size() == marks.size();
       addChange(changes, Change.MARKS, isShifted ? marks : latest.marks(), marks);
@@ -115,6 +119,8 @@ public final class NodeHistory {
           changes, isDeleted ? Change.DELETED : Change.RESTORED, latest.isDeleted(), isDeleted);
     }
 
+    shownLabel = NodeViews.getLabel(node);
+    shownAttributes = NodeViews.getAttributes(node);
     if (changes.isEmpty()) {
       return null;
     }

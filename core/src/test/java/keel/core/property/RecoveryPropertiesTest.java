@@ -137,6 +137,7 @@ class RecoveryPropertiesTest {
     NodeHistory replay = replica.document.createSnapshot().startHistory(id);
     Document stepwise = Document.open(MemoryNodeStore.EMPTY, 0, history.random);
     List<NodeVersion> versions = new ArrayList<>();
+    List<Object> formerValues = List.of();
     for (Replica.Message message : replica.log) {
       stepwise.integrate(List.of(message.edit()));
       boolean isNamed =
@@ -157,8 +158,13 @@ class RecoveryPropertiesTest {
                                 || new TextComposition(new CachingView(stepwise))
                                     .listRelatedTextNodes(id)
                                     .contains(conflict.node())));
-        assertSameLabelAndAttributes(
-            readAuthoredValues(stepwise, id, versions.getLast(), replica), versions.getLast());
+        List<Object> values =
+            List.of(stepwise.getNode(id).label(), stepwise.getNode(id).attributes());
+        if (version != null || !values.equals(formerValues)) {
+          assertSameLabelAndAttributes(
+              readAuthoredValues(stepwise, id, versions.getLast(), replica), versions.getLast());
+        }
+        formerValues = values;
         if (!hasTextConflict) {
           assertThat(stepwise.getNode(id).text()).isEqualTo(versions.getLast().text());
         }

@@ -223,8 +223,27 @@ class UpgradeTest {
       JsonNode items =
           client.getJson("/nodes/" + history.get("node").asText() + "/history").get("items");
 
-      assertFields(history.get("items"), items);
+      assertFields(history.get("items"), omitHiddenValues(history, items));
     }
+  }
+
+  /** The release listed no version for a label or attribute that arrived after a later one. */
+  private static JsonNode omitHiddenValues(JsonNode history, JsonNode versions) {
+    List<JsonNode> listed = new ArrayList<>();
+    for (int index = 0; index < versions.size(); index++) {
+      JsonNode version = versions.get(index);
+      boolean isHidden =
+          version
+                  .get("changes")
+                  .valueStream()
+                  .allMatch(change -> change.asText().matches("label|attributes"))
+              && version.get("timeMillis").asLong()
+                  < versions.path(index + 1).path("timeMillis").asLong();
+      if (!isHidden || history.findValues("edit").contains(version.get("edit"))) {
+        listed.add(version);
+      }
+    }
+    return Json.MAPPER.valueToTree(listed);
   }
 
   private static void assertExport(String name, String export) throws IOException {
