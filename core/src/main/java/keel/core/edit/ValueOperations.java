@@ -82,6 +82,10 @@ final class ValueOperations {
       removeRetractions(node, result, _ -> true);
     }
     replaceValues(node, sample.kind(), sample.name(), result);
+    removeRetractions(
+        node,
+        subtractValues(change.before(), change.after()),
+        id -> !edit.isNew(id) && edit.isByUndoingAuthor(id));
     return true;
   }
 
@@ -91,7 +95,10 @@ final class ValueOperations {
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
       if (entry.name().equals(name) && !hasOrigin(values, entry.origin())) {
         copies.removeEntry(node, entry);
-        if (before.contains(entry) && !hasOrigin(values, PackedIds.NONE)) {
+        // An attribute's new value can be removed later, which would uncover a restored one.
+        boolean staysReplaced =
+            hasOrigin(values, PackedIds.NONE) && (kind == EntryKind.LABEL || entry.isLayout());
+        if (before.contains(entry) && !staysReplaced) {
           retractValue(node, entry);
         }
       }

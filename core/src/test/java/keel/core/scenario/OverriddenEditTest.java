@@ -265,4 +265,45 @@ class OverriddenEditTest {
                 "P(p'A. ' q'B. ')", move + "|undo;join q p", "join p q", "P(q'B. A. ')"))
         .containsExactly("concurrent_join:q");
   }
+
+  @Test
+  void undoneChangeDoesNotReviveAChangedAndRemovedAttribute() {
+    new Scenario(
+            peer -> {
+              peer.insertNode(null, 0, "P");
+              peer.setAttribute("P", "hull", "1");
+            })
+        .editOffline(peer -> peer.undoEdit(peer.setAttribute("P", "hull", "3")))
+        .editOffline(
+            peer -> {
+              peer.setAttribute("P", "hull", "2");
+              peer.setAttribute("P", "hull", null);
+            })
+        .forEachOutcome(peers -> assertThat(peers.getFirst().getNode("P").attributes()).isEmpty());
+  }
+
+  @Test
+  void undosOfAllChangesOfAnAttributeGiveItsFirstValue() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      List<Peer> peers = Scenario.createPeers("P", 3);
+      peers.getFirst().setAttribute("P", "hull", "first");
+      Peer.synchronize(peers);
+      List<Id> edits =
+          peers.stream()
+              .map(peer -> peer.setAttribute("P", "hull", "v" + peers.indexOf(peer)))
+              .toList();
+      int start = random.nextInt(3);
+      for (int rank : List.of(start, (start + 1) % 3, (start + 2) % 3)) {
+        peers.stream()
+            .filter(_ -> random.nextBoolean())
+            .forEach(source -> peers.get(rank).receiveEdits(source.log));
+        peers.get(rank).undoEdit(edits.get(rank));
+      }
+      Peer.synchronize(peers);
+      assertThat(peers.getFirst().getNode("P").attributes())
+          .as("seed %d", seed)
+          .containsEntry("hull", "first");
+    }
+  }
 }
