@@ -23,3 +23,6 @@
 - **Remaining gaps:** After any replaced disk, peers other than the issuer may lack a release's history. Nodes that a split or join
   relates count as one in both undo rules. The index of a moved column is predicted only in tables without column spans.
 - **Cost:** The last audit takes up to 90 s longer if a peer keeps refusing a release.
+- **Review of changed tests** (by a model that had not written them): `RepairOnProcessTest` again compares the whole export,
+  `queue.spec.ts` again checks the typed text, and `BaseStateTest` again covers a repeated run. The case that
+  `TableRules.isReplacedInOtherCopy` exempts has an expected-to-fail test in `MergedCellTest`.

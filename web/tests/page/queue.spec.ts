@@ -120,8 +120,8 @@ test("a section with 220 long lists is read with a short request", async ({ open
   await section.selectText("Top|");
   await section.page.keyboard.type("!\nEnd");
   await expect
-    .poll(async () => (await describeExport(section.peer, section.id))[1])
-    .toBe("para:End");
+    .poll(async () => (await describeExport(section.peer, section.id)).slice(0, 2))
+    .toEqual(["para:Top!", "para:End"]);
 });
 
 test("typing cancels a navigation that is still waiting for the peer", async ({ openSection }) => {

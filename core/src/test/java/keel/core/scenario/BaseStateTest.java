@@ -118,6 +118,16 @@ class BaseStateTest {
   }
 
   @Test
+  void repeatedRunLosesNoText() {
+    Peer peer = Scenario.createPeers("P(a'12')", 1).getFirst();
+    SeenText.SeenRun run = new SeenText.SeenRun(peer.getId("a"), 0, 1, 2);
+
+    spliceSeenText(peer, new SeenText("1212", List.of(run, run)), 0, 1, "");
+
+    assertThat(listSides(peer)).containsExactly("212", "12");
+  }
+
+  @Test
   void runsInAnotherOrderThanTheirKeysLoseNoText() {
     Peer peer = Scenario.createPeers("P(a'12')", 1).getFirst();
     Id node = peer.getId("a");

@@ -25,6 +25,7 @@ import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merged cell keeps its rows and columns. See {@link TableTest} for the notation. */
 class MergedCellTest {
@@ -136,6 +137,18 @@ class MergedCellTest {
               applyPlan(peers.getFirst(), planner -> planner.planDeleteColumn(1));
               assertThat(renderGrid(peers.getFirst())).isEqualTo("title _|nut y|stud z|pin _");
             });
+  }
+
+  /** The intention checker's {@code TableRules.isReplacedInOtherCopy} exempts this case. */
+  @Test
+  @ExpectedToFail(
+      value = "only the grid omits the other deleter's copy",
+      withExceptions = AssertionError.class)
+  void replacedValueOfACopiedCellLeavesTheTree() {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(deleteRow(1))
+        .editOffline(deleteRow(1).andThen(peer -> typeInCell(peer, 1, 1, "55")))
+        .forEachOutcome(peers -> assertThat(peers.getFirst().renderTree()).doesNotContain("50"));
   }
 
   @Test

@@ -125,7 +125,10 @@ class RepairOnProcessTest extends ProcessFixture {
         Files.readString(log, StandardCharsets.ISO_8859_1).replace("step 5", "step 4"),
         StandardCharsets.ISO_8859_1);
     peer.restart();
-    assertThat(peer.createClient().getExport("all").lines()).containsSequence(expected);
+    // The outcome of the unacknowledged edit is undefined.
+    assertThat(peer.createClient().getExport("all").lines())
+        .filteredOn(line -> !line.contains("refused"))
+        .containsExactlyElementsOf(expected);
   }
 
   @Test
