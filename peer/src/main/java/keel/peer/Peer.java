@@ -54,6 +54,7 @@ public final class Peer implements AutoCloseable {
   private final PeerThreads threads = new PeerThreads();
   private final Observer observer = new Observer();
   private final Object endpointFileLock = new Object();
+  private final CompletableFuture<Void> startEnd = new CompletableFuture<>();
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private volatile @Nullable PeerNetwork network;
@@ -88,11 +89,17 @@ public final class Peer implements AutoCloseable {
       peer.startParts();
       return peer;
     } catch (StorageException | InvalidInvitationException e) {
+      if (peer.replica != null
+          && e instanceof StorageException damage
+          && damage.getCode() == StorageException.Code.CORRUPT) {
+        throw new RepairNeededException(damage);
+      }
       throw new IOException(e.getMessage(), e);
     } finally {
       if (peer.endpoint == null) {
         peer.close();
       }
+      peer.startEnd.complete(null);
     }
   }
 
@@ -393,7 +400,8 @@ public final class Peer implements AutoCloseable {
     @Override
     public void onFailed(StorageException cause) {
       failure = cause;
-      new Thread(Peer.this::close, "keel-shutdown").start();
+      // The rest of a start needs the event loop.
+      var _ = startEnd.thenRun(() -> new Thread(Peer.this::close, "keel-shutdown").start());
     }
 
     @Override

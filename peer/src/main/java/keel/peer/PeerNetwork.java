@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.peer.access.AccessControl;
@@ -166,6 +167,7 @@ final class PeerNetwork implements NetworkControl {
 
   @Override
   public CompletableFuture<Map<Long, Holding>> findHolders(Id edit) {
+    long startMillis = threads.getWallClockMillis();
     return transport
         .getOwnDevice()
         .thenComposeAsync(_ -> replicator.getHoldings().findHolders(edit), threads)
@@ -174,8 +176,7 @@ final class PeerNetwork implements NetworkControl {
               access.recordSightings(
                   reports.values().stream()
                       .filter(Holding::isCurrent)
-                      .collect(
-                          Collectors.toMap(Holding::deviceKey, _ -> threads.getWallClockMillis())));
+                      .collect(Collectors.toMap(Holding::deviceKey, _ -> startMillis)));
               return reports;
             });
   }
@@ -183,11 +184,19 @@ final class PeerNetwork implements NetworkControl {
   /** Starts the parts of replication that need the open manual, and returns its blobs. */
   @SuppressWarnings("FutureReturnValueIgnored") // The transport retries until it has a key.
   BlobService attachReplica(Replica replica) {
+    BlobService blobs =
+        new BlobService(
+            options.dataDirectory(),
+            replica,
+            replicator.getBlobs(),
+            threads,
+            threads.getBlobWorker());
+    Supplier<CompletableFuture<Void>> flusher =
+        () -> replica.flush().thenCompose(_ -> blobs.updateReferences(true));
     transport
         .getOwnDevice()
-        .thenAccept(device -> synchronizer.startReceipts(device.high(), replica));
-    return new BlobService(
-        options.dataDirectory(), replica, replicator.getBlobs(), threads, threads.getBlobWorker());
+        .thenAccept(device -> synchronizer.startReceipts(device.high(), flusher));
+    return blobs;
   }
 
   @Override

@@ -84,6 +84,25 @@ class BlobApiTest {
   }
 
   @Test
+  void holderOfAnEditWithoutItsPictureIsFetching() throws Exception {
+    try (PeerFixture peer = PeerFixture.createManual(directory)) {
+      String edit =
+          peer.applyEdit(
+                  "{'op':'insert','parent':'root','node':{'type':'image','attributes':{'blob':'%s'}}}",
+                  UNKNOWN_HASH)
+              .get("edit")
+              .asText();
+
+      assertThat(
+              peer.sendGet("/edits/" + edit + "/holders")
+                  .getJson()
+                  .at("/devices/0/fetching")
+                  .asBoolean())
+          .isTrue();
+    }
+  }
+
+  @Test
   void damagedAndDeletedFilesAreFetchedAgain() throws Exception {
     Path data = directory.resolve("office");
     try (PeerFixture office = PeerFixture.createManual(data);

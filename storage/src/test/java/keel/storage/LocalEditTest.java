@@ -201,11 +201,27 @@ class LocalEditTest {
   @Test
   void dropsExpiredReplies() {
     EditReceipt receipt = runtime.await(submitInsert(replica, "a", "old"));
-    runtime.await(replica.writeCheckpoint());
-    runtime.nowMillis += 3 * 86_400_000L;
-    runtime.await(submitInsert(replica, "b", "new"));
-    runtime.await(replica.writeCheckpoint());
+    for (int interval = 0; interval < 2; interval++) {
+      runtime.nowMillis += 49 * 3_600_000L;
+      runtime.await(submitInsert(replica, "b", "new-" + interval));
+      runtime.await(replica.writeCheckpoint());
+    }
     assertThat(runtime.await(submitInsert(replica, "a", "old"))).isNotEqualTo(receipt);
+  }
+
+  @Test
+  void keepsRepliesThroughAClockCorrectionAndARestart() {
+    EditReceipt receipt = runtime.await(submitInsert(replica, "a", "old"));
+    runtime.nowMillis += 400 * 86_400_000L;
+    runtime.await(replica.writeCheckpoint());
+    runtime.await(replica.close());
+    Replica reopened = open(runtime, disk);
+    for (int hour = 0; hour < 47; hour++) {
+      runtime.nowMillis += 3_600_000L;
+      runtime.await(submitInsert(reopened, "b", "new-" + hour));
+      runtime.await(reopened.writeCheckpoint());
+    }
+    assertThat(runtime.await(submitInsert(reopened, "a", "old"))).isEqualTo(receipt);
   }
 
   @Test

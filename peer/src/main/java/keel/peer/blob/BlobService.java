@@ -63,7 +63,7 @@ public final class BlobService implements BlobStorage {
     this.worker = worker;
     store = new BlobStore(dataDirectory);
     manualId = replica.getManifest().manualId();
-    references = new ReferenceScanner(replica, scheduler, worker);
+    references = new ReferenceScanner(replica, scheduler, worker, exchange::setReferencedKeys);
     replica.addListener(references);
     started =
         CompletableFuture.runAsync(store::deleteTemporaryFiles, worker)
@@ -148,7 +148,7 @@ public final class BlobService implements BlobStorage {
 
   /** Counts the blobs that the manual names or a neighbour stores, and that this peer lacks. */
   public int countMissingBlobs() {
-    return exchange.countMissingBlobs(references.getKeys());
+    return exchange.countMissingBlobs();
   }
 
   /** Returns a note for each blob that was found damaged in this run. */

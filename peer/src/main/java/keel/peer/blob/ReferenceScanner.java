@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.document.BlobReferences;
 import keel.core.document.Document;
@@ -14,9 +15,9 @@ import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 
 /**
- * Knows which blobs the visible manual names. Only the status needs that, so a merge merely marks
- * the result as outdated, and the next request scans a snapshot on a worker. Owned by the event
- * loop.
+ * Knows which blobs the visible manual names. Only the status and the holders need that, so a merge
+ * merely marks the result as outdated, and the next request scans a snapshot on a worker. Owned by
+ * the event loop.
  */
 final class ReferenceScanner implements ReplicaListener {
   /** A delete or a restore changes the references without writing a hash, and shows this late. */
@@ -25,7 +26,7 @@ final class ReferenceScanner implements ReplicaListener {
   private final Replica replica;
   private final Scheduler scheduler;
   private final Executor worker;
-  private long[] keys = {};
+  private final Consumer<long[]> keyConsumer;
   private boolean isOutdated = true;
   private long scannedDigest;
   private long scanNanos;
@@ -35,19 +36,16 @@ final class ReferenceScanner implements ReplicaListener {
 
   private boolean isScanQueued;
 
-  ReferenceScanner(Replica replica, Scheduler scheduler, Executor worker) {
+  ReferenceScanner(
+      Replica replica, Scheduler scheduler, Executor worker, Consumer<long[]> keyConsumer) {
+    this.keyConsumer = keyConsumer;
     this.replica = replica;
     this.scheduler = scheduler;
     this.worker = worker;
   }
 
-  /** Returns the keys that the latest scan has found. */
-  long[] getKeys() {
-    return keys;
-  }
-
   /**
-   * Completes once {@link #getKeys} has each hash that an edit has written so far.
+   * Completes once {@link #keyConsumer} has each hash that an edit has written so far.
    *
    * @param hasMissingKey whether the removal of a reference would matter too
    */
@@ -80,7 +78,7 @@ final class ReferenceScanner implements ReplicaListener {
                     .toArray(),
             worker)
         .whenCompleteAsync((_, _) -> {}, scheduler)
-        .thenAccept(found -> keys = found);
+        .thenAccept(keyConsumer);
   }
 
   @Override

@@ -111,9 +111,13 @@ public final class Synchronizer {
     return replica;
   }
 
-  /** Starts to tell other peers which edits are durable in {@code source}. */
-  public void startReceipts(long deviceKey, Replica source) {
-    replicator.getHoldings().start(deviceKey, source::flush, receiptFile);
+  /**
+   * Starts to tell other peers which edits are durable.
+   *
+   * @param flusher completes once every edit so far is durable, and its missing blobs are counted
+   */
+  public void startReceipts(long deviceKey, Supplier<CompletableFuture<Void>> flusher) {
+    replicator.getHoldings().start(deviceKey, flusher, receiptFile);
   }
 
   /** Stops replication and saves the addresses. The caller then closes the replica. */

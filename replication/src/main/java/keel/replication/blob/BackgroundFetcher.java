@@ -10,10 +10,11 @@ import keel.replication.transfer.TransferKind;
 import keel.replication.transfer.Transfers;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
+import keel.replication.wire.Tuning;
 
 /**
- * Downloads every blob that a neighbour in the tree stores. Other links are not used, so a blob
- * crosses a laptop's Wi-Fi once, in either direction.
+ * Downloads every blob that a neighbour in the tree stores. Other links are only {@link
+ * FallbackSources}, so a blob crosses a laptop's Wi-Fi once, in either direction.
  */
 final class BackgroundFetcher implements BlobDownloads.Listener {
   /**
@@ -28,6 +29,7 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
   private final Context context;
   private final Inventory inventory;
   private final BlobStorage storage;
+  private final FallbackSources fallbacks;
 
   /** The time at which the blobs so far would have arrived at the highest rate. */
   private long pacedMillis;
@@ -39,6 +41,7 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
     this.context = context;
     this.inventory = inventory;
     this.storage = storage;
+    fallbacks = new FallbackSources(context, inventory);
     downloads =
         new BlobDownloads(
             context, transfers, TransferKind.BLOB, inventory, storage.getWorker(), this);
@@ -46,8 +49,12 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
 
   void updateDownloads(boolean isPaused) {
     boolean isStopped = isPaused || context.getMillis() < retryMillis;
+    fallbacks.updateOffers(isStopped);
     Predicate<Connection> isSource =
-        connection -> !isStopped && connection.isInTree() && !connection.isSuspect();
+        connection ->
+            !isStopped
+                && (connection.isInTree() || fallbacks.isDue(connection))
+                && !connection.isSuspect();
     downloads.cancelDownloads(isSource.negate());
     for (Connection connection : context.neighbors) {
       if (isSource.test(connection)) {
@@ -82,7 +89,11 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
 
   @Override
   public void onNoBlob(Connection source, LongArrayList keys, Outcome outcome) {
-    if (outcome != Outcome.INTERRUPTED) {
+    if (outcome == Outcome.BUSY) {
+      fallbacks.restartTimeout(source);
+      retryMillis =
+          Math.max(retryMillis, source.isInTree() ? context.getMillis() + Tuning.RETRY_MILLIS : 0);
+    } else if (outcome != Outcome.INTERRUPTED) {
       inventory.withdrawOffers(source, keys);
     }
   }

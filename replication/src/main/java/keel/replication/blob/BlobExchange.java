@@ -11,6 +11,7 @@ import keel.core.ByteReader;
 import keel.replication.BlobStorage;
 import keel.replication.poll.Polls;
 import keel.replication.transfer.BackgroundPause;
+import keel.replication.transfer.PartReader;
 import keel.replication.transfer.TransferKind;
 import keel.replication.transfer.Transfers;
 import keel.replication.wire.Connection;
@@ -34,6 +35,7 @@ public final class BlobExchange {
   private final BackgroundPause pause;
   private final Timer timer;
   private @Nullable Fetchers fetchers;
+  private long[] referencedKeys = {};
 
   /** Whether this peer or a neighbour has a blob. */
   private boolean isInUse;
@@ -45,11 +47,25 @@ public final class BlobExchange {
     routes = new BlobRoutes(context, polls, inventory);
     pause = transfers.pause;
     timer = new Timer(context, this::updateDownloads);
-    for (TransferKind kind : List.of(TransferKind.BLOB, TransferKind.URGENT_BLOB)) {
-      transfers.setServer(
-          kind,
-          (_, _, parameters) -> fetchers == null ? null : fetchers.urgent.openReader(parameters));
-    }
+    Transfers.Server server =
+        new Transfers.Server() {
+          // A neighbour outside the tree will probably get the blob from the current receiver.
+          @Override
+          public boolean isBusy(Connection receiver, TransferKind kind) {
+            return kind == TransferKind.BLOB
+                && !receiver.isInTree()
+                && (transfers.hasOtherUpload(kind, receiver)
+                    || transfers.hasOtherUpload(TransferKind.URGENT_BLOB, receiver));
+          }
+
+          @Override
+          public @Nullable PartReader openReader(
+              Connection receiver, TransferKind kind, ByteReader parameters) {
+            return fetchers == null ? null : fetchers.urgent.openReader(parameters);
+          }
+        };
+    transfers.setServer(TransferKind.BLOB, server);
+    transfers.setServer(TransferKind.URGENT_BLOB, server);
   }
 
   /**
@@ -103,8 +119,13 @@ public final class BlobExchange {
     return inventory.countUnsentBlobs();
   }
 
-  /** Counts the blobs that {@code referencedKeys} or a neighbour has and this peer lacks. */
-  public int countMissingBlobs(long[] referencedKeys) {
+  /** Sets the keys of the blobs that the manual names. */
+  public void setReferencedKeys(long[] keys) {
+    referencedKeys = keys;
+  }
+
+  /** Counts the blobs that the manual names or a neighbour stores, and that this peer lacks. */
+  public int countMissingBlobs() {
     return inventory.countMissingBlobs(referencedKeys);
   }
 

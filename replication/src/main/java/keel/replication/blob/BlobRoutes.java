@@ -2,6 +2,7 @@ package keel.replication.blob;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -26,7 +27,8 @@ final class BlobRoutes {
 
     @Override
     public CompletableFuture<?> addOwnAnswer() {
-      isFound = inventory.isStored(key);
+      // The only holder may not have its position in the tree yet.
+      isFound = inventory.isStored(key) || findOffer(key).isPresent();
       return CompletableFuture.completedFuture(null);
     }
 
@@ -70,11 +72,14 @@ final class BlobRoutes {
    */
   @Nullable Connection takeSource(long key) {
     Connection route = routes.remove(key);
+    return findOffer(key).orElse(route);
+  }
+
+  private Optional<Connection> findOffer(long key) {
     return context.neighbors.stream()
         .filter(
             neighbor -> !neighbor.isSuspect() && inventory.getOfferedKeys(neighbor).contains(key))
-        .min(Comparator.comparing(neighbor -> neighbor.roundTrip.isSlow()))
-        .orElse(route);
+        .min(Comparator.comparing(neighbor -> neighbor.roundTrip.isSlow()));
   }
 
   /** Asks all reachable peers. Each on the path to one with the blob then has a route. */

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which blobs this peer stores, and which others its neighbours do. A new link gets one digest, and
- * then each further key. If the digests differ on a link of the tree, the peers compare their sets
- * as they do versions, with a key for a site.
+ * then each further key. If the digests differ on a link that is a source of downloads, the peers
+ * compare their sets as they do versions, with a key for a site.
  */
 final class Inventory {
   private static final long RETRY_MILLIS = 30_000;
@@ -167,6 +167,12 @@ final class Inventory {
     neighbors.remove(connection);
   }
 
+  /** Returns whether the neighbour may store further blobs than {@link #getOfferedKeys} has. */
+  boolean awaitsComparison(Connection connection) {
+    Neighbor neighbor = getNeighbor(connection);
+    return neighbor.comparison != null || context.getMillis() >= neighbor.comparisonMillis;
+  }
+
   void compareIfDue(Connection connection) {
     Neighbor neighbor = getNeighbor(connection);
     if (neighbor.comparison == null && context.getMillis() >= neighbor.comparisonMillis) {
@@ -184,7 +190,7 @@ final class Inventory {
       case BLOB_DIGEST -> {
         neighbor.digest = message.readLong();
         neighbor.blobCount = message.readInt(Integer.MAX_VALUE);
-        neighbor.comparisonMillis = 0;
+        neighbor.comparisonMillis = neighbor.digest == tree.getDigest() ? Long.MAX_VALUE : 0;
       }
       case BLOB_KEYS -> {
         boolean areUnsent = message.readInt(1) == 1;

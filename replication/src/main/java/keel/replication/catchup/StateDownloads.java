@@ -5,20 +5,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.EditRange;
 import keel.core.Version;
-import keel.replication.Replica;
+import keel.replication.overlay.Overlay;
 import keel.replication.stream.Inbox;
 import keel.replication.stream.Merger;
 import keel.replication.stream.Streams;
 import keel.replication.transfer.Download;
 import keel.replication.transfer.Outcome;
 import keel.replication.transfer.Part;
-import keel.replication.transfer.PartReader;
 import keel.replication.transfer.TransferKind;
 import keel.replication.transfer.Transfers;
 import keel.replication.version.Counters;
@@ -34,12 +31,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each request names everything that its source has and this peer lacks, so downloads do not
  * depend on each other. To fetch an edit only once, those in progress have no site in common. The
- * parent is preferred to a child, and a child to a link outside the tree.
+ * parent is preferred to a child, and a child to a link outside the tree, unless its throughput is
+ * low.
  */
 final class StateDownloads {
 
   /** A part that has taken this long on a slow link is left to a fast one that has it too. */
   private static final long TAKEOVER_MILLIS = 1000;
+
+  /** Another source may have to start a part again, so it is tried only below these bounds. */
+  private static final double MAX_PROBED_FRACTION = 0.5;
+
+  private static final long MAX_PROBED_MILLIS = 10_000;
 
   /** The download of some sites, from successive sources. */
   private final class Job implements Download.Handler {
@@ -55,6 +58,9 @@ final class StateDownloads {
 
     /** Whether it is the first backlog from a new parent. */
     boolean isReturn;
+
+    /** Bounds the bytes that are lost when this peer's own link is the bottleneck. */
+    int remainingProbeCount = Overlay.MAX_NEIGHBOR_COUNT;
 
     /** The part of which only some bytes have arrived. */
     DifferenceParts.@Nullable Description partial;
@@ -220,7 +226,8 @@ final class StateDownloads {
       return nextMillis;
     }
     due.sort(
-        Comparator.comparingInt((Inbox inbox) -> rankSource(inbox.connection))
+        Comparator.comparingInt((Inbox inbox) -> inbox.connection.throughput.getSlownessRank())
+            .thenComparingInt(inbox -> rankSource(inbox.connection))
             .thenComparingLong(inbox -> inbox.findBlockedMillis(held[1])));
     for (Inbox inbox : due) {
       // An earlier request of this loop may have postponed this one.
@@ -266,6 +273,12 @@ final class StateDownloads {
     return connection.isParent ? 0 : connection.isInTree() ? 1 : 2;
   }
 
+  /** A short round trip does not show a rate limit, so only a download measures that. */
+  private static boolean mayHaveHigherThroughput(Connection source, Connection current) {
+    return !source.roundTrip.isSlow()
+        && source.throughput.getSlownessRank() < current.throughput.getSlownessRank();
+  }
+
   private void startUnlessCovered(Inbox inbox, Version[] held) {
     Connection source = inbox.connection;
     for (Job job : jobs) {
@@ -292,6 +305,15 @@ final class StateDownloads {
               && (current.roundTrip.isSlow() || (current.remote.isChild() && source.isParent))
               && !source.roundTrip.isSlow();
       boolean takesOver = isFaster && hasPart && job.download.getPartialMillis() > TAKEOVER_MILLIS;
+      if (current != null && !isFaster && mayHaveHigherThroughput(source, current)) {
+        isFaster = true;
+        takesOver =
+            hasPart
+                && job.remainingProbeCount > 0
+                && job.download.getPartialFraction() < MAX_PROBED_FRACTION
+                && job.download.getPartialMillis() < MAX_PROBED_MILLIS;
+        job.remainingProbeCount -= takesOver ? 1 : 0;
+      }
       if (current != null && !current.isSuspect() && !takesOver) {
         job.isYielding |= isFaster && job.target.isCoveredBy(lacking, held[0], held[1]);
         return;
@@ -307,27 +329,5 @@ final class StateDownloads {
       jobs.add(resumed);
     }
     resumed.requestParts(inbox, EditRanges.subtract(lacking, held));
-  }
-
-  /** Serves the request that {@link #startDownloads} has made on another peer. */
-  static @Nullable PartReader openReader(Context context, ByteReader parameters) {
-    boolean maySendState = parameters.readInt(1) == 1;
-    boolean prefersEdits = parameters.readInt(1) == 1;
-    EditRange range = EditRanges.readRange(parameters);
-    if (!Counters.copyOf(range.to()).isCoveredBy(context.version)) {
-      return null;
-    }
-
-    Replica.DifferenceReader reader =
-        context.replica.openDifferenceReader(range, maySendState, !prefersEdits);
-    if (reader == null) {
-      return null;
-    }
-    return () ->
-        reader
-            .readNext()
-            .thenApplyAsync(
-                difference -> Optional.ofNullable(difference).map(DifferenceParts::encodePart),
-                context.replica.getWorker());
   }
 }

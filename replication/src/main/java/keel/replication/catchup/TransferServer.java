@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Serves the neighbours' requests, unless another source would serve them better.
  *
  * <p>While the parent downloads state or history, neighbours other than children are refused: they
- * will get the same through the tree, so a backlog crosses this peer's link once. Joiners beyond a
- * few are refused too. They turn to the peers that have just joined, so that the number of sources
- * grows with each wave.
+ * will get the same through the tree, so a backlog crosses this peer's link once. That ends if the
+ * parent stops granting credit. Joiners beyond a few are refused too. They turn to the peers that
+ * have just joined, so that the number of sources grows with each wave.
  */
 final class TransferServer implements Transfers.Server {
   private static final int MAX_CHECKPOINT_UPLOAD_COUNT = 6;
@@ -29,6 +29,7 @@ final class TransferServer implements Transfers.Server {
 
   private final Context context;
   private final CheckpointCache cache;
+  private final StateSource stateSource;
   private final List<Connection> checkpointReceivers = new ArrayList<>();
   private final UpwardUpload state;
   private final UpwardUpload history;
@@ -54,6 +55,7 @@ final class TransferServer implements Transfers.Server {
 
   TransferServer(Context context, CheckpointCache cache) {
     this.cache = cache;
+    this.stateSource = new StateSource(context);
     this.context = context;
     this.state = new UpwardUpload();
     this.history = new UpwardUpload();
@@ -72,7 +74,7 @@ final class TransferServer implements Transfers.Server {
   public @Nullable PartReader openReader(
       Connection receiver, TransferKind kind, ByteReader parameters) {
     return switch (kind) {
-      case STATE -> StateDownloads.openReader(context, parameters);
+      case STATE -> stateSource.openReader(receiver, parameters);
 
       case CHECKPOINT ->
           CheckpointReader.open(
@@ -109,6 +111,13 @@ final class TransferServer implements Transfers.Server {
                   ? Math.min(MAX_HOP_COUNT * durationMillis, Tuning.RETENTION_MILLIS)
                   : 0);
       upward.reservation.reserveFor(receiver, durationMillis);
+    }
+  }
+
+  @Override
+  public void onUploadStalled(Connection receiver, TransferKind kind) {
+    if (kind != TransferKind.CHECKPOINT && getUpward(kind).receiver == receiver) {
+      getUpward(kind).receiver = null;
     }
   }
 

@@ -102,7 +102,8 @@ final class Heartbeats {
   void queueHeartbeat(Connection connection, ByteWriter writer) {
     Urgent urgent = getUrgent(connection);
     sent.put(connection, urgent);
-    connection.roundTrip.writeTimestamps(writer, context.getMillis());
+    connection.roundTrip.writeTimestamps(
+        writer, context.getMillis(), context.scheduler.getWallClockMillis());
     int neighborCount = overlay.countResponsiveNeighbors();
     new NeighborState(
             urgent.hasManual,
@@ -126,13 +127,14 @@ final class Heartbeats {
   }
 
   void readHeartbeat(Connection connection, ByteReader reader) {
-    connection.roundTrip.readTimestamps(reader, context.getMillis());
+    connection.roundTrip.readTimestamps(
+        reader, context.getMillis(), context.scheduler.getWallClockMillis());
     connection.remote = NeighborState.readFrom(reader);
     if (connection.remote.hasManual()) {
       Member member = Objects.requireNonNull(connection.member);
       member.deviceId = reader.readInt(Integer.MAX_VALUE);
       member.idCount = reader.readVarint();
-      member.lastSeenMillis = context.scheduler.getWallClockMillis();
+      member.lastSeenMillis = connection.roundTrip.getSightingMillis();
       member.needsUpgrade = false;
       alarm.compareHashes(connection, reader);
       tree.onRoute(connection, Route.readFrom(reader));

@@ -105,7 +105,7 @@ public final class Replicator implements LinkListener {
     ephemeral = new EphemeralBroadcast(context);
     polls = new Polls(context);
     blobs = new BlobExchange(context, catchUp.transfers, polls);
-    holdings = new Holdings(context, polls, blobs::lacksBlobs);
+    holdings = new Holdings(context, polls, () -> blobs.countMissingBlobs() > 0);
   }
 
   /**
@@ -244,6 +244,15 @@ public final class Replicator implements LinkListener {
     return directory.listMembers();
   }
 
+  /**
+   * Returns a lower bound of the wall-clock time at which the latest frame on {@code link} was
+   * sent, or 0.
+   */
+  public long getSightingMillis(Link link) {
+    Connection connection = overlay.findConnection(link);
+    return connection == null ? 0 : connection.roundTrip.getSightingMillis();
+  }
+
   @Override
   public void onLinkConnected(Link link) {
     Connection connection = overlay.findConnection(link);
@@ -343,7 +352,7 @@ public final class Replicator implements LinkListener {
       case HEARTBEAT -> onHeartbeat(connection, message);
       case GOODBYE -> overlay.onGoodbye(connection, message.readVarint());
       case MEMBERS -> {
-        overlay.table.mergeMembers(message, context.scheduler.getWallClockMillis(), true);
+        overlay.table.mergeMembers(message, connection.roundTrip.getSightingMillis(), true);
         requestMaintenance();
       }
       case FRAGMENT -> throw new MalformedDataException("truncated or nested fragment");

@@ -45,14 +45,15 @@ public final class Holdings {
       if (device == null) {
         return CompletableFuture.completedFuture(null);
       }
-      Holding own =
-          new Holding(
-              device.key,
-              true,
-              context.replica.getSendableVersion().contains(edit),
-              isFetching(),
-              context.scheduler.getWallClockMillis());
-      return device.flusher.get().thenRunAsync(() -> addReport(own), context.scheduler);
+      long key = device.key;
+      boolean holdsEdit = context.replica.getSendableVersion().contains(edit);
+      long nowMillis = context.scheduler.getWallClockMillis();
+      return device
+          .flusher
+          .get()
+          .thenRunAsync(
+              () -> addReport(new Holding(key, true, holdsEdit, isFetching(), nowMillis)),
+              context.scheduler);
     }
 
     @Override
@@ -97,7 +98,7 @@ public final class Holdings {
    * Starts to answer for this device, once it holds the manual.
    *
    * @param deviceKey what {@link keel.replication.Link#getDeviceKey} returns on the other peers
-   * @param flusher completes once every edit so far is durable
+   * @param flusher completes once every edit so far is durable, and its missing blobs are counted
    * @param store keeps the neighbours' receipts
    */
   public void start(long deviceKey, Supplier<CompletableFuture<Void>> flusher, AddressStore store) {
@@ -135,7 +136,7 @@ public final class Holdings {
   /** Call it with each heartbeat. */
   public void runPeriodicTasks(boolean isCatchingUp) {
     if (device != null && !isCatchingUp) {
-      device.sender.sendDueReceipts(isFetching());
+      device.sender.sendDueReceipts(this::isFetching);
       if (context.getMillis() - savedMillis >= SAVE_INTERVAL_MILLIS) {
         saveReceipts();
       }

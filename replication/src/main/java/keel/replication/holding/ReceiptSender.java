@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import keel.core.ByteWriter;
 import keel.core.Version;
@@ -52,7 +53,9 @@ final class ReceiptSender {
     this.flusher = flusher;
   }
 
-  void sendDueReceipts(boolean isFetching) {
+  /** {@code fetchingTest} is exact only after the flush. */
+  void sendDueReceipts(BooleanSupplier fetchingTest) {
+    boolean isFetching = fetchingTest.getAsBoolean();
     recipients.keySet().removeIf(Connection::isClosed);
     long digest = context.version.getDigest();
     List<Connection> due = new ArrayList<>();
@@ -68,14 +71,15 @@ final class ReceiptSender {
     if (isFlushing || due.isEmpty()) {
       return;
     }
-    Receipt receipt =
-        new Receipt(
-            deviceKey, context.scheduler.getWallClockMillis(), isFetching, listRecentCounters());
+    long nowMillis = context.scheduler.getWallClockMillis();
+    Counters counters = listRecentCounters();
     isFlushing = true;
     context.awaitResult(
         flusher.get(),
         _ -> {
           isFlushing = false;
+          Receipt receipt =
+              new Receipt(deviceKey, nowMillis, fetchingTest.getAsBoolean(), counters);
           due.forEach(connection -> sendReceipt(connection, receipt, digest));
         },
         _ -> isFlushing = false);

@@ -53,6 +53,9 @@ public final class Download {
   private int windowBytes;
   private boolean hasFilledQueue;
 
+  /** Whether the next slice waits neither for the source's reader nor for this peer's merge. */
+  private boolean isLinkLimited;
+
   /** A byte beyond this total answers the credit that was granted at {@link #timedMillis}. */
   private long timedBytes;
 
@@ -153,6 +156,7 @@ public final class Download {
       throw new MalformedDataException("part resumes at offset " + offset + " without a request");
     }
     isPartAnnounced = true;
+    isLinkLimited = false;
   }
 
   void onSlice(ByteReader message) {
@@ -165,6 +169,12 @@ public final class Download {
       throw new MalformedDataException("slices exceed the credit of " + creditBytes + " bytes");
     }
     current.bytes.writeBytes(message.getArray(), message.advance(byteCount), byteCount);
+    if (kind == TransferKind.STATE && isLinkLimited) {
+      Objects.requireNonNull(source)
+          .throughput
+          .recordSlice(byteCount, context.getMillis() - progressMillis);
+    }
+    isLinkLimited = unconsumedBytes < Tuning.MAX_BUFFER_BYTES;
     recordBytes(byteCount);
     if (current.bytes.size() == current.size) {
       partial = null;

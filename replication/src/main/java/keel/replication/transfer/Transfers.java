@@ -29,6 +29,9 @@ public final class Transfers {
 
     default void onUploadStarted(Connection receiver, TransferKind kind) {}
 
+    /** Reports, repeatedly, that the receiver takes no more bytes, as with a full disk. */
+    default void onUploadStalled(Connection receiver, TransferKind kind) {}
+
     default void onUploadEnded(Connection receiver, TransferKind kind) {}
   }
 
@@ -80,6 +83,9 @@ public final class Transfers {
   public void endFailedTransfers() {
     List.copyOf(downloads.values()).forEach(Download::cancelIfFailed);
     uploads.stream().filter(upload -> upload.connection.isClosed()).forEach(Upload::end);
+    uploads.stream()
+        .filter(Upload::isStalled)
+        .forEach(upload -> getServer(upload.kind).onUploadStalled(upload.connection, upload.kind));
     keptParts.removeIf(kept -> context.getMillis() > kept.expiryMillis);
   }
 
@@ -123,7 +129,7 @@ public final class Transfers {
     uploads.stream()
         .filter(upload -> upload.connection == connection && upload.kind == request.kind())
         .forEach(Upload::end);
-    Server server = servers.getOrDefault(request.kind(), defaultServer);
+    Server server = getServer(request.kind());
 
     boolean isBusy = server.isBusy(connection, request.kind());
     PartReader reader = isBusy ? null : findKeptPart(request.resumedHash());
@@ -144,13 +150,30 @@ public final class Transfers {
     }
   }
 
+  /**
+   * Returns whether an upload of {@code kind} makes progress on a link other than {@code excluded}.
+   */
+  public boolean hasOtherUpload(TransferKind kind, Connection excluded) {
+    return uploads.stream()
+        .anyMatch(
+            upload ->
+                upload.kind == kind
+                    && upload.connection != excluded
+                    && !upload.connection.isSuspect()
+                    && !upload.isStalled());
+  }
+
+  private Server getServer(TransferKind kind) {
+    return servers.getOrDefault(kind, defaultServer);
+  }
+
   private static <T> T readConstant(ByteReader message, T[] constants) {
     return constants[message.readInt(constants.length - 1)];
   }
 
   private void removeUpload(Upload upload) {
     uploads.remove(upload);
-    servers.getOrDefault(upload.kind, defaultServer).onUploadEnded(upload.connection, upload.kind);
+    getServer(upload.kind).onUploadEnded(upload.connection, upload.kind);
     Part unfinished = upload.getUnfinishedPart();
     if (unfinished != null) {
       keptParts.removeIf(kept -> kept.part.hash() == unfinished.hash());

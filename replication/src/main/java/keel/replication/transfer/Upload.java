@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Upload {
   private static final int MAX_SLICE_BYTES = 64 << 10;
   private static final int MIN_SLICE_BYTES = 4 << 10;
+  private static final long CREDIT_TIMEOUT_MILLIS = 3000;
 
   final Connection connection;
   final long number;
@@ -31,6 +32,7 @@ final class Upload {
 
   private long sentBytes;
   private long creditBytes;
+  private long sliceMillis;
   private boolean isReading;
   private boolean isEnded;
 
@@ -74,6 +76,10 @@ final class Upload {
           }
         },
         Tuning.POLL_MILLIS);
+  }
+
+  boolean isStalled() {
+    return sentBytes >= creditBytes && context.getMillis() - sliceMillis > CREDIT_TIMEOUT_MILLIS;
   }
 
   void raiseCredit(long totalBytes) {
@@ -143,6 +149,7 @@ final class Upload {
     slice.writeBytes(part.bytes(), offset, byteCount);
     connection.send(slice.toByteArray());
     connection.recordSlice();
+    sliceMillis = context.getMillis();
     sentBytes += byteCount;
     offset += byteCount;
     if (offset == size) {

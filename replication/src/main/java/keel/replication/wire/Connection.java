@@ -35,6 +35,7 @@ public final class Connection {
   public final @Nullable Member dialed;
 
   public final RoundTripMeter roundTrip = new RoundTripMeter();
+  public final ThroughputMeter throughput = new ThroughputMeter();
 
   /** The member at the advertised address; set by the hello. */
   public @Nullable Member member;

@@ -107,8 +107,9 @@ public final class CheckpointWriter implements AutoCloseable {
   /** Returns {@code tables} plus the sorted {@code replies}; merged tables lose expired replies. */
   public List<RecordTable> writeReplies(
       List<RecordTable> tables, List<NodeRecord> replies, long nowMillis) throws IOException {
+    long minMillis = ReplyIndex.computeMinRetainedMillis(tables, nowMillis);
     Predicate<RecordScan> isKept =
-        reply -> !ReplyIndex.isExpired(reply.toRecord().bytes(), nowMillis);
+        reply -> ReplyIndex.decodeTimeMillis(reply.toRecord().bytes()) >= minMillis;
     List<RecordTable> result = tables;
     if (!replies.isEmpty()) {
       long newBytes = (long) replies.size() * ESTIMATED_RECORD_BYTES;

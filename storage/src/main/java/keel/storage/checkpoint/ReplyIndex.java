@@ -33,8 +33,11 @@ public final class ReplyIndex {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reply(String key, long timeMillis, EditReceipt receipt, byte[] inverses) {}
 
-  /** A day, plus a margin for a wall clock that is stepped forward. */
+  /** The least time for which a reply is kept. */
   public static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
+
+  /** A table is in the order of hashes, so its first replies are a random sample. */
+  private static final int SAMPLED_REPLY_COUNT = 256;
 
   private static final byte[] NO_INVERSES = {};
 
@@ -62,10 +65,29 @@ public final class ReplyIndex {
     return writer.toByteArray();
   }
 
-  static boolean isExpired(byte[] reply, long nowMillis) {
+  /**
+   * Returns the time before which replies have expired. Two consecutive intervals of {@link
+   * #RETENTION_MILLIS} must have passed: one up to a later reply, and one since. A correction of
+   * the clock, of any size and also across a restart, lengthens only one of them.
+   */
+  static long computeMinRetainedMillis(List<RecordTable> tables, long nowMillis) {
+    long minMillis = Long.MIN_VALUE;
+    for (RecordTable table : tables) {
+      RecordScan records = table.scanRecords();
+      for (int index = 0; index < SAMPLED_REPLY_COUNT && records.advance(); index++) {
+        long timeMillis = decodeTimeMillis(records.toRecord().bytes());
+        if (nowMillis - timeMillis > RETENTION_MILLIS) {
+          minMillis = Math.max(minMillis, timeMillis - RETENTION_MILLIS);
+        }
+      }
+    }
+    return minMillis;
+  }
+
+  static long decodeTimeMillis(byte[] reply) {
     ByteReader reader = new ByteReader(reply);
     reader.advance(reader.readCount());
-    return nowMillis - reader.readVarint() > RETENTION_MILLIS;
+    return reader.readVarint();
   }
 
   public void addReply(byte[] encoded) {

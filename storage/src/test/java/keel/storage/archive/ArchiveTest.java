@@ -154,6 +154,9 @@ class ArchiveTest {
     assertThat(runtime.await(submitInsert(replica, "text", "recent"))).isEqualTo(kept);
 
     runtime.nowMillis += 2 * 3_600_000L;
+    runtime.await(submitInsert(replica, "text", "later"));
+    runtime.await(replica.writeCheckpoint());
+    runtime.nowMillis += 49 * 3_600_000L;
     saveCheckpoints(replica, 1);
     assertThat(runtime.await(replica.measureSizes()).replyBytes()).isLessThan(1000);
   }

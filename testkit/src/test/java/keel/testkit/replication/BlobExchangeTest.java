@@ -40,6 +40,36 @@ class BlobExchangeTest {
     assertThat(laptop.replicator.getStatus().unsentBlobCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blobsBypassARelayThatCannotStoreThem(boolean isAddedOffline) {
+    SimulatedCluster cluster = createCluster(1, 3);
+    getBlobs(cluster.peers.getFirst()).isDiskFull = true;
+    SimulatedPeer author = cluster.peers.get(1);
+    author.replicator.setOnline(!isAddedOffline);
+    for (int index = 0; index < 100; index++) {
+      getBlobs(author).addBlob(5000);
+    }
+    author.replicator.setOnline(true);
+
+    cluster.network.runFor(10_000);
+
+    assertThat(getBlobs(cluster.peers.getLast()).hashes).hasSize(100);
+    assertThat(author.replicator.getStatus().unsentBlobCount()).isZero();
+  }
+
+  @Test
+  void largeBlobLeavesALaptopOnce() {
+    SimulatedCluster cluster = createCluster(2, 8);
+    AccessLink wifi = new AccessLink(1, 10);
+    cluster.moveBehind(wifi, List.of(cluster.peers.getLast()));
+    getBlobs(cluster.peers.getLast()).addBlob(3_000_000);
+
+    awaitBlobs(cluster, 40_000);
+
+    assertThat(wifi.countUpwardBytes()).isLessThan(3_600_000);
+  }
+
   @Test
   void largeBlobResumesOnALinkThatIsResetEveryEightSeconds() {
     SimulatedCluster cluster = createCluster(2, 8);

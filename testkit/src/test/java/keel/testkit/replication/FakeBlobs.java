@@ -1,5 +1,6 @@
 package keel.testkit.replication;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
@@ -18,6 +19,7 @@ import keel.replication.blob.BlobExchange;
 final class FakeBlobs implements BlobStorage {
   final Set<String> hashes = new HashSet<>();
   final BlobExchange exchange;
+  boolean isDiskFull;
   private final SimulatedPeer peer;
   private final Map<String, Blob> contents;
 
@@ -45,6 +47,9 @@ final class FakeBlobs implements BlobStorage {
 
   @Override
   public CompletableFuture<Void> writeReceivedBlob(Blob blob, boolean isUrgent) {
+    if (isDiskFull) {
+      return CompletableFuture.failedFuture(new IOException("no space left on device"));
+    }
     return CompletableFuture.runAsync(() -> hashes.add(blob.sha256()), getWorker());
   }
 
