@@ -11,6 +11,9 @@ public record Mark(int from, int to, String type, Map<String, String> attributes
   /** U+FFFC, which stands for an atomic inline object. */
   public static final char OBJECT_CHARACTER = '\uFFFC';
 
+  /** The attribute that holds the content of an inline object, as XML. */
+  public static final String OBJECT_ATTRIBUTE = "keel-object";
+
   public Mark shift(int distance) {
     return new Mark(from + distance, to + distance, type, attributes);
   }

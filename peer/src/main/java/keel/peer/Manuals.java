@@ -174,6 +174,7 @@ public final class Manuals {
       }
     }
     List<Device> devices = listDevices(dataDirectory);
+    int unsentEditCount = Synchronizer.countUnsentEdits(directory, manual);
     BlobStore.Listing blobs = new BlobStore(dataDirectory).listBlobs();
     Set<String> missingHashes = BlobReferences.findHashes(manual.document().createSnapshot());
     blobs.hashes().forEach(missingHashes::remove);
@@ -183,8 +184,10 @@ public final class Manuals {
           json, manual.manifest(), manual.document(), manual.hasMemoryArea(), manual.hasHistory());
       json.writeNumberField("connectedPeerCount", 0);
       json.writeBooleanField("online", false);
+      StatusJson.writeRepairNotes(json, directory.readRepairNotes());
       StatusJson.writeSizes(json, manual.sizes());
       json.writeNumberField("missingBlobCount", missingHashes.size());
+      json.writeNumberField("unsentEditCount", unsentEditCount + blobs.unsentHashes().size());
       json.writeNumberField("unsentBlobCount", blobs.unsentHashes().size());
       StatusJson.writeMembers(json, Device.removeRevoked(members, devices), devices);
       json.writeEndObject();

@@ -94,7 +94,11 @@ final class PeerNetwork implements NetworkControl {
 
   /** Starts to accept links and to connect, to {@code seeds} among others. */
   void startLinks(List<PeerAddress> seeds) {
-    access.startTransport(transport, replicator, DeviceNames.chooseName(options.dataDirectory()));
+    access.startTransport(
+        transport,
+        replicator,
+        replicator::getSightingMillis,
+        DeviceNames.chooseName(options.dataDirectory()));
     replicator.start(transport, getAdvertisedAddress());
     seeds.forEach(replicator::addAddress);
     if (!boundAddress.getAddress().isLoopbackAddress()) {

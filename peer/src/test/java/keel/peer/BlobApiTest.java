@@ -9,6 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import keel.core.Mark;
+import keel.core.NodeContent;
+import keel.formats.ImportedManual;
 import keel.storage.blob.BlobStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +103,20 @@ class BlobApiTest {
                   .at("/devices/0/fetching")
                   .asBoolean())
           .isTrue();
+    }
+  }
+
+  @Test
+  void missingPictureInAnInlineObjectIsCounted() throws Exception {
+    String xml = "<imageobject><imagedata blob=\"" + UNKNOWN_HASH + "\"/></imageobject>";
+    Mark mark = new Mark(0, 1, "inlinemediaobject", Map.of("keel-object", xml));
+    NodeContent root =
+        new NodeContent(
+            "para", "", String.valueOf(Mark.OBJECT_CHARACTER), Map.of(), List.of(mark), List.of());
+    Manuals.createManual(directory, new ImportedManual(root));
+
+    try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
+      assertThat(getCount(peer, "missingBlobCount")).isOne();
     }
   }
 

@@ -19,13 +19,7 @@ import org.jspecify.annotations.Nullable;
  * replicator's {@code onDocumentReplaced} before any further local edit is published.
  */
 public interface Replica {
-  /** Reads a fixed set of edits in causal order. One read is in progress at a time. */
-  interface EditReader {
-    /** Yields about {@code maxBytes} of edits, and at least one; an empty list at the end. */
-    CompletableFuture<List<Edit>> readEdits(int maxBytes);
-  }
-
-  /** As {@link EditReader}, for a set of which some edits are not stored. */
+  /** Reads the stored edits of a range, in causal order. One read is in progress at a time. */
   interface HistoryReader {
     CompletableFuture<HistoryPart> readPart(int maxBytes);
   }
@@ -67,8 +61,11 @@ public interface Replica {
 
   int getDeviceId();
 
-  /** Returns the sites of the local edits that this start has replayed from the log. */
-  List<Long> listReplayedLocalSites();
+  /**
+   * Returns the time of the first edit of {@code site}, or -1 if the site belongs to another device
+   * or has created the manual.
+   */
+  long findLocalStartMillis(long site);
 
   /** Returns the version of the document without the local edits that await their fsync. */
   Version getSendableVersion();
@@ -108,9 +105,6 @@ public interface Replica {
    */
   @Nullable DifferenceReader openDifferenceReader(
       EditRange range, boolean maySendState, boolean mayCompose);
-
-  /** Returns a reader of {@code range}, or null if some of its edits are not stored. */
-  @Nullable EditReader openEditReader(EditRange range);
 
   /** Returns the ranges of edits that the document reflects but that are not stored. */
   List<EditRange> listHistoryGaps();

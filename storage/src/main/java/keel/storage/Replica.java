@@ -168,9 +168,6 @@ public interface Replica {
 
   RepairStatus getRepairStatus();
 
-  /** Returns the sites of the local edits that this start has replayed from the log. */
-  List<Long> listReplayedLocalSites();
-
   /** Yields the size of each tier. */
   CompletableFuture<StorageSizes> measureSizes();
 

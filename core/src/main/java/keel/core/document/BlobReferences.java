@@ -3,8 +3,10 @@ package keel.core.document;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import keel.core.Blob;
 import keel.core.Edit;
+import keel.core.Mark;
 import keel.core.NodeStore;
 import keel.core.codec.EditDecoder;
 import keel.core.composition.StepComposer;
@@ -18,6 +20,11 @@ import keel.core.state.SiteTable;
  * decodes only the records that have such a run. See journal/pictures.md.
  */
 public final class BlobReferences implements NodeStore.RecordVisitor {
+  /** A hash in the XML of an inline object, which is escaped once more in each enclosing object. */
+  private static final Pattern NESTED_HASH =
+      Pattern.compile(
+          "\\s" + Blob.ATTRIBUTE + "\\s*=\\s*(?:[\"']|&(?:amp;)*quot;)([0-9a-f]{64})[\"'&]");
+
   private final LongOpenHashSet candidateIds = new LongOpenHashSet();
 
   private BlobReferences() {}
@@ -62,11 +69,17 @@ public final class BlobReferences implements NodeStore.RecordVisitor {
     if (Blob.isHash(hash)) {
       hashes.add(hash);
     }
+    if (entry instanceof Entry.Markup markup) {
+      NESTED_HASH
+          .matcher(markup.attributes().getOrDefault(Mark.OBJECT_ATTRIBUTE, ""))
+          .results()
+          .forEach(match -> hashes.add(match.group(1)));
+    }
   }
 
   /** Returns false if no node of {@code document} has ever named a blob. */
   public static boolean mayNameBlob(Document document) {
-    return document.hasSymbol(Blob.ATTRIBUTE);
+    return document.hasSymbol(Blob.ATTRIBUTE) || document.hasSymbol(Mark.OBJECT_ATTRIBUTE);
   }
 
   /** Returns false if {@code edit} certainly writes no hash. */

@@ -129,6 +129,11 @@ public final class Document extends StateView {
     return index >= 0 && header.sites.getDeviceId(index) == deviceId;
   }
 
+  /** Returns the {@link Edit#timestamp} of the first edit of {@code site}, which must be known. */
+  public long getStartTimestamp(long site) {
+    return header.sites.getStartTimestamp(header.sites.findIndex(site));
+  }
+
   /** Returns a further site, so that one document can replay the trace of many connected peers. */
   public LocalSite createLocalSite(int deviceId, RandomGenerator random) {
     return new LocalSite(header, deviceId, random);

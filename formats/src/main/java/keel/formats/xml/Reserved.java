@@ -1,5 +1,7 @@
 package keel.formats.xml;
 
+import keel.core.Mark;
+
 /** The attributes in which Keel keeps what a node's type, label and text cannot hold. */
 public final class Reserved {
   public static final String PREFIX = "keel-";
@@ -8,7 +10,7 @@ public final class Reserved {
   public static final String ESCAPE_PREFIX = PREFIX + "source-";
 
   /** On a mark: the mark is an object, and the value is its content as XML. */
-  public static final String OBJECT = PREFIX + "object";
+  public static final String OBJECT = Mark.OBJECT_ATTRIBUTE;
 
   /** On a title node: it stands for the label of the node that it is the title of. */
   public static final String LABEL = PREFIX + "label";

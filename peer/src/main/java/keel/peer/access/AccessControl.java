@@ -9,12 +9,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import keel.core.ByteReader;
 import keel.peer.access.Roster.Enrollment;
 import keel.peer.link.AccessPolicy;
 import keel.peer.link.DeviceId;
 import keel.peer.link.NettyTransport;
+import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.Scheduler;
 import keel.storage.StorageException;
@@ -68,11 +70,20 @@ public final class AccessControl {
     return policy;
   }
 
-  /** Starts {@code links}, whose other frames and events go to {@code listener}. */
+  /**
+   * Starts {@code links}, whose other frames and events go to {@code listener}.
+   *
+   * @param sightingMillis as {@link keel.replication.engine.Replicator#getSightingMillis}
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The transport retries until it has a key.
-  public void startTransport(NettyTransport links, LinkListener listener, String deviceName) {
+  public void startTransport(
+      NettyTransport links,
+      LinkListener listener,
+      ToLongFunction<Link> sightingMillis,
+      String deviceName) {
     transport = links;
-    AccessGossip started = new AccessGossip(this, roster, links, listener, scheduler);
+    AccessGossip started =
+        new AccessGossip(this, roster, links, listener, sightingMillis, scheduler);
     gossip = started;
     links.getOwnDevice().thenAccept(id -> enrollSelf(id, Roster.sanitizeName(deviceName)));
     links.start(started, started::exchangeRevocations);
@@ -144,13 +155,12 @@ public final class AccessControl {
     }
   }
 
-  /** Marks this device and those with an open link as seen now, and returns the latter. */
+  /** Marks this device as seen now, and returns those with an open link. */
   Set<DeviceId> recordLinkedDevices() {
     long nowMillis = scheduler.getWallClockMillis();
     Set<DeviceId> linked = new HashSet<>();
     if (transport != null && ownEnrollment != null) {
       linked.addAll(transport.listOpenLinks().values());
-      linked.forEach(device -> roster.recordSighting(device, nowMillis));
       roster.recordSighting(ownEnrollment.id(), nowMillis);
     }
     return linked;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToLongFunction;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
@@ -51,6 +52,7 @@ final class AccessGossip implements LinkListener {
   private final Roster roster;
   private final NettyTransport transport;
   private final LinkListener delegate;
+  private final ToLongFunction<Link> sightingMillis;
   private final Scheduler scheduler;
   private final List<Enrollment> unsentDevices = new ArrayList<>();
   private final Set<Link> congestedLinks = new HashSet<>();
@@ -63,7 +65,9 @@ final class AccessGossip implements LinkListener {
       Roster roster,
       NettyTransport transport,
       LinkListener delegate,
+      ToLongFunction<Link> sightingMillis,
       Scheduler scheduler) {
+    this.sightingMillis = sightingMillis;
     this.control = control;
     this.roster = roster;
     this.transport = transport;
@@ -98,6 +102,10 @@ final class AccessGossip implements LinkListener {
   public void onFrameReceived(Link link, byte[] frame) {
     if (frame.length == 0 || frame[0] != (byte) FRAME_PREFIX) {
       delegate.onFrameReceived(link, frame);
+      DeviceId device = transport.findDevice(link);
+      if (device != null) {
+        roster.recordSighting(device, sightingMillis.applyAsLong(link));
+      }
       return;
     }
     try {
@@ -116,10 +124,6 @@ final class AccessGossip implements LinkListener {
 
   @Override
   public void onLinkClosed(Link link) {
-    DeviceId device = transport.findDevice(link);
-    if (device != null) {
-      roster.recordSighting(device, scheduler.getWallClockMillis());
-    }
     delegate.onLinkClosed(link);
   }
 
@@ -199,9 +203,12 @@ final class AccessGossip implements LinkListener {
       }
       case STATE -> control.mergeState(reader);
       case DEVICES -> {
-        long nowMillis = scheduler.getWallClockMillis();
+        // A frame before the first heartbeat directly follows the handshake.
+        long heartbeatMillis = sightingMillis.applyAsLong(link);
+        long sentMillis = heartbeatMillis == 0 ? scheduler.getWallClockMillis() : heartbeatMillis;
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-          addDevice(Enrollment.read(reader), nowMillis - reader.readInt(Integer.MAX_VALUE) * 1000L);
+          addDevice(
+              Enrollment.read(reader), sentMillis - reader.readInt(Integer.MAX_VALUE) * 1000L);
         }
       }
       default -> throw new MalformedDataException("unknown access frame type " + type);

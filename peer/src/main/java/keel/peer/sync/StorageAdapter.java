@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.Version;
+import keel.core.document.Document;
 import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
 import keel.storage.DifferenceCursor;
@@ -66,8 +68,14 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public List<Long> listReplayedLocalSites() {
-    return hasManual() ? getReplica().listReplayedLocalSites() : List.of();
+  public long findLocalStartMillis(long site) {
+    return findLocalStartMillis(getReplica().getDocument(), getDeviceId(), site);
+  }
+
+  static long findLocalStartMillis(Document document, int deviceId, long site) {
+    return document.isSiteOfDevice(site, deviceId) && site != document.getRootId().site()
+        ? TimeUnit.MICROSECONDS.toMillis(document.getStartTimestamp(site))
+        : -1;
   }
 
   @Override
@@ -110,13 +118,6 @@ final class StorageAdapter implements keel.replication.Replica {
       EditRange range, boolean maySendState, boolean mayCompose) {
     DifferenceCursor cursor = getReplica().readDifference(range, maySendState, mayCompose);
     return cursor == null ? null : cursor::readNext;
-  }
-
-  @Override
-  public @Nullable EditReader openEditReader(EditRange range) {
-    return getReplica().canReadEdits(range.from(), range.to())
-        ? getReplica().readEdits(range.from(), range.to())::readBatch
-        : null;
   }
 
   @Override

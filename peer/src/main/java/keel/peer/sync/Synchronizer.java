@@ -11,11 +11,13 @@ import keel.replication.ReplicationListener;
 import keel.replication.ReplicationStatus;
 import keel.replication.Scheduler;
 import keel.replication.engine.Replicator;
+import keel.replication.engine.StoredState;
 import keel.storage.CheckpointReceiver;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.StoredManual;
 import keel.storage.directory.DataDirectory;
 
 /** Builds the replicator of a data directory and feeds it storage's events. Owner thread only. */
@@ -97,6 +99,30 @@ public final class Synchronizer {
       // They are only hints. The peer reports the damage, and rewrites the file, at its next start.
       return List.of();
     }
+  }
+
+  /** Counts the edits of the stopped peer of {@code directory} that no other peer has confirmed. */
+  public static int countUnsentEdits(DataDirectory directory, StoredManual manual) {
+    return StoredState.countUnsentEdits(
+        AddressFile.readFile(directory, ADDRESS_FILE_NAME),
+        manual.document().getVersion(),
+        site ->
+            StorageAdapter.findLocalStartMillis(
+                manual.document(), manual.manifest().deviceId(), site),
+        (range, consumer) -> {
+          if (manual.edits().hasEdits(range.from(), range.to())) {
+            manual.edits().forEachEdit(range.from(), range.to(), consumer);
+          } else {
+            manual
+                .edits()
+                .forEachEditBackward(
+                    null,
+                    edit -> {
+                      consumer.accept(edit);
+                      return true;
+                    });
+          }
+        });
   }
 
   public Replicator getReplicator() {

@@ -118,7 +118,7 @@ public final class HistoryDownload implements Download.Handler {
     return List.of(new EditRange(unconfirmed, firstEnd), new EditRange(lastStart, lastEnd));
   }
 
-  private List<EditRange> listGaps() {
+  public List<EditRange> listGaps() {
     if (gaps == null) {
       gaps = context.replica.hasManual() ? context.replica.listHistoryGaps() : List.of();
     }

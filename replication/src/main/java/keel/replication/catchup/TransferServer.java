@@ -44,10 +44,13 @@ final class TransferServer implements Transfers.Server {
     long relayedMillis;
 
     boolean excludes(Connection other) {
+      // After the upload, a new parent may lack more than the former one has taken.
+      boolean isUploading = relayedMillis == Long.MAX_VALUE;
       boolean isTaken =
           receiver != null
               && receiver != other
               && !receiver.isSuspect()
+              && (isUploading || !other.isParent)
               && context.getMillis() < relayedMillis;
       return !other.remote.isChild() && (isTaken || !reservation.admits(other));
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * heartbeat = timestamps, neighbour state, and if the sender holds the manual:
  *             device id, id count, version digest, tree hash, route,
  *             the sender's unconfirmed sites with their confirmed counters,
- *             two ranges of the receiver's such sites whose history the sender stores
+ *             two ranges of the receiver's such sites whose history the sender stores,
+ *             whether the sender awaits a heartbeat, to list further sites
  * </pre>
  */
 final class Heartbeats {
@@ -100,6 +101,10 @@ final class Heartbeats {
 
   /** Appends a heartbeat to the start of a message in {@code writer}, and queues the result. */
   void queueHeartbeat(Connection connection, ByteWriter writer) {
+    queueHeartbeat(connection, writer, false);
+  }
+
+  private void queueHeartbeat(Connection connection, ByteWriter writer, boolean awaitsReply) {
     Urgent urgent = getUrgent(connection);
     sent.put(connection, urgent);
     connection.roundTrip.writeTimestamps(
@@ -122,6 +127,7 @@ final class Heartbeats {
       history
           .listStoredRanges(sitesToConfirm.getOrDefault(connection, new Counters()))
           .forEach(range -> EditRanges.writeRange(writer, range));
+      writer.writeByte(awaitsReply ? 1 : 0);
     }
     connection.send(writer.toByteArray());
   }
@@ -139,8 +145,15 @@ final class Heartbeats {
       alarm.compareHashes(connection, reader);
       tree.onRoute(connection, Route.readFrom(reader));
       sitesToConfirm.put(connection, Counters.readFrom(reader));
-      unsentEdits.confirmEdits(EditRanges.readRange(reader));
-      unsentEdits.confirmEdits(EditRanges.readRange(reader));
+      boolean hasFurtherSites =
+          unsentEdits.confirmEdits(
+              List.of(EditRanges.readRange(reader), EditRanges.readRange(reader)),
+              history.listGaps());
+      boolean awaitsReply = reader.readInt(1) == 1;
+      if ((hasFurtherSites || awaitsReply)
+          && connection.getState() == Connection.State.ESTABLISHED) {
+        queueHeartbeat(connection, MessageType.HEARTBEAT.startMessage(), hasFurtherSites);
+      }
     }
   }
 }

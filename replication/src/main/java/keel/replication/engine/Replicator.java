@@ -27,7 +27,6 @@ import keel.replication.overlay.Overlay;
 import keel.replication.overlay.SpanningTree;
 import keel.replication.poll.Polls;
 import keel.replication.stream.EphemeralBroadcast;
-import keel.replication.version.Counters;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Connection.State;
 import keel.replication.wire.Context;
@@ -91,7 +90,7 @@ public final class Replicator implements LinkListener {
     dialer = new Dialer(context, overlay);
     tree = new SpanningTree(context);
     directory = new MemberDirectory(context, overlay);
-    Counters confirmed = new Counters();
+    UnconfirmedRanges.Saved confirmed = UnconfirmedRanges.Saved.createEmpty();
     try {
       confirmed = StoredState.decodeState(addressStore.readState(), overlay.table);
     } catch (MalformedDataException e) {
@@ -185,8 +184,9 @@ public final class Replicator implements LinkListener {
 
   /** Sends a local edit. Call it for each one, in order, once the edit is durable. */
   public void publishLocalEdit(Edit edit) {
+    unsentEdits.addEdit(edit);
     catchUp.merger.publishLocalEdit(edit);
-    if (unsentEdits.addEdit(edit)) {
+    if (edit.firstCounter() == 1) {
       storedState.saveState();
     }
   }

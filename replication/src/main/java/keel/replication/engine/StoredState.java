@@ -1,6 +1,13 @@
 package keel.replication.engine;
 
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import keel.core.ByteReader;
+import keel.core.Edit;
+import keel.core.EditRange;
+import keel.core.MalformedDataException;
+import keel.core.Version;
 import keel.replication.AddressStore;
 import keel.replication.member.MemberTable;
 import keel.replication.overlay.MemberDirectory;
@@ -13,11 +20,12 @@ import keel.replication.wire.StateEnvelope;
  * AddressStore}.
  *
  * <p>The {@link StateEnvelope} holds the wall-clock time of writing, the members and the counters.
- * The members of version 1 lack the upgrade flag and the device key.
+ * The members of version 1 lack the upgrade flag and the device key. Versions 1 and 2 omit the
+ * sites that are confirmed in full.
  */
-final class StoredState {
+public final class StoredState {
   /** "KEELPEER" in ASCII, little-endian. */
-  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x524545504c45454bL, 2);
+  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x524545504c45454bL, 3);
 
   /** While fewer members are saved, a crash could isolate this peer, so each new one is urgent. */
   private static final int SMALL_TABLE_MEMBER_COUNT = 16;
@@ -49,14 +57,38 @@ final class StoredState {
   }
 
   /** Adds the members of {@code state}, which may be empty, and returns its confirmed counters. */
-  static Counters decodeState(byte[] state, MemberTable table) {
+  static UnconfirmedRanges.Saved decodeState(byte[] state, MemberTable table) {
     if (state.length == 0) {
-      return new Counters();
+      return UnconfirmedRanges.Saved.createEmpty();
     }
     StateEnvelope.Content content = ENVELOPE.decodeState(state);
     ByteReader reader = content.reader();
-    table.mergeMembers(reader, reader.readVarint(), content.version() > 1);
-    return Counters.readFrom(reader);
+    long writtenMillis = reader.readVarint();
+    table.mergeMembers(reader, writtenMillis, content.version() > 1);
+    return new UnconfirmedRanges.Saved(
+        Counters.readFrom(reader), content.version() < 3 ? writtenMillis : 0);
+  }
+
+  /**
+   * Counts the unsent edits of a stopped peer as its next start would.
+   *
+   * @param localStartMillis as {@link keel.replication.Replica#findLocalStartMillis}
+   * @param editReader reports at least the stored edits of a range
+   */
+  public static int countUnsentEdits(
+      byte[] state,
+      Version version,
+      LongUnaryOperator localStartMillis,
+      BiConsumer<EditRange, Consumer<Edit>> editReader) {
+    UnconfirmedRanges.Saved saved;
+    try {
+      saved = decodeState(state, new MemberTable());
+    } catch (MalformedDataException e) {
+      saved = UnconfirmedRanges.Saved.createEmpty();
+    }
+    UnconfirmedRanges ranges = new UnconfirmedRanges(saved, version, localStartMillis);
+    editReader.accept(ranges.takeUnsplitRange(), ranges::splitRange);
+    return ranges.getRangeCount();
   }
 
   void saveIfDue() {
@@ -79,7 +111,7 @@ final class StoredState {
     savedAdditionCount = table.getAdditionCount();
     savedMemberCount = table.countIdentified();
     long nowMillis = context.scheduler.getWallClockMillis();
-    Counters confirmed = unsentEdits.prepareSave();
+    Counters confirmed = unsentEdits.listConfirmedCounters();
     byte[] state =
         ENVELOPE.encodeState(
             writer -> {
@@ -87,9 +119,6 @@ final class StoredState {
               MemberTable.writeMembers(writer, table.listByRecency(), nowMillis);
               confirmed.writeTo(writer);
             });
-    context.awaitResult(
-        store.writeState(state),
-        _ -> unsentEdits.onSaved(confirmed),
-        _ -> unsentEdits.onSaved(confirmed));
+    unsentEdits.observeSave(store.writeState(state));
   }
 }

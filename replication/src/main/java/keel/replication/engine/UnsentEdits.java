@@ -1,158 +1,134 @@
 package keel.replication.engine;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.replication.Replica;
+import keel.replication.catchup.HistoryDownload;
 import keel.replication.version.Counters;
+import keel.replication.version.EditRanges;
 import keel.replication.wire.Context;
 import keel.replication.wire.Tuning;
 
 /**
- * Counts the edits of this device whose history no neighbour has confirmed, also those of earlier
- * runs. Only the confirmed counter of each site is saved; the edits above it are counted again at a
- * start. The count falls only once a confirmation is saved, so a kill does not raise it again. The
- * exception is edits behind an unconfirmed one, which one counter cannot describe.
+ * Counts the edits of this device whose history no neighbour has confirmed, however they came into
+ * the document. The count falls only once a confirmation is saved, so a kill does not raise it
+ * again. The exception is edits behind an unconfirmed one, which one counter cannot describe.
  */
 final class UnsentEdits {
-
   /** Bounds the size of a heartbeat. */
   private static final int MAX_LISTED_SITE_COUNT = 32;
 
-  private static final class Site {
-    final IntArrayList lastCounters = new IntArrayList();
-    int confirmedCounter;
-
-    Site(int confirmedCounter) {
-      this.confirmedCounter = confirmedCounter;
-    }
-  }
-
   private final Context context;
-  private final LinkedHashMap<Long, Site> sites = new LinkedHashMap<>();
+  private final UnconfirmedRanges ranges;
   private long currentSite;
-  private int editCount;
-  private boolean hasUnsavedConfirmation;
+  private boolean isReadScheduled;
 
-  /** Starts to count the stored edits above the {@code confirmed} counters of an earlier run. */
-  UnsentEdits(Context context, Counters confirmed) {
+  // The edits that were confirmed in this run, and those of them that a save has covered.
+  private long confirmedCount;
+  private long savingCount;
+  private long savedCount;
+
+  UnsentEdits(Context context, UnconfirmedRanges.Saved saved) {
     this.context = context;
-    confirmed.forEachEntry(this::restoreSite);
-    // A kill may have come between the first edit of a site and the save of its counter.
-    for (long siteId : context.replica.listReplayedLocalSites()) {
-      if (!sites.containsKey(siteId)) {
-        restoreSite(siteId, confirmed.getCounter(siteId));
-      }
-    }
+    ranges = new UnconfirmedRanges(saved, context.version, context.replica::findLocalStartMillis);
+    readUnsplitRange();
+    context.version.setListener(this::onCounterRaised);
   }
 
   int getEditCount() {
-    return editCount;
+    return ranges.getRangeCount() + (int) (confirmedCount - savedCount);
   }
 
   boolean hasUnsavedConfirmation() {
-    return hasUnsavedConfirmation;
+    return confirmedCount > savingCount;
   }
 
-  /** Returns the confirmed counters of the latest sites that may have further edits. */
+  /** Returns the confirmed counters of the sites about which a heartbeat asks. */
   Counters listUnconfirmedSites() {
-    return listConfirmedCounters(MAX_LISTED_SITE_COUNT);
+    Counters counters = ranges.listUnconfirmedSites(MAX_LISTED_SITE_COUNT);
+    if (currentSite != 0) {
+      counters.setCounter(currentSite, ranges.getConfirmedCounter(currentSite));
+    }
+    return counters;
   }
 
-  /** Records a local edit, and returns whether it is the first of its site. */
-  boolean addEdit(Edit edit) {
-    boolean isNewSite = !sites.containsKey(edit.site());
+  /** Records a local edit, before it is published. */
+  void addEdit(Edit edit) {
     currentSite = edit.site();
-    countEdit(sites.computeIfAbsent(currentSite, _ -> new Site(edit.firstCounter() - 1)), edit);
-    return isNewSite;
+    ranges.addEdit(edit);
   }
 
-  void confirmEdits(EditRange stored) {
-    stored
-        .to()
-        .forEachSite((siteId, to) -> confirmEdits(siteId, stored.from().getCounter(siteId), to));
+  /**
+   * Applies a neighbour's {@link HistoryDownload#listStoredRanges}. Of the edits in {@code ownGaps}
+   * only the effect is left to send, so the neighbour's state confirms them.
+   *
+   * @return whether {@link #listUnconfirmedSites} now has sites that did not fit before
+   */
+  boolean confirmEdits(List<EditRange> stored, List<EditRange> ownGaps) {
+    int previousRangeCount = ranges.getRangeCount();
+    int previousSiteCount = ranges.getSiteCount();
+    for (EditRange range : stored) {
+      range
+          .to()
+          .forEachSite(
+              (site, to) -> {
+                ranges.confirmRange(site, range.from().getCounter(site), to);
+                for (EditRange gap : ownGaps) {
+                  ranges.confirmRange(
+                      site, gap.from().getCounter(site), Math.min(to, gap.to().getCounter(site)));
+                }
+              });
+    }
+    confirmedCount += Math.max(0, previousRangeCount - ranges.getRangeCount());
+    return previousSiteCount > MAX_LISTED_SITE_COUNT && ranges.getSiteCount() < previousSiteCount;
   }
 
-  private void confirmEdits(long siteId, int from, int to) {
-    Site site = sites.get(siteId);
-    if (site != null && from > site.confirmedCounter) {
-      removeEdits(site, from, to);
-    } else if (site != null && to > site.confirmedCounter) {
-      site.confirmedCounter = to;
-      hasUnsavedConfirmation = true;
+  Counters listConfirmedCounters() {
+    return ranges.listConfirmedCounters();
+  }
+
+  /**
+   * Lowers the count once {@code save}, of the present {@link #listConfirmedCounters}, has ended.
+   */
+  void observeSave(CompletableFuture<Void> save) {
+    long count = confirmedCount;
+    savingCount = count;
+    Consumer<Object> onEnd = _ -> savedCount = Math.max(savedCount, count);
+    context.awaitResult(save, onEnd::accept, onEnd::accept);
+  }
+
+  /** Edits of this device also come from a join, from salvage files and from other peers. */
+  private void onCounterRaised(long site, int counter) {
+    if (context.replica.findLocalStartMillis(site) >= 0
+        && ranges.extendSite(site, counter)
+        && !isReadScheduled) {
+      isReadScheduled = true;
+      context.scheduler.execute(this::readUnsplitRange);
     }
   }
 
-  private void removeEdits(Site site, int from, int to) {
-    editCount -= site.lastCounters.size();
-    site.lastCounters.removeIf(counter -> counter > from && counter <= to);
-    editCount += site.lastCounters.size();
-  }
-
-  /** Returns the counters to save, and to pass to {@link #onSaved} then. */
-  Counters prepareSave() {
-    hasUnsavedConfirmation = false;
-    Counters counters = listConfirmedCounters(Integer.MAX_VALUE);
-    for (long siteId : context.replica.listReplayedLocalSites()) {
-      if (!sites.containsKey(siteId)) {
-        counters.setCounter(siteId, context.version.getCounter(siteId));
-      }
-    }
-    return counters;
-  }
-
-  void onSaved(Counters saved) {
-    saved.forEachEntry(
-        (siteId, counter) -> {
-          Site site = sites.get(siteId);
-          if (site != null) {
-            removeEdits(site, 0, counter);
-          }
-          if (siteId != currentSite && counter >= context.version.getCounter(siteId)) {
-            sites.remove(siteId);
-          }
-        });
-  }
-
-  private Counters listConfirmedCounters(int maxCount) {
-    Counters counters = new Counters();
-    sites.reversed().entrySet().stream()
-        .limit(maxCount)
-        .forEach(entry -> counters.setCounter(entry.getKey(), entry.getValue().confirmedCounter));
-    return counters;
-  }
-
-  private void restoreSite(long siteId, int confirmedCounter) {
-    Counters from = new Counters();
-    Counters to = new Counters();
-    from.setCounter(siteId, confirmedCounter);
-    to.setCounter(siteId, context.version.getCounter(siteId));
-    Replica.EditReader reader =
-        to.isCoveredBy(from) ? null : context.replica.openEditReader(new EditRange(from, to));
+  private void readUnsplitRange() {
+    isReadScheduled = false;
+    EditRange range = ranges.takeUnsplitRange();
+    Replica.HistoryReader reader =
+        EditRanges.countIds(range) == 0 ? null : context.replica.openHistoryReader(range);
     if (reader != null) {
-      Site site = new Site(confirmedCounter);
-      sites.put(siteId, site);
-      countStoredEdits(site, reader);
+      splitRanges(reader);
     }
   }
 
-  private void countStoredEdits(Site site, Replica.EditReader reader) {
+  private void splitRanges(Replica.HistoryReader reader) {
     context.awaitResult(
-        reader.readEdits(Tuning.BLOCK_BYTES),
-        edits -> {
-          edits.forEach(edit -> countEdit(site, edit));
-          if (!edits.isEmpty()) {
-            countStoredEdits(site, reader);
+        reader.readPart(Tuning.BLOCK_BYTES),
+        part -> {
+          part.edits().forEach(ranges::splitRange);
+          if (!part.edits().isEmpty() && ranges.getRangeCount() > 0) {
+            splitRanges(reader);
           }
         },
         failure -> context.reportWarning("cannot count unsent edits: " + failure.getMessage()));
-  }
-
-  private void countEdit(Site site, Edit edit) {
-    if (edit.lastCounter() > site.confirmedCounter) {
-      site.lastCounters.add(edit.lastCounter());
-      editCount++;
-    }
   }
 }

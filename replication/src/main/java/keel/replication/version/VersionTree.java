@@ -32,6 +32,13 @@ public final class VersionTree implements Version {
   private long idCount;
   private long digest;
 
+  private SiteConsumer listener = (_, _) -> {};
+
+  /** Makes {@code listener} get each counter that is raised. */
+  public void setListener(SiteConsumer listener) {
+    this.listener = listener;
+  }
+
   /** Returns the sum of all counters. */
   public long getIdCount() {
     return idCount;
@@ -65,6 +72,7 @@ public final class VersionTree implements Version {
       bucketSiteCounts[bucket]++;
       reserveSlots(++siteCount);
     }
+    listener.accept(site, counter);
   }
 
   /** Raises each counter to at least that of {@code version}. */

@@ -2,9 +2,7 @@ package keel.storage.log;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import keel.core.Edit;
 import keel.storage.StorageException;
 import keel.storage.disk.Disk;
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The valid prefix of a log file.
  *
- * @param localSites the sites of the local edits
  * @param endOffset the end of the prefix, without an end record; 0 if the header is invalid
  * @param isSealed whether an end record follows the prefix
  * @param durableOffset the highest offset of a sync marker, or 0; a marker also proves all earlier
@@ -28,7 +25,6 @@ public record LogContent(
     @Nullable LoggedComposition composition,
     List<Edit> edits,
     List<byte[]> replies,
-    Set<Long> localSites,
     long endOffset,
     boolean isSealed,
     long durableOffset) {
@@ -65,7 +61,6 @@ public record LogContent(
     LoggedComposition composition = null;
     List<Edit> edits = new ArrayList<>();
     List<byte[]> replies = new ArrayList<>();
-    Set<Long> localSites = new LinkedHashSet<>();
     long durableOffset = 0;
     int offset = 0;
     if (FileFormat.LOG.hasHeader(format.getFileName(), bytes)) {
@@ -76,8 +71,7 @@ public record LogContent(
           break;
         }
         if (entry.type() == LogFormat.END) {
-          return new LogContent(
-              index, composition, edits, replies, localSites, offset, true, durableOffset);
+          return new LogContent(index, composition, edits, replies, offset, true, durableOffset);
         }
         durableOffset = Math.max(durableOffset, entry.durableOffset());
         offset += entry.byteCount();
@@ -86,9 +80,6 @@ public record LogContent(
         if (entry.composition() != null) {
           composition = entry.composition();
           index.addComposition(offset);
-        }
-        if (entry.type() == LogFormat.LOCAL_EDIT) {
-          entry.edits().forEach(edit -> localSites.add(edit.site()));
         }
         if (entry.reply() != null) {
           replies.add(entry.reply());
@@ -99,7 +90,6 @@ public record LogContent(
     if (durableOffset > offset) {
       throw createCorrupt(format, offset);
     }
-    return new LogContent(
-        index, composition, edits, replies, localSites, offset, false, durableOffset);
+    return new LogContent(index, composition, edits, replies, offset, false, durableOffset);
   }
 }

@@ -1,6 +1,7 @@
 package keel.storage.log;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,9 @@ public final class WriteAheadLog {
   private static final int RECORD_BYTES = 32 << 10;
   private static final int MIN_EXTENSION_BYTES = 16 << 10;
   private static final int MAX_EXTENSION_BYTES = 256 << 10;
+
+  /** A sync is repeated once a second. */
+  private static final int MAX_FAILED_OPEN_COUNT = 30;
 
   /** Keeps room for the markers of two syncs, and for the end record. */
   private static final int SLACK_BYTES = 2 * LogFormat.MARKER_BYTES + LogFormat.END_BYTES;
@@ -55,6 +59,9 @@ public final class WriteAheadLog {
   private long durableTicket;
 
   private boolean isSyncing;
+  private @Nullable Runnable postponedSync;
+  private int failedOpenCount;
+  private boolean isClosing;
   private boolean isClosed;
 
   /** Continues the last recovered log: cuts its torn tail, durably. {@code runId} is random. */
@@ -233,6 +240,7 @@ public final class WriteAheadLog {
     } catch (IOException ignored) {
       // If the directory is gone, so is the log.
     }
+    resumeSync();
     checkFile();
     requestSync();
     mirror.requestSync(environment);
@@ -271,11 +279,38 @@ public final class WriteAheadLog {
         disk.syncDirectory();
       }
       mirror.writeBatch(batch);
+    } catch (FileSystemException e) {
+      Runnable retry = () -> syncFiles(sealed, current, ticket, offset, batch);
+      environment.owner().execute(() -> postponeSync(retry, e));
+      return;
     } catch (IOException | RuntimeException e) {
       environment.owner().execute(() -> failureListener.accept(createFailure("fsync", e)));
       return;
     }
     environment.owner().execute(() -> finishSync(sealed.size(), ticket, offset));
+  }
+
+  /** Unlike a failed fsync, a failed open, as without a free descriptor, discards no data. */
+  private void postponeSync(Runnable retry, FileSystemException cause) {
+    if (isClosing || ++failedOpenCount > MAX_FAILED_OPEN_COUNT) {
+      failureListener.accept(createFailure("open", cause));
+    } else {
+      postponedSync = retry;
+    }
+  }
+
+  /** Repeats a postponed sync, and postpones no further one, since the maintenance has ended. */
+  public void prepareClose() {
+    isClosing = true;
+    resumeSync();
+    checkFile();
+  }
+
+  private void resumeSync() {
+    if (postponedSync != null) {
+      environment.sync().execute(postponedSync);
+      postponedSync = null;
+    }
   }
 
   private void finishSync(int sealedCount, long ticket, long offset) {
@@ -284,6 +319,7 @@ public final class WriteAheadLog {
     }
     sealedFiles.subList(0, sealedCount).clear();
     isSyncing = false;
+    failedOpenCount = 0;
     durableTicket = ticket;
     if (sealedFiles.isEmpty()
         && position + LogFormat.MARKER_BYTES + LogFormat.END_BYTES <= allocatedBytes) {

@@ -73,7 +73,6 @@ public final class DurableReplica implements Replica {
   private final CompositionAppender compositions;
   private final ForkQueue forks = new ForkQueue();
   private final SalvageQueue salvage;
-  private final List<Long> replayedLocalSites;
   private final RepetitionMarks marks = new RepetitionMarks(this);
   private final ReturnedEdits returnedEdits;
   private final StateRebuilder rebuilder;
@@ -103,11 +102,6 @@ public final class DurableReplica implements Replica {
     manifest = recovery.manifest();
     document = recovery.document();
     history = recovery.history();
-    replayedLocalSites =
-        recovery.logs().stream()
-            .flatMap(content -> content.localSites().stream())
-            .distinct()
-            .toList();
     replies = new ReplyIndex(manifest.deviceId());
     commits = new CommitQueue(() -> getDocument().getVersion());
     fileNumbers.accumulateAndGet(recovery.lastFileNumber(), Math::max);
@@ -459,11 +453,6 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public List<Long> listReplayedLocalSites() {
-    return replayedLocalSites;
-  }
-
-  @Override
   public RepairStatus getRepairStatus() {
     return rebuilder.addNote(salvage.getStatus());
   }
@@ -480,7 +469,7 @@ public final class DurableReplica implements Replica {
     }
     CompletableFuture<Void> result = new CompletableFuture<>();
     closed = result;
-    log.checkFile();
+    log.prepareClose();
     CompletableFuture<Void> downloadClosed =
         download == null ? CompletableFuture.completedFuture(null) : download.closeAndDrain();
     var _ =

@@ -12,6 +12,7 @@ import keel.testkit.network.simulation.AccessLink;
 import keel.testkit.network.simulation.SimulatedLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobExchangeTest {
@@ -41,11 +42,11 @@ class BlobExchangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void blobsBypassARelayThatCannotStoreThem(boolean isAddedOffline) {
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void blobsBypassARelayThatCannotStoreThem(int relayIndex, boolean isAddedOffline) {
     SimulatedCluster cluster = createCluster(1, 3);
-    getBlobs(cluster.peers.getFirst()).isDiskFull = true;
-    SimulatedPeer author = cluster.peers.get(1);
+    getBlobs(cluster.peers.get(relayIndex)).isDiskFull = true;
+    SimulatedPeer author = cluster.peers.get((relayIndex + 1) % 3);
     author.replicator.setOnline(!isAddedOffline);
     for (int index = 0; index < 100; index++) {
       getBlobs(author).addBlob(5000);
@@ -54,7 +55,7 @@ class BlobExchangeTest {
 
     cluster.network.runFor(10_000);
 
-    assertThat(getBlobs(cluster.peers.getLast()).hashes).hasSize(100);
+    assertThat(getBlobs(cluster.peers.get((relayIndex + 2) % 3)).hashes).hasSize(100);
     assertThat(author.replicator.getStatus().unsentBlobCount()).isZero();
   }
 

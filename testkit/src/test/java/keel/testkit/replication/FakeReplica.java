@@ -79,6 +79,7 @@ final class FakeReplica implements Replica {
   private final List<Composition> origins = new ArrayList<>();
 
   private final BitSet unstored = new BitSet();
+  private final Set<Long> localSites = new HashSet<>();
   private int authoredIndex;
   private long digest;
 
@@ -103,6 +104,7 @@ final class FakeReplica implements Replica {
   }
 
   Edit createEdit(long site, int idCount, byte[] body) {
+    localSites.add(site);
     Edit edit = encodeEdit(site, version.getCounter(site) + 1, idCount, body);
     List<Edit> received =
         edits.subList(recordsDependencies ? authoredIndex : edits.size(), edits.size());
@@ -147,8 +149,8 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public List<Long> listReplayedLocalSites() {
-    return List.of();
+  public long findLocalStartMillis(long site) {
+    return localSites.contains(site) ? 0 : -1;
   }
 
   @Override
@@ -310,21 +312,12 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public EditReader openEditReader(EditRange range) {
-    if (gaps.stream().anyMatch(gap -> overlaps(gap, range))) {
-      return null;
-    }
-    Iterator<Edit> iterator = madeEdits.listEdits(range).iterator();
-    return maxBytes ->
-        CompletableFuture.supplyAsync(() -> takeEdits(iterator, maxBytes), getWorker());
-  }
-
-  @Override
   public HistoryReader openHistoryReader(EditRange range) {
-    EditReader whole = openEditReader(range);
-    if (whole != null) {
+    if (gaps.stream().noneMatch(gap -> overlaps(gap, range))) {
+      Iterator<Edit> iterator = madeEdits.listEdits(range).iterator();
       return maxBytes ->
-          whole.readEdits(maxBytes).thenApply(read -> new HistoryPart(new Counters(), read));
+          CompletableFuture.supplyAsync(
+              () -> new HistoryPart(new Counters(), takeEdits(iterator, maxBytes)), getWorker());
     }
     ArrayDeque<Edit> remaining =
         new ArrayDeque<>(edits.subList(findFirstIndex(range), edits.size()));

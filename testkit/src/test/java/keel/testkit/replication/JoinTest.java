@@ -8,6 +8,7 @@ import keel.testkit.network.simulation.AccessLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JoinTest {
   @ParameterizedTest
@@ -90,6 +91,25 @@ class JoinTest {
     cluster.awaitConvergence();
     cluster.network.runFor(5000);
     assertThat(joiner.replica.servedStateCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the checkpoints of two sources have different chunks",
+      withExceptions = AssertionError.class)
+  void joinResumesAtNextChunkFromAnotherSource() {
+    SimulatedCluster cluster = new SimulatedCluster(4, 2);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(100, 2000);
+    cluster.awaitConvergence();
+    int chunkCount = founder.replica.openCheckpointSource(0).join().getChunkCount();
+    SimulatedPeer joiner = cluster.joinPeer(founder);
+    cluster.network.runUntil(() -> joiner.replica.storedChunkCount >= 30, 1000);
+
+    cluster.killPeer(founder);
+    cluster.network.runUntil(() -> joiner.replica.hasManual, 30_000);
+
+    assertThat(joiner.replica.storedChunkCount).isEqualTo(chunkCount);
   }
 
   @ParameterizedTest

@@ -53,12 +53,16 @@ public final class StatusJson {
 
   static void writeRepair(JsonGenerator json, RepairStatus status, List<String> blobNotes)
       throws IOException {
+    writeRepairNotes(json, Stream.concat(status.notes().stream(), blobNotes.stream()).toList());
+    json.writeNumberField("waitingSalvagedEditCount", status.waitingEditCount());
+  }
+
+  public static void writeRepairNotes(JsonGenerator json, List<String> notes) throws IOException {
     json.writeArrayFieldStart("repairs");
-    for (String note : Stream.concat(status.notes().stream(), blobNotes.stream()).toList()) {
+    for (String note : notes) {
       json.writeString(note);
     }
     json.writeEndArray();
-    json.writeNumberField("waitingSalvagedEditCount", status.waitingEditCount());
   }
 
   static void writeReplication(JsonGenerator json, ReplicationStatus status) throws IOException {

@@ -1,0 +1,53 @@
+package keel.storage;
+
+import static keel.storage.Fixtures.submitInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keel.core.Difference;
+import keel.core.EditRange;
+import keel.simulateddisk.MemoryDisk;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs of a peer that holds recent edits only as part of its state. */
+class StateWithoutHistoryTest {
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final MemoryDisk disk = new MemoryDisk();
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joiner-sends-whole-manual.md",
+      withExceptions = AssertionError.class)
+  void differenceOfOneEditDoesNotGrowWithTheManual() {
+    Fixtures.create(runtime, disk, Fixtures.createManual(100, 100));
+    Replica source = Fixtures.open(runtime, disk);
+    Replica receiver = Fixtures.join(runtime, source, new MemoryDisk());
+    runtime.await(submitInsert(source, "Open the valve", null));
+    Replica joiner = Fixtures.join(runtime, source, new MemoryDisk());
+
+    assertThat(readComposition(joiner, receiver).length).isLessThan(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-retry-after-lost-history.md",
+      withExceptions = AssertionError.class)
+  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned() {
+    Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
+    MemoryDisk oldCopy = disk.copyAfterKill();
+    Replica original = Fixtures.open(runtime, disk);
+    EditReceipt first = runtime.await(submitInsert(original, "Open the valve", "key"));
+    Replica joiner = Fixtures.join(runtime, original, new MemoryDisk());
+    Replica restored = Fixtures.open(runtime, oldCopy);
+    runtime.await(restored.mergeComposition(readComposition(joiner, restored)));
+
+    assertThat(runtime.await(submitInsert(restored, "Open the valve", "key"))).isEqualTo(first);
+  }
+
+  private byte[] readComposition(Replica source, Replica receiver) {
+    EditRange range = new EditRange(receiver.getSendableVersion(), source.getSendableVersion());
+    return ((Difference.Composition)
+            runtime.await(source.readDifference(range, true, true).readNext()))
+        .bytes();
+  }
+}
