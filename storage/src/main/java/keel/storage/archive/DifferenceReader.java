@@ -14,6 +14,7 @@ import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 import keel.storage.CompositionPolicy;
 import keel.storage.StorageException;
+import keel.storage.checkpoint.Checkpoint;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.composition.KeptComposition;
 import keel.storage.disk.Disk;
@@ -135,16 +136,16 @@ public final class DifferenceReader {
 
   /** Returns the composition that left the gap at which the edits have stopped. */
   private Difference.Composition readGap() throws IOException {
-    long sequence = edits.getSegment().first().sequence();
+    Checkpoint.Gap gap = ((GapSegment) edits.getSegment()).gap();
     for (KeptComposition kept : keptCompositions) {
-      Difference.Composition composition = kept.fillsGap(sequence) ? kept.read(disk) : null;
+      Difference.Composition composition = kept.readForGap(disk, gap);
       if (composition != null) {
         return composition;
       }
     }
     throw new StorageException(
         StorageException.Code.HISTORY_UNAVAILABLE,
-        "the composition after log " + sequence + " is no longer stored");
+        "the composition after log " + gap.sequence() + " is no longer stored");
   }
 
   private Difference.@Nullable Composition readCandidate(Edit edit) throws IOException {

@@ -7,6 +7,7 @@ import keel.core.ByteWriter;
 import keel.core.Difference;
 import keel.core.MalformedDataException;
 import keel.storage.StorageException;
+import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
@@ -97,6 +98,22 @@ public final class KeptComposition {
       isLost = true;
       return null;
     }
+  }
+
+  /**
+   * As {@link #read}, but returns null unless it holds all edits of {@code gap}. The file may come
+   * from another copy of the directory.
+   */
+  public Difference.@Nullable Composition readForGap(Disk disk, Checkpoint.Gap gap)
+      throws IOException {
+    Difference.Composition composition = fillsGap(gap.sequence()) ? read(disk) : null;
+    if (composition != null
+        && SiteRanges.of(composition.range()).countOverlap(gap.ranges())
+            < SiteRanges.decode(gap.ranges()).countCounters()) {
+      isLost = true;
+      return null;
+    }
+    return composition;
   }
 
   boolean isLost() {

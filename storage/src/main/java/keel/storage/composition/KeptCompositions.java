@@ -79,11 +79,8 @@ public final class KeptCompositions {
   /** Returns the received composition that holds the edits of {@code gap}, or null. */
   public Difference.@Nullable Composition readReceived(Checkpoint.Gap gap) throws IOException {
     for (KeptComposition kept : compositions) {
-      Difference.Composition composition = kept.fillsGap(gap.sequence()) ? kept.read(disk) : null;
-      SiteRanges ranges = SiteRanges.decode(gap.ranges());
-      if (composition != null
-          && SiteRanges.of(composition.range()).countOverlap(gap.ranges())
-              == ranges.countCounters()) {
+      Difference.Composition composition = kept.readForGap(disk, gap);
+      if (composition != null) {
         return composition;
       }
     }

@@ -25,6 +25,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
+import keel.storage.DifferenceCursor;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
@@ -154,6 +155,28 @@ class OnlyCopyTest {
     for (Replica replica : List.of(join(runtime, origin, prepareRejoin()), openOrRepair(damaged))) {
       assertThat(dump(replica.getDocument())).isEqualTo(dump(laptop.getDocument()));
     }
+  }
+
+  @Test
+  void compositionOfAnotherCopyIsNotSentForAGap() throws IOException {
+    Replica laptop = join(runtime, origin, disk);
+    MemoryDisk otherDisk = disk.copyAfterKill();
+    for (Replica replica : List.of(openOrRepair(otherDisk), laptop)) {
+      saveInserts(runtime, origin, 1);
+      sendComposition(origin, replica);
+      runtime.await(replica.writeCheckpoint());
+    }
+    disk.copyFileFrom(otherDisk, "00000001-1.composed");
+    EditRange gap = laptop.listHistoryGaps().getLast();
+
+    assertFails(
+        Code.HISTORY_UNAVAILABLE,
+        "no longer stored",
+        () -> runtime.await(laptop.readDifference(gap, true, true).readNext()));
+
+    DifferenceCursor retry = laptop.readDifference(gap, true, true);
+    assertThat(runtime.await(retry.readNext()).editCount()).as("a whole state").isZero();
+    assertThat(runtime.await(retry.readNext())).isNull();
   }
 
   @Test

@@ -42,5 +42,7 @@ record DirectoryOverwrite(Simulation simulation, Machine machine) {
                 && !machine.isMirrored(name, record.offset(), record.content());
       }
     }
+    // Such a record follows the last acknowledged edit, so only its history may be lost.
+    disk.mayHaveOverwrittenHistory |= disk.mayLackMirroredRecords && isRecordDestroyed;
   }
 }
