@@ -245,6 +245,13 @@ final class ArchiveRepair {
     while (start < end && pieces.get(end - 1).ranges != null) {
       end--;
     }
+    // The checkpoint's gap may also list the edits of an unknown file that has filled it since.
+    for (int index = end; start < end && index < pieces.size(); index++) {
+      Checkpoint.Gap gap = pieces.get(index).gap;
+      if (gap != null && gap.sequence() == pieces.get(end - 1).last.sequence()) {
+        end = index + 1;
+      }
+    }
     if (start == end) {
       if (isComplete(pieces, version)) {
         return;

@@ -95,6 +95,19 @@ class OnlyCopyTest {
   }
 
   @Test
+  void intactFileIsNotStoredBeforeADamagedOneThatFilledTheSameGap() throws IOException {
+    saveInserts(runtime, origin, 1);
+    Replica laptop = join(runtime, origin, disk);
+    listEdits(origin).forEach(edit -> runtime.await(laptop.appendHistory(List.of(edit))));
+    DiskFiles.writeFile(disk, listNames(Kind.EDITS).getFirst(), new byte[0]);
+
+    Replica repaired = openOrRepair(disk.copyAfterKill());
+    fetchHistory(origin, repaired);
+
+    assertThat(listEdits(repaired)).isEqualTo(listEdits(origin));
+  }
+
+  @Test
   void damageOfBothCopiesCostsOneBlockAndTheOthersReachAnotherPeer() throws IOException {
     Replica laptop = createAndOpen(runtime, disk);
     for (int count = 0; count < 3; count++) {
