@@ -44,13 +44,10 @@ final class TransferServer implements Transfers.Server {
     long relayedMillis;
 
     boolean excludes(Connection other) {
-      // After the upload, a new parent may lack more than the former one has taken.
-      boolean isUploading = relayedMillis == Long.MAX_VALUE;
       boolean isTaken =
           receiver != null
               && receiver != other
               && !receiver.isSuspect()
-              && (isUploading || !other.isParent)
               && context.getMillis() < relayedMillis;
       return !other.remote.isChild() && (isTaken || !reservation.admits(other));
     }
@@ -66,6 +63,9 @@ final class TransferServer implements Transfers.Server {
 
   @Override
   public boolean isBusy(Connection receiver, TransferKind kind) {
+    if (kind == TransferKind.HISTORY && receiver.isParent) {
+      return false; // A former parent may have taken only a part, or go on polling.
+    }
     if (kind != TransferKind.CHECKPOINT) {
       return getUpward(kind).excludes(receiver);
     }
