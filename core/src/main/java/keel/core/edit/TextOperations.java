@@ -49,10 +49,26 @@ final class TextOperations {
     Arguments.checkRange(revision, offset, offset);
     TextCursor cursor = findCursor(revision, offset);
     TextLocation now = TextLocation.of(edit.nodes, cursor.member(), cursor.index());
-    if (now.getSurroundings().keepsWordOf(Surroundings.of(revision, offset, offset))) {
+    if (now.getSurroundings().keepsWordOf(findSeenWords(revision, revisionName, offset))) {
       return cursor;
     }
     return findCursor(now.text(), Words.findEnd(now.text(), now.offset()));
+  }
+
+  /** Returns the words at {@code offset} of {@code revision}, after this edit's splices of it. */
+  private Surroundings findSeenWords(Revision revision, @Nullable String revisionName, int offset) {
+    Revision seen = revision;
+    for (Revision.Part part : revision.parts()) {
+      Text text = clientTexts.get(new ClientView(revisionName, part.family()));
+      seen = text == null ? seen : seen.replaceFamilyText(part.family(), text, edit.sites);
+    }
+    Revision.Part old = revision.findPartEndingAt(offset);
+    Revision.Part part = seen.parts().get(revision.parts().indexOf(old));
+    int[] left = old.getKeyBefore(old.getIndex(offset));
+    int seenOffset =
+        part.offset()
+            + (left == null ? 0 : part.familyText().getRankAfter(left, edit.sites) - part.start());
+    return Surroundings.of(seen, seenOffset, seenOffset);
   }
 
   /** Gives the next insertion the next ids, by which a client recognizes its characters. */

@@ -13,6 +13,7 @@ import keel.core.document.PendingEdit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No merge, undo or resolution silently changes or erases what someone else wrote. */
 class ColleagueTextTest {
@@ -270,5 +271,39 @@ class ColleagueTextTest {
     first.relabelNode("t", "later");
     first.undoEdit(edit);
     assertThat(mergeText()).isEqualTo("to 55 Nm and check it today");
+  }
+
+  @Test
+  void splitFollowsTheDeletionOfItsOwnEdit() {
+    createPeers("from 10 to 20 bar");
+    String revision = first.getRevision("t");
+    first.apply(
+        new Operation.Splice(first.getId("t"), 7, 4, "", revision),
+        new Operation.SplitText(first.getId("t"), 7, revision));
+    assertThat(mergeText()).isEqualTo("from 10");
+  }
+
+  @Test
+  @ExpectedToFail
+  void undoOfShownSideShowsTheOtherSide() {
+    createPeers("to 50 Nm");
+    first.replaceText("t", "50", "55");
+    Id edit = second.replaceText("t", "50", "60");
+    mergeText();
+    second.undoEdit(edit);
+    assertThat(mergeText()).isEqualTo("to 55 Nm");
+  }
+
+  @Test
+  @ExpectedToFail
+  void equalChoicesOfASideWithABreakSplitOnce() {
+    createPeers("to 50' u'Nm now");
+    first.replaceText("t", "50", "55");
+    second.joinText("u", "t");
+    mergeText();
+    first.apply(planChoice(first, "55"));
+    second.apply(planChoice(second, "55"));
+    mergeText();
+    assertThat(first.document.getChildren(first.getId("R"))).hasSize(2);
   }
 }

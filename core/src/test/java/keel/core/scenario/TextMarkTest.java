@@ -10,6 +10,7 @@ import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Marks are content. In the expected texts, {@code ^} precedes each marked character. */
 class TextMarkTest {
@@ -234,5 +235,14 @@ class TextMarkTest {
     first.revertEdits(removal);
     first.revertEdits(removal);
     assertThat(first.describeMarks("t")).containsExactly("sup:3");
+  }
+
+  @Test
+  @ExpectedToFail
+  void markAloneCompetesWithAChangeOfItsNumber() {
+    createPeers("Limit 106 Pa", "");
+    first.addMark("t", "6", "sup");
+    second.replaceText("t", "1", "2");
+    assertThat(mergeText()).isIn("Limit 206 Pa", "Limit 10^6 Pa");
   }
 }

@@ -1,0 +1,46 @@
+package keel.core.intention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keel.core.intention.IntentionChecker.WorkloadType;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Histories that still fail. See journal/bug-conflicts-across-paragraphs.md. */
+class KnownTextFaultsTest {
+  @Test
+  @ExpectedToFail
+  void chosenSideRevivesNoWordOfADeletedParagraph() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 74765, 35349);
+  }
+
+  @Test
+  @ExpectedToFail
+  void reorderedParagraphsOfAConflictReviveNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 24961, 61287, 109374);
+  }
+
+  @Test
+  @ExpectedToFail
+  void editAndItsUndoChangeNoText() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 125266);
+  }
+
+  @Test
+  @ExpectedToFail
+  void competingJoinsFuseNoWords() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 124262, 84174, 5005105);
+  }
+
+  @Test
+  @ExpectedToFail
+  void wordThatCompetingSplitsCutIsShownOnce() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 5003010);
+  }
+
+  private static void assertHistoriesPass(WorkloadType type, long... seeds) {
+    for (long seed : seeds) {
+      assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
+    }
+  }
+}
