@@ -15,6 +15,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.text.Words;
 
 /** Draws valid operations, mostly moves and deletions on few nodes, so that they collide. */
 public record RandomOperations(Random random) {
@@ -108,7 +109,8 @@ public record RandomOperations(Random random) {
           ? null
           : new Operation.Split(node.id(), pickElement(children), createWord());
     }
-    return new Operation.SplitText(node.id(), random.nextInt(node.text().length() + 1), null);
+    return new Operation.SplitText(
+        node.id(), findEnd(node, random.nextInt(node.text().length() + 1)), null);
   }
 
   /** Returns null unless the live {@code node} follows a live sibling or parent. */
@@ -124,8 +126,8 @@ public record RandomOperations(Random random) {
   /** Returns null if {@code kind}, from 20 to 29, has no valid operation on {@code node}. */
   Operation createContentOperation(
       int kind, DocumentView document, NodeView node, List<Id> ownEdits) {
-    int from = random.nextInt(node.text().length() + 1);
-    int to = from + random.nextInt(Math.min(4, node.text().length() - from + 1));
+    int from = findEnd(node, random.nextInt(node.text().length() + 1));
+    int to = findEnd(node, from + random.nextInt(Math.min(4, node.text().length() - from + 1)));
     List<Conflict> conflicts = document.getConflicts(node.id());
     return switch (kind) {
       case 20 -> new Operation.Relabel(node.id(), createWord());
@@ -148,7 +150,11 @@ public record RandomOperations(Random random) {
                   ownEdits.get(Math.max(0, ownEdits.size() - 1 - random.nextInt(3))));
       default ->
           new Operation.Splice(
-              node.id(), from, to - from, "x yz".substring(random.nextInt(5)), null);
+              node.id(),
+              from,
+              to - from,
+              "x yz".substring(random.nextInt(5)).replace("y", "𝜎"),
+              null);
     };
   }
 
@@ -166,5 +172,9 @@ public record RandomOperations(Random random) {
 
   <E> E pickElement(List<E> elements) {
     return elements.get(random.nextInt(elements.size()));
+  }
+
+  private static int findEnd(NodeView node, int offset) {
+    return Words.findCodePointEnd(node.text(), offset);
   }
 }
