@@ -16,6 +16,10 @@ The others are open, in `KnownTextFaultsTest`. Their causes are from reading the
 | C 129155; W 125266 | an edit and its undo change the text | The pair stores a merge, whose head then competes. |
 | C 124262, 84174, 5005105 | two words fuse | With competing joins, a version gets a join that its author did not see. |
 | C 5003010 | a letter shows twice | A move separates the parts of one conflict, which are then merged separately. |
+| W 6009507 | paragraphs leave the manual for the memory area | After two crossed joins, a third one closes a cycle. |
+| W 16007; C 68967 | a deleted paragraph returns | A join and its undo outlive the undo of the move that had kept it. |
+| `live_typing` 6007618 | a sentence is partly in a hidden side | A third typist stores a conflict between the other two. |
+| `marks` 6004119 | a mark shows twice | An undo restores both its own copy and that of a merge. |
 
 Three smaller faults have expected failures in `ColleagueTextTest` and `TextMarkTest`:
 

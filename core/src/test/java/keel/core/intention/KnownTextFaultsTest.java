@@ -38,6 +38,30 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 5003010);
   }
 
+  @Test
+  @ExpectedToFail
+  void joinAfterCrossedJoinsKeepsTheParagraphs() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 6009507);
+  }
+
+  @Test
+  @ExpectedToFail
+  void joinAndItsUndoReviveNoParagraph() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 16007);
+  }
+
+  @Test
+  @ExpectedToFail
+  void thirdTypistDividesNoSentence() {
+    assertHistoriesPass(WorkloadType.LIVE_TYPING, 6007618);
+  }
+
+  @Test
+  @ExpectedToFail
+  void redoDoublesNoMarkThatAMergeRestored() {
+    assertHistoriesPass(WorkloadType.MARKS, 6004119);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
