@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import keel.storage.StorageEnvironment;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a second copy of each log, from which a start replaces damaged records. An unsent edit
@@ -37,8 +39,14 @@ public final class LogMirror {
     }
   }
 
-  /** The records that one fsync of the log covers. */
-  record Batch(List<Extent> extents, boolean hasLocalEdit, boolean hasEndRecord) {}
+  record LogOffset(long sequence, long offset) {}
+
+  /**
+   * The records that one fsync of the log covers.
+   *
+   * @param localEditEnd the end of the last local edit, or null if there is none
+   */
+  record Batch(List<Extent> extents, @Nullable LogOffset localEditEnd, boolean hasEndRecord) {}
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_UNSYNCED_RENAME_COUNT = 1 << 14;
@@ -50,7 +58,7 @@ public final class LogMirror {
   // Used on the owner thread.
   private List<Extent> extents = new ArrayList<>();
   private long collectedBytes;
-  private boolean hasLocalEdit;
+  private @Nullable LogOffset localEditEnd;
   private boolean hasEndRecord;
 
   // Guarded by this.
@@ -114,9 +122,14 @@ public final class LogMirror {
    */
   synchronized void reserveSpace(long sequence, long size) throws IOException {
     for (MirrorFile earlier : files.headMap(sequence).values()) {
-      earlier.reserveSpace(0);
+      earlier.reserveSpace(earlier.getSealedBytes());
     }
     getFile(sequence).reserveSpace(size);
+  }
+
+  /** Records the final size of the log {@code sequence}, for which a later save needs room. */
+  synchronized void sealFile(long sequence, long byteCount) {
+    getFile(sequence).setSealedBytes(byteCount);
   }
 
   /** Collects a record that has been appended to the log {@code sequence} at {@code offset}. */
@@ -126,7 +139,9 @@ public final class LogMirror {
     }
     extents.getLast().records.add(record);
     collectedBytes += record.length;
-    hasLocalEdit |= record[LogFormat.FRAME_BYTES] == LogFormat.LOCAL_EDIT;
+    if (record[LogFormat.FRAME_BYTES] == LogFormat.LOCAL_EDIT) {
+      localEditEnd = new LogOffset(sequence, offset + record.length);
+    }
     hasEndRecord |= record[LogFormat.FRAME_BYTES] == LogFormat.END;
   }
 
@@ -137,33 +152,36 @@ public final class LogMirror {
 
   /** Removes the collected records, for an fsync of the log that is about to start. */
   Batch takeBatch() {
-    Batch batch = new Batch(extents, hasLocalEdit, hasEndRecord);
+    Batch batch = new Batch(extents, localEditEnd, hasEndRecord);
     extents = new ArrayList<>();
     collectedBytes = 0;
-    hasLocalEdit = false;
+    localEditEnd = null;
     hasEndRecord = false;
     return batch;
   }
 
   /**
    * Runs after the fsync that covers {@code batch} has succeeded. Fails only if it has a local
-   * edit.
+   * edit. No space is reserved for the remote edits after that, so they may stay unmirrored.
    */
   void writeBatch(Batch batch) throws IOException {
     appendBatch(batch);
-    if (batch.hasLocalEdit) {
-      for (MirrorFile file : listFiles()) {
+    LogOffset end = batch.localEditEnd;
+    if (end != null) {
+      for (var entry : getFilesBySequence().headMap(end.sequence, true).entrySet()) {
+        long endOffset = entry.getKey() == end.sequence ? end.offset : Long.MAX_VALUE;
         try {
-          syncFile(file);
+          syncFile(entry.getValue(), endOffset);
         } catch (IOException e) {
-          syncFile(file); // It writes again what the failure may have discarded.
+          // This writes again what the failure may have discarded.
+          syncFile(entry.getValue(), endOffset);
         }
       }
     }
   }
 
-  private synchronized List<MirrorFile> listFiles() {
-    return List.copyOf(files.values());
+  private synchronized NavigableMap<Long, MirrorFile> getFilesBySequence() {
+    return new TreeMap<>(files);
   }
 
   private synchronized void appendBatch(Batch batch) {
@@ -178,7 +196,7 @@ public final class LogMirror {
       }
     }
     // A local edit, like the next log, is usable only with all earlier records.
-    if (batch.hasLocalEdit || batch.hasEndRecord) {
+    if (batch.localEditEnd != null || batch.hasEndRecord) {
       for (MirrorFile file : files.values()) {
         try {
           file.renameIfExtended();
@@ -204,17 +222,17 @@ public final class LogMirror {
   }
 
   private void syncFiles() {
-    for (MirrorFile file : listFiles()) {
+    for (MirrorFile file : getFilesBySequence().values()) {
       try {
-        syncFile(file);
+        syncFile(file, Long.MAX_VALUE);
       } catch (IOException e) {
         needsSync = true;
       }
     }
   }
 
-  private void syncFile(MirrorFile file) throws IOException {
-    if (!file.sync()) {
+  private void syncFile(MirrorFile file, long endOffset) throws IOException {
+    if (!file.sync(endOffset)) {
       needsSync = true;
     }
   }

@@ -27,6 +27,9 @@ final class MirrorFile {
   /** The bytes of the log that are known to be durable. */
   private long requiredBytes;
 
+  /** The final size of the log, which may not be durable yet; 0 until the log is sealed. */
+  private volatile long sealedBytes;
+
   private long writtenBytes;
   private long syncedBytes;
 
@@ -75,7 +78,7 @@ final class MirrorFile {
       }
     }
     try {
-      return sync();
+      return sync(byteCount);
     } catch (IOException e) {
       return false; // A peer starts on a full disk.
     }
@@ -93,6 +96,14 @@ final class MirrorFile {
         throw e;
       }
     }
+  }
+
+  void setSealedBytes(long byteCount) {
+    sealedBytes = byteCount;
+  }
+
+  long getSealedBytes() {
+    return sealedBytes;
   }
 
   synchronized void appendRecords(long offset, byte[] records) throws IOException {
@@ -113,17 +124,19 @@ final class MirrorFile {
   }
 
   /**
-   * Fills any gap and syncs. It holds no lock during the fsync, so records can be appended. Returns
-   * false if another program keeps the file from being renamed.
+   * Makes the durable records before {@code endOffset} durable here too. It holds no lock during
+   * the fsync, so records can be appended. Returns false if another program keeps the file from
+   * being renamed.
    */
-  boolean sync() throws IOException {
+  boolean sync(long endOffset) throws IOException {
     long end;
     DiskFile named;
     synchronized (this) {
-      if (Math.min(syncedBytes, renamedBytes) == requiredBytes || closeIfArchived()) {
+      long byteCount = Math.min(endOffset, requiredBytes);
+      if (Math.min(syncedBytes, renamedBytes) >= byteCount || closeIfArchived()) {
         return true;
       }
-      fillGap(requiredBytes);
+      fillGap(byteCount);
       end = writtenBytes;
       named = disk.openFile(formatName(generation), true);
     }

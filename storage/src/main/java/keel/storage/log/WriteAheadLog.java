@@ -203,6 +203,7 @@ public final class WriteAheadLog {
     }
     LogIndex.Segment sealed = index.createSegment();
     sealedFiles.add(file);
+    mirror.sealFile(getSequence(), position);
     file = nextFile;
     index = new LogIndex(next);
     index.setOpenFile(file);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import keel.core.Edit;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
@@ -128,6 +129,43 @@ class LogMirrorTest {
           () -> runtime.await(submitInsert(replica, "x".repeat(length), null)));
       assertThat(disk.getUsedBytes()).isEqualTo(usedBytes);
     }
+  }
+
+  @Test
+  void remoteEditThatFillsTheDiskDoesNotFailAnEarlierSave() throws IOException {
+    List<Edit> remoteEdits = createLargeRemoteEdit();
+    saveInserts(runtime, replica, 1);
+    disk.setCapacityBytes(disk.getUsedBytes() + 150_000);
+
+    // The sync of the first save puts the second save and the remote edit into one batch.
+    var _ = submitInsert(replica, "first", null);
+    var save = submitInsert(replica, "second", null);
+    replica.appendRemoteEdits(remoteEdits);
+    EditReceipt receipt = runtime.await(save);
+
+    MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
+    damaged.deleteFile(LOG);
+    assertThat(open(runtime, damaged).getDocument().getVersion().contains(receipt.edit())).isTrue();
+  }
+
+  @Test
+  void saveIsRefusedIfAnUnsyncedEarlierLogHasNoRoomInItsMirror() {
+    replica.appendRemoteEdits(createLargeRemoteEdit());
+    var _ = replica.writeCheckpoint();
+    assertThat(disk.listFiles()).contains("00000002-0.wal");
+    disk.setCapacityBytes(disk.getUsedBytes() + 80_000);
+
+    Fixtures.assertFails(Code.DISK_FULL, "full", () -> saveInserts(runtime, replica, 1));
+
+    runtime.runAllTasks();
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    saveInserts(runtime, replica, 1);
+  }
+
+  private List<Edit> createLargeRemoteEdit() {
+    Replica colleague = Fixtures.join(runtime, replica, new MemoryDisk());
+    runtime.await(submitInsert(colleague, "x".repeat(110_000), null));
+    return Fixtures.readMissing(runtime, colleague, replica.getSendableVersion());
   }
 
   private static String getMirrorName(MemoryDisk target) throws IOException {
