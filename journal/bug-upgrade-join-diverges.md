@@ -6,4 +6,6 @@
 - **Fix:** `PartResolver` also recomputes those parts when the entry arrives.
 - **Not built:** keeping both entries in one block. Stored compositions already divide them.
 - **Test:** `FormatOneEditsTest.joinInSeveralBlocksKeepsAConcurrentPart`.
-- **Cost:** not measured; one pass over a family's joins when they change. A peer that has already diverged still needs `keel rejoin`.
+- **Cost:** not measured; one pass over a family's joins when they change.
+- **Open:** a peer that has already diverged raises the alarm and still needs `keel rejoin`; `FormatTwoUpgradeTest.paragraphThatFormatTwoWronglyDeletedReturns` shows it.
+  Resolving such parts again during the migration has not been tried.

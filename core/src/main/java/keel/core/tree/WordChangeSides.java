@@ -46,7 +46,11 @@ final class WordChangeSides {
       if ((nodes.getRules() == MergeRules.FORMAT_2 || isWithinFormatOne(family, collision))
           && !isDismissed(nodes, collision.member, collision)
           && !isDismissed(nodes, Joins.findHost(nodes, collision.member), collision)) {
-        addConflict(nodes, family, collision, patch);
+        if (nodes.getRules() == MergeRules.FORMAT_2) {
+          addFormatTwoConflict(family, collision, nodes.sites, patch);
+        } else {
+          addConflict(family, collision, nodes.sites, patch);
+        }
       }
     }
     if (nodes.getRules() != MergeRules.FORMAT_2
@@ -84,43 +88,64 @@ final class WordChangeSides {
     return !family.hasKind(EntryKind.TEXT_HEAD) || hasSeveralSites(collision.changes);
   }
 
-  private static void addConflict(NodeSource nodes, Node family, Collision collision, Patch patch) {
-    SiteTable sites = nodes.sites;
-    Text merged = getMergedText(family, collision, sites);
-    boolean isFormatTwo = nodes.getRules() == MergeRules.FORMAT_2;
-    merged = isFormatTwo ? merged : trimSeparators(merged);
-    WordChangeVersions versions = new WordChangeVersions(family, merged, collision.changes, sites);
-    boolean isIntact = !isFormatTwo && hasOnlyWholeWords(family.text, merged, collision, sites);
+  private static void addConflict(Node family, Collision collision, SiteTable sites, Patch patch) {
+    Text merged = trimSeparators(getMergedText(family, collision, sites));
+    boolean isIntact = hasOnlyWholeWords(family.text, merged, collision, sites);
     List<HiddenSide> sides =
-        isFormatTwo || isIntact ? listWordSides(collision, sites) : versions.listSides();
-    List<String> authored =
-        sides.stream()
-            .filter(side -> isFormatTwo || !side.text().contains(Words.UNKNOWN_TEXT))
-            .flatMap(side -> Words.split(side.text()).stream())
-            .toList();
+        isIntact
+            ? listWordSides(collision, sites)
+            : new WordChangeVersions(family, merged, collision.changes, sites).listSides();
+    List<HiddenSide> complete =
+        sides.stream().filter(side -> !side.text().contains(Words.UNKNOWN_TEXT)).toList();
+    long winner = PackedIds.NONE;
+    if (!isIntact && !hasAllWords(complete, merged)) {
+      replaceText(family, merged, complete.isEmpty() ? "" : sides.getFirst().text(), patch);
+      winner = complete.isEmpty() ? winner : sides.removeFirst().author();
+    }
     int[] first = collision.changes.getFirst().first();
     int[] last = findLastKey(collision, sites);
-    long winner = PackedIds.NONE;
-    List<String> words = Words.split(merged.getCharacters());
-    if (!isIntact
-        && !authored.containsAll(words)
-        && !(isFormatTwo && words.size() > 1 && family.hasKind(EntryKind.TEXT_HEAD))) {
-      HiddenSide shown = sides.getFirst();
-      if (shown.text().contains(Words.UNKNOWN_TEXT) && !isFormatTwo) {
-        replaceText(family, merged, "", patch);
-      } else {
-        winner = sides.removeFirst().author();
-        replaceText(family, merged, shown.text(), patch);
-      }
-    }
     if (merged.length() > 0) {
       Comparator<int[]> order = (left, right) -> OrderKeys.compare(left, right, sites);
       first = Collections.min(List.of(first, merged.getKey(0)), order);
       last = Collections.max(List.of(last, merged.getKey(merged.length() - 1)), order);
     }
-    if (sides.isEmpty()) {
-      return;
+    if (!sides.isEmpty()) {
+      insertSides(family, sides, winner, first, last, patch);
     }
+  }
+
+  /** The rule of {@link MergeRules#FORMAT_2}, on which the bytes of its releases depend. */
+  private static void addFormatTwoConflict(
+      Node family, Collision collision, SiteTable sites, Patch patch) {
+    Text merged = getMergedText(family, collision, sites);
+    List<HiddenSide> sides = listWordSides(collision, sites);
+    long winner = PackedIds.NONE;
+    if (!hasAllWords(sides, merged)
+        && (Words.split(merged.getCharacters()).size() == 1
+            || !family.hasKind(EntryKind.TEXT_HEAD))) {
+      replaceText(family, merged, sides.getFirst().text(), patch);
+      winner = sides.removeFirst().author();
+      sides.addAll(
+          new WordChangeVersions(family, merged, collision.changes, sites).listHeadSides());
+    }
+    insertSides(
+        family,
+        sides,
+        winner,
+        collision.changes.getFirst().first(),
+        findLastKey(collision, sites),
+        patch);
+  }
+
+  private static boolean hasAllWords(List<HiddenSide> sides, Text merged) {
+    return sides.stream()
+        .flatMap(side -> Words.split(side.text()).stream())
+        .toList()
+        .containsAll(Words.split(merged.getCharacters()));
+  }
+
+  private static void insertSides(
+      Node family, List<HiddenSide> sides, long winner, int[] first, int[] last, Patch patch) {
     Entry entry =
         new Entry.TextSides(
             sides.getFirst().author(),

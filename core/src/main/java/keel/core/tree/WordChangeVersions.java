@@ -63,8 +63,14 @@ final class WordChangeVersions {
     sides.sort(
         Comparator.comparing((HiddenSide side) -> side.text().contains(Words.UNKNOWN_TEXT))
             .thenComparing(HiddenSide::author, sites::compareIds));
-    family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).forEach(head -> sides.add(buildSide(head)));
+    sides.addAll(listHeadSides());
     return addUnrecordedWords(sides);
+  }
+
+  List<HiddenSide> listHeadSides() {
+    return family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).stream()
+        .map(this::buildSide)
+        .toList();
   }
 
   /** Two changes of one site in one word came from clients that did not see each other. */

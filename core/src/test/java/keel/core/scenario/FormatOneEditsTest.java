@@ -13,8 +13,10 @@ import keel.core.Change;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.codec.Composer;
 import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.text.Words;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,20 @@ class FormatOneEditsTest {
             .contains("99");
       }
     }
+  }
+
+  @Test
+  void releaseOfFormatTwoKeepsItsConflictWithFormatOne() {
+    Peer peer = createPeer(1);
+    peer.replaceText("p", "ar", "ox");
+    peer.receiveEdits(readEdits("deletion"));
+    DocumentSnapshot release = peer.document.createSnapshot();
+    release.setRules(MergeRules.FORMAT_2);
+
+    assertThat(release.getValueConflicts(peer.getId("p")))
+        .flatExtracting(Conflict::sides)
+        .extracting(Conflict.Side::value)
+        .containsExactly("", "oxnow[…]");
   }
 
   @Test

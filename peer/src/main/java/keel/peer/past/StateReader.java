@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import keel.core.DocumentView;
+import keel.core.MergeRules;
 import keel.core.Release;
 import keel.core.Version;
 import keel.core.document.DocumentSnapshot;
@@ -27,6 +30,8 @@ import keel.storage.past.StateCache;
 public abstract class StateReader {
   private static final int MAX_DATED_VERSION_COUNT = 16;
   private static final String RELEASE_KEY_PREFIX = "release-";
+
+  private static final Function<DocumentView, String> MANUAL_HASH = Formats::hashManual;
 
   final StateCache cache;
   private final Map<Long, DatedVersion> versionsByTime = new ConcurrentHashMap<>();
@@ -103,7 +108,10 @@ public abstract class StateReader {
   /** Throws unless the export of {@code snapshot} has the hash that {@code release} records. */
   static void verifyRelease(Release release, DocumentSnapshot snapshot) {
     snapshot.setRules(release.rules());
-    String sha256 = Formats.hashManual(snapshot);
+    checkHash(release, Formats.hashManual(snapshot));
+  }
+
+  private static void checkHash(Release release, String sha256) {
     if (!sha256.equals(release.sha256())) {
       throw new HttpException(
           HttpResponseStatus.INTERNAL_SERVER_ERROR,
@@ -129,6 +137,9 @@ public abstract class StateReader {
               snapshot -> verifyRelease(release, snapshot));
     }
     state.setRules(release.rules());
+    if (release.rules() != MergeRules.CURRENT) { // Another build may have stored the state.
+      checkHash(release, state.getIndex(MANUAL_HASH));
+    }
     return state;
   }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -56,11 +57,10 @@ final class FormatOne {
    * @param tables the directory, in which tables are converted
    */
   static byte[] convertEnvelopes(FileFormat format, byte[] bytes, Disk tables) {
-    int half = bytes.length / 2;
-    int end = half - Integer.BYTES;
-    for (int start = 0; start <= half && end >= FileFormat.HEADER_BYTES; start += half) {
-      byte[] copy = Arrays.copyOfRange(bytes, start, start + half);
-      if (ByteBuffer.wrap(copy).getInt(end) == FileFormat.computeChecksum(copy, end)) {
+    for (int start : new int[] {0, bytes.length / 2}) {
+      byte[] copy = Arrays.copyOfRange(bytes, start, bytes.length);
+      int end = findChecksum(copy);
+      if (end >= 0) {
         byte[] payload = Arrays.copyOfRange(copy, FileFormat.HEADER_BYTES, end);
         if (!hasVersion(format, copy, 1)) {
           return format.encodeTwice(Encodings.readField(new ByteReader(payload)));
@@ -69,7 +69,20 @@ final class FormatOne {
             format == FileFormat.CHECKPOINT ? convertCheckpoint(payload, tables) : payload);
       }
     }
-    return format.encodeHeader();
+    return ByteBuffer.wrap(bytes.clone()).put(format.encodeHeader()).array();
+  }
+
+  /** Returns the offset of the first envelope's checksum, or -1. The file may be truncated. */
+  private static int findChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    for (int end = 0; end + Integer.BYTES <= bytes.length; end++) {
+      if (end > FileFormat.HEADER_BYTES
+          && ByteBuffer.wrap(bytes).getInt(end) == (int) checksum.getValue()) {
+        return end;
+      }
+      checksum.update(bytes[end]);
+    }
+    return -1;
   }
 
   private static @Nullable FileFormat matchHeader(DiskFile file, long offset) throws IOException {

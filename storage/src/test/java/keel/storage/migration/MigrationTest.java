@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
@@ -100,6 +101,17 @@ class MigrationTest {
           .startsWith(FileFormat.MANIFEST.encodeHeader());
     }
     assertThat(failureCount).isBetween(1, 8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"format-1/tablet", "format-2/tablet"})
+  void manifestWithOnlyItsFirstCopyIsConverted(String name) throws IOException {
+    MemoryDisk disk = loadFixture(name);
+    Document expected = openOrRepair(disk.copyAfterKill());
+    byte[] manifest = DiskFiles.readFile(disk, FileNames.MANIFEST);
+    DiskFiles.replaceFile(
+        disk, FileNames.MANIFEST, Arrays.copyOf(manifest, manifest.length / 2 + 3));
+    assertOpensAs(expected, disk);
   }
 
   @Test

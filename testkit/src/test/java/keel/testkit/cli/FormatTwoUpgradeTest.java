@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs this build on the data that format 2 wrote; see testkit/fixtures/README.md. */
 class FormatTwoUpgradeTest {
@@ -118,6 +119,15 @@ class FormatTwoUpgradeTest {
       }
       assertReleases("laptop", directory.resolve(name));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the migration keeps a wrongly inherited deletion",
+      withExceptions = AssertionError.class)
+  void paragraphThatFormatTwoWronglyDeletedReturns() throws Exception {
+    PeerClient client = workspace.startPeer(copyFixture("diverged")).createClient();
+    assertThat(client.getExport("manual")).contains("Never open it under pressure.");
   }
 
   private Path copyFixture(String name) throws IOException {
