@@ -23,10 +23,10 @@ final class RejoinCommand implements Callable<Integer> {
     DataDirectory directory = new DataDirectory(data.directory);
     if (directory.readManifest() != null
         && Manuals.listDevices(data.directory).stream()
-            .allMatch(
+            .noneMatch(
                 device ->
-                    device.status() == Device.Status.SELF
-                        || device.status() == Device.Status.REVOKED)) {
+                    device.status() == Device.Status.MEMBER
+                        || device.status() == Device.Status.LINKED)) {
       throw new IOException(data.directory + " knows no other peer to fetch the manual from");
     }
     directory.prepareRejoin();

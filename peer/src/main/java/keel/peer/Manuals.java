@@ -115,7 +115,7 @@ public final class Manuals {
   /** Returns an invitation with the peer's last address and those of the peers that it knew. */
   public static String createInvitation(Path dataDirectory) throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
-    Manifest manifest = requireManifest(directory, dataDirectory);
+    Manifest manifest = directory.requireManifest();
     LastRun lastRun = LastRun.read(directory);
     return encodeInvitation(
         manifest.manualId(),
@@ -147,16 +147,8 @@ public final class Manuals {
     DataDirectory directory = new DataDirectory(dataDirectory);
     return StoredAccess.readDevices(
         directory,
-        requireManifest(directory, dataDirectory),
+        directory.requireManifest(),
         DeviceKey.findId(dataDirectory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME)));
-  }
-
-  private static Manifest requireManifest(DataDirectory directory, Path path) throws IOException {
-    Manifest manifest = directory.readManifest();
-    if (manifest == null) {
-      throw new IOException(path + " holds no manual");
-    }
-    return manifest;
   }
 
   /** Writes the status as one JSON object, with the field names of {@code GET /status}. */

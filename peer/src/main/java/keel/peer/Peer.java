@@ -173,7 +173,7 @@ public final class Peer implements AutoCloseable {
     links.bindListener(lastRun == null ? 0 : lastRun.listenPort());
     if (isJoin) {
       threads.execute(() -> links.startLinks(seeds));
-      replica = awaitResult(callOnEventLoop(() -> links.observeJoin(seeds)));
+      replica = awaitResult(callOnEventLoop(() -> links.observeJoin(seeds, manual != null)));
     }
 
     Router router = callOnEventLoop(() -> startReplica(Objects.requireNonNull(replica), links));

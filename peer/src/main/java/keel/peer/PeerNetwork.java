@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerNetwork implements NetworkControl {
   private static final InetSocketAddress DEFAULT_ADDRESS = new InetSocketAddress("0.0.0.0", 7700);
   private static final int JOIN_REPORT_MILLIS = 3000;
+  private static final long RECENT_SIGHTING_MILLIS = 60_000;
 
   private final PeerOptions options;
   private final PeerThreads threads;
@@ -107,15 +109,20 @@ final class PeerNetwork implements NetworkControl {
     updateDiscovery();
   }
 
-  /** Yields the replica once a join has filled it; fails if other peers refuse the invitation. */
+  /**
+   * Yields the replica once a join has filled it; fails if other peers refuse the invitation.
+   *
+   * @param isRejoin the directory has held the manual, so only a revocation that refuses this
+   *     device is a failure. Its stored addresses may lead to revoked devices or to other services.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The outcome is passed to the returned future.
-  CompletableFuture<Replica> observeJoin(List<PeerAddress> seeds) {
+  CompletableFuture<Replica> observeJoin(List<PeerAddress> seeds, boolean isRejoin) {
     CompletableFuture<Replica> result = synchronizer.getReplica().copy();
     transport
         .getFirstAdmission()
         .whenComplete(
             (_, refusal) -> {
-              if (refusal != null) {
+              if (refusal != null && (!isRejoin || getExclusion() != null)) {
                 result.completeExceptionally(refusal);
               }
             });
@@ -250,11 +257,20 @@ final class PeerNetwork implements NetworkControl {
               access.getPolicy(),
               boundAddress,
               replicator::addDiscoveredAddress,
-              () -> transport.listOpenLinks().isEmpty());
+              () -> transport.listOpenLinks().isEmpty(),
+              this::listRecentAddresses);
     } else if (!isRequired && discovery != null) {
       discovery.close();
       discovery = null;
     }
+  }
+
+  private Set<PeerAddress> listRecentAddresses() {
+    long earliestMillis = threads.getWallClockMillis() - RECENT_SIGHTING_MILLIS;
+    return replicator.listMembers().stream()
+        .filter(member -> member.lastSeenMillis() >= earliestMillis)
+        .map(ReplicationStatus.Member::address)
+        .collect(Collectors.toSet());
   }
 
   private void scheduleJoinReport(List<PeerAddress> seeds, long delayMillis) {

@@ -36,6 +36,7 @@ public final class AccessControl {
   private final byte @Nullable [] invitationSecret;
   private final Scheduler scheduler;
   private final Executor worker;
+  private final CompletableFuture<Void> keyReadiness = new CompletableFuture<>();
   private AccessState state;
   private AccessPolicy policy;
   private @Nullable NettyTransport transport;
@@ -85,7 +86,10 @@ public final class AccessControl {
     AccessGossip started =
         new AccessGossip(this, roster, links, listener, sightingMillis, scheduler);
     gossip = started;
-    links.getOwnDevice().thenAccept(id -> enrollSelf(id, Roster.sanitizeName(deviceName)));
+    links
+        .getOwnDevice()
+        .thenAccept(id -> enrollSelf(id, Roster.sanitizeName(deviceName)))
+        .thenRunAsync(() -> keyReadiness.complete(null), scheduler);
     links.start(started, started::exchangeRevocations);
     if (state.hasRevocations()) {
       // Restores a copy that is missing, older or damaged.
@@ -111,12 +115,19 @@ public final class AccessControl {
     }
   }
 
-  /** Applies and sends a revocation. The result completes once it is durable on this peer. */
+  /** Yields, on the event loop, whether the device key has loaded within {@code timeoutMillis}. */
+  public CompletableFuture<Boolean> awaitDeviceKey(long timeoutMillis) {
+    CompletableFuture<Boolean> result = keyReadiness.thenApply(_ -> true);
+    scheduler.schedule(() -> result.complete(false), timeoutMillis);
+    return result;
+  }
+
+  /**
+   * Applies and sends a revocation, after {@link #awaitDeviceKey}. The result completes once it is
+   * durable on this peer.
+   */
   public CompletableFuture<RevocationRequest.Outcome> revokeDevices(RevocationRequest request)
       throws AccessException {
-    if (ownEnrollment == null) {
-      throw new AccessException("this peer has not loaded its device key yet; retry");
-    }
     RevocationRequest.Outcome outcome =
         request.classifyDevices(
             listDevices(), Instant.ofEpochMilli(scheduler.getWallClockMillis()));

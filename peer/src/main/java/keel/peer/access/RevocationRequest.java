@@ -68,6 +68,14 @@ public record RevocationRequest(
               + " --exclude-recent to exclude the rest until they get a new invitation."
               + formatDevices(outcome.excluded));
     }
+    if (excludesRecent) {
+      // A retry reports the devices that its first attempt has excluded.
+      devices.stream()
+          .filter(device -> device.status() == Device.Status.EXCLUDED)
+          .filter(device -> !device.firstSeen().isBefore(lostSince))
+          .filter(device -> !lost.contains(device.id()) && !kept.contains(device.id()))
+          .forEach(outcome.excluded::add);
+    }
     return outcome;
   }
 

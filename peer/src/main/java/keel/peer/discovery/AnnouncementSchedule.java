@@ -1,6 +1,9 @@
 package keel.peer.discovery;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import keel.replication.PeerAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * hears another's announcement postpones its own, and the network carries about one announcement an
  * interval, and one answer a query, whatever the number of peers. But an announced address may
  * accept no link. A peer that stays isolated therefore repeats a query, which every peer answers.
+ * And an address that gossip does not confirm may belong to another overlay, so many peers answer
+ * it.
  */
 final class AnnouncementSchedule {
   static final long MIN_INTERVAL_MILLIS = 2_000;
@@ -24,12 +29,17 @@ final class AnnouncementSchedule {
 
   private static final long MIN_GAP_MILLIS = 1_000;
 
-  /** The time that an isolated peer has to link to an announced address before it asks for all. */
-  private static final long LINK_TIMEOUT_MILLIS = 1_500;
+  /** The time for a link or gossip to confirm an announced address. */
+  static final long LINK_TIMEOUT_MILLIS = 1_500;
 
+  /** The expected number of peers of a larger overlay that answer an unconfirmed address. */
+  static final int ANSWER_COUNT = 32;
+
+  private static final int MAX_REMEMBERED_ADDRESSES = 4_096;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final RandomGenerator random;
+  private final Set<PeerAddress> unconfirmedAddresses = new HashSet<>();
   private long lastSentMillis;
   private long dueMillis;
   private boolean isAnswerRequired;
@@ -82,6 +92,26 @@ final class AnnouncementSchedule {
     isAnswerRequired |= sender.equals(querySender) && nowMillis - queryMillis < MIN_GAP_MILLIS;
     querySender = sender;
     queryMillis = nowMillis;
+    scheduleAnswer(nowMillis);
+  }
+
+  /** Answers, once for each address, those of {@code announced} that {@code confirmed} lacks. */
+  void answerUnconfirmedAddresses(
+      Set<PeerAddress> announced, Set<PeerAddress> confirmed, long nowMillis) {
+    unconfirmedAddresses.removeAll(confirmed);
+    if (unconfirmedAddresses.size() > MAX_REMEMBERED_ADDRESSES) {
+      unconfirmedAddresses.clear();
+    }
+    boolean hasNewAddress =
+        unconfirmedAddresses.addAll(
+            announced.stream().filter(address -> !confirmed.contains(address)).toList());
+    if (hasNewAddress && random.nextInt(confirmed.size() + 1) < ANSWER_COUNT) {
+      isAnswerRequired = true;
+      scheduleAnswer(nowMillis);
+    }
+  }
+
+  private void scheduleAnswer(long nowMillis) {
     long answerMillis =
         nowMillis + random.nextLong(MIN_ANSWER_DELAY_MILLIS, MAX_ANSWER_DELAY_MILLIS);
     dueMillis = Math.min(dueMillis, Math.max(answerMillis, lastSentMillis + MIN_GAP_MILLIS));

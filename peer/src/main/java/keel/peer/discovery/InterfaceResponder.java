@@ -21,10 +21,13 @@ import java.net.NetworkInterface;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import keel.peer.link.Addresses;
 import keel.replication.PeerAddress;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,8 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
   private final InetSocketAddress ownAddress;
   private final Consumer<PeerAddress> addressConsumer;
   private final BooleanSupplier isIsolated;
+  private final Supplier<Set<PeerAddress>> confirmedAddresses;
+  private final Set<PeerAddress> uncheckedAddresses = new HashSet<>();
   private final Channel channel;
   private final AnnouncementSchedule schedule =
       new AnnouncementSchedule(new SplittableRandom(), getNowMillis());
@@ -52,9 +57,11 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
       InetSocketAddress ownAddress,
       DiscoveryMessages messages,
       Consumer<PeerAddress> addressConsumer,
-      BooleanSupplier isIsolated)
+      BooleanSupplier isIsolated,
+      Supplier<Set<PeerAddress>> confirmedAddresses)
       throws IOException {
     this.isIsolated = isIsolated;
+    this.confirmedAddresses = confirmedAddresses;
     this.messages = messages;
     this.ownAddress = ownAddress;
     this.addressConsumer = addressConsumer;
@@ -130,6 +137,15 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
       schedule.recordOtherAnnouncement(getNowMillis());
       resetTimer();
       addressConsumer.accept(address);
+      if (uncheckedAddresses.isEmpty()) {
+        channel
+            .eventLoop()
+            .schedule(
+                this::checkAddresses,
+                AnnouncementSchedule.LINK_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+      }
+      uncheckedAddresses.add(address);
       if (schedule.shouldRepeatQuery(isIsolated.getAsBoolean(), getNowMillis())) {
         channel.write(messages.createQuery());
         channel.writeAndFlush(messages.createQuery());
@@ -140,6 +156,15 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     // Any device on the network can send an undecodable datagram; it is dropped.
+  }
+
+  private void checkAddresses() {
+    if (channel.isOpen()) {
+      schedule.answerUnconfirmedAddresses(
+          uncheckedAddresses, confirmedAddresses.get(), getNowMillis());
+      uncheckedAddresses.clear();
+      resetTimer();
+    }
   }
 
   private void resetTimer() {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import keel.peer.link.AccessPolicy;
 import keel.replication.PeerAddress;
 
@@ -37,6 +38,7 @@ public final class MulticastDiscovery implements AutoCloseable {
   private final InetSocketAddress listenAddress;
   private final Consumer<PeerAddress> addressConsumer;
   private final BooleanSupplier isIsolated;
+  private final Supplier<Set<PeerAddress>> confirmedAddresses;
   private final Map<Binding, InterfaceResponder> responders = new HashMap<>();
   private final Set<Binding> failedBindings = new HashSet<>();
   private final Thread monitor;
@@ -46,8 +48,10 @@ public final class MulticastDiscovery implements AutoCloseable {
       AccessPolicy policy,
       InetSocketAddress listenAddress,
       Consumer<PeerAddress> addressConsumer,
-      BooleanSupplier isIsolated) {
+      BooleanSupplier isIsolated,
+      Supplier<Set<PeerAddress>> confirmedAddresses) {
     this.isIsolated = isIsolated;
+    this.confirmedAddresses = confirmedAddresses;
     this.eventLoop = eventLoop;
     this.policy = policy;
     this.listenAddress = listenAddress;
@@ -64,15 +68,19 @@ public final class MulticastDiscovery implements AutoCloseable {
    * @param listenAddress the bound address of the transport
    * @param addressConsumer receives other peers' addresses on the event loop, each repeatedly
    * @param isIsolated tells, on the event loop, whether this peer has no link
+   * @param confirmedAddresses yields, on the event loop, the addresses that the overlay saw
+   *     recently
    */
   public static MulticastDiscovery start(
       EventLoop eventLoop,
       AccessPolicy policy,
       InetSocketAddress listenAddress,
       Consumer<PeerAddress> addressConsumer,
-      BooleanSupplier isIsolated) {
+      BooleanSupplier isIsolated,
+      Supplier<Set<PeerAddress>> confirmedAddresses) {
     MulticastDiscovery discovery =
-        new MulticastDiscovery(eventLoop, policy, listenAddress, addressConsumer, isIsolated);
+        new MulticastDiscovery(
+            eventLoop, policy, listenAddress, addressConsumer, isIsolated, confirmedAddresses);
     if (!listenAddress.getAddress().isLoopbackAddress()) {
       discovery.monitor.start();
     }
@@ -124,7 +132,12 @@ public final class MulticastDiscovery implements AutoCloseable {
     try {
       InterfaceResponder responder =
           new InterfaceResponder(
-              networkInterface, ownAddress, messages, addressConsumer, isIsolated);
+              networkInterface,
+              ownAddress,
+              messages,
+              addressConsumer,
+              isIsolated,
+              confirmedAddresses);
       responder.start(eventLoop);
       responders.put(binding, responder);
     } catch (IOException e) {

@@ -83,7 +83,10 @@ final class RefusalMonitor {
     if (refusedAddresses.size() < MAX_REMEMBERED_ADDRESSES && refusedAddresses.add(address)) {
       String message = "cannot link to " + address + ": " + refusal.getDescription();
       NettyTransport.getLogger().log(Level.WARNING, message);
-      scheduleFailure(refusal, message);
+      // Without an exclusion, the revocation refused the other device and not this one.
+      if (!isRevocation || exclusion != null) {
+        scheduleFailure(refusal, message);
+      }
     }
   }
 

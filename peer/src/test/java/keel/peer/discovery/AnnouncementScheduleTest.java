@@ -9,9 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import keel.replication.PeerAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +72,39 @@ class AnnouncementScheduleTest {
             LongStream.range(0, 100)
                 .filter(second -> schedule.shouldRepeatQuery(second < 20, second * 1_000)))
         .containsExactly(2L, 4L, 8L, 16L);
+  }
+
+  @Test
+  void unconfirmedAddressIsAnsweredOnceAlthoughAnotherPeerAnswers() {
+    AnnouncementSchedule schedule = new AnnouncementSchedule(random, 0);
+
+    assertThat(answersAddress(schedule, 5, 5, 2_000)).isFalse();
+    assertThat(answersAddress(schedule, 6, 5, 3_000)).isTrue();
+    schedule.recordOwnAnnouncement(3_300);
+    assertThat(answersAddress(schedule, 6, 5, 5_000)).isFalse();
+  }
+
+  @Test
+  void answersToAnUnconfirmedAddressDoNotGrowWithThePeerCount() {
+    assertThat(
+            IntStream.range(0, 1_000)
+                .filter(
+                    _ -> answersAddress(new AnnouncementSchedule(random, 0), 1_001, 1_000, 1_500)))
+        .hasSizeBetween(
+            AnnouncementSchedule.ANSWER_COUNT / 2, AnnouncementSchedule.ANSWER_COUNT * 2);
+  }
+
+  /** The confirmed addresses have the ports 1 to {@code memberCount}. */
+  private static boolean answersAddress(
+      AnnouncementSchedule schedule, int port, int memberCount, long nowMillis) {
+    schedule.answerUnconfirmedAddresses(
+        Set.of(new PeerAddress("host", port)),
+        IntStream.rangeClosed(1, memberCount)
+            .mapToObj(memberPort -> new PeerAddress("host", memberPort))
+            .collect(Collectors.toSet()),
+        nowMillis);
+    schedule.recordOtherAnnouncement(nowMillis + 1);
+    return schedule.getDueMillis() <= nowMillis + MAX_ANSWER_DELAY_MILLIS;
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.UUID;
 import keel.peer.link.AccessPolicy;
 import keel.peer.link.AddressMonitor;
@@ -28,7 +29,8 @@ final class DiscoveryProcess {
           AccessPolicy.of(new UUID(0, Long.parseLong(fields[0])), new byte[32]),
           new InetSocketAddress(InetAddress.ofLiteral(fields[1]), Integer.parseInt(fields[2])),
           address -> System.out.println(fields[2] + " found " + address),
-          () -> false);
+          () -> false,
+          Set::of);
     }
     PeerAddress wildcard = new PeerAddress("0.0.0.0", 1);
     new AddressMonitor(

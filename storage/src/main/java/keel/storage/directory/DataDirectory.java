@@ -402,7 +402,11 @@ public final class DataDirectory {
     }
   }
 
-  private Manifest requireManifest() {
+  /**
+   * As {@link #readManifest}, but throws {@code NO_MANUAL} with the reason instead of returning
+   * null.
+   */
+  public Manifest requireManifest() {
     Manifest manifest = readManifest();
     if (manifest == null) {
       checkNoRejoin(StorageException.Code.NO_MANUAL);

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import keel.testkit.process.CommandResult;
 import keel.testkit.process.Directories;
@@ -321,6 +322,84 @@ class RevocationTest {
 
       awaitStatus(joiner, "lost", "revoked");
     }
+  }
+
+  @Test
+  void excludedDeviceIsReportedByARetryAndIsNoSourceForARejoin() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 2);
+    lost.stop();
+    Instant lossTime = Instant.now();
+    startPeer("spare", "--join", createInvitation(office));
+    awaitDeviceCount(office, 3);
+    revoke(office, lossTime, "lost", "--exclude-recent").requireSuccess();
+    String retryOutput = revoke(office, lossTime, "lost", "--exclude-recent").requireSuccess();
+    office.stop();
+
+    assertFailure(KEEL.runCommand("rejoin", "--data", officeData), 1, "knows no other peer");
+    assertThat(retryOutput).containsPattern("excluded .* spare");
+  }
+
+  @Test
+  void rejoinWaitsWhileOnlyARevokedDeviceAndAnotherServiceAnswer() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess dock = startPeer("dock", "--join", createInvitation(office));
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 3);
+    revoke(office, Instant.now(), "lost").requireSuccess();
+    awaitStatus(dock, "lost", "revoked");
+    dock.createClient().setOnline(false);
+    insertText(dock, "dock edit");
+    office.stop();
+    KEEL.runCommand("init", "--data", directory.resolve("other")).requireSuccess();
+    String[] options = {
+      "--peer", lost.awaitEndpoint().listen(), "--peer", startPeer("other").awaitEndpoint().listen()
+    };
+    queryPeer("rejoin", officeData);
+
+    try (PeerProcess joiner = PeerProcess.launch(KEEL, officeData, options)) {
+      waitUntil(
+          "the other manual's peer is refused",
+          () -> joiner.readLog().contains("different manuals"));
+      Thread.sleep(3_000); // Longer than the grace period after a refusal.
+      assertThat(joiner.isAlive()).isTrue();
+      assertFailure(KEEL.runCommand("invite", "--data", officeData), 1, "waits to fetch");
+      dock.createClient().setOnline(true);
+
+      awaitText(joiner, "dock edit");
+    }
+  }
+
+  @Test
+  void revocationWaitsForTheDeviceKey() throws Exception {
+    PeerProcess office = startPeer("office");
+    startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 2);
+    office.stop();
+    // The key cannot load while its path is a directory.
+    Path deviceKey = officeData.resolve("device.key");
+    Files.delete(deviceKey);
+    Files.createDirectory(deviceKey);
+    office.restart();
+    PeerClient client = office.createClient();
+    Map<String, Object> body =
+        Map.of(
+            "adminKey",
+            Files.readString(keyFile),
+            "devices",
+            List.of("lost"),
+            "lostSince",
+            Instant.now().toString());
+
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      var reply = executor.submit(() -> client.sendRequest("POST", "/revocations", body));
+      Thread.sleep(1_000); // Lets the request arrive before the key.
+      Files.delete(deviceKey);
+      reply.get().requireSuccess();
+    }
+
+    assertThat(getStatuses(office)).containsEntry("lost", "revoked");
   }
 
   @Test

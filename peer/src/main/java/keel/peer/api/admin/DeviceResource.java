@@ -6,17 +6,21 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import keel.formats.Json;
 import keel.formats.JsonReader;
+import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import keel.peer.access.Device;
 import keel.peer.access.RevocationRequest;
 import keel.peer.api.context.NetworkControl;
 import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
 
 /** {@code GET /devices} and {@code POST /revocations}. */
 public final class DeviceResource {
   private static final int MAX_SELECTOR_COUNT = 1_000;
+  private static final long KEY_TIMEOUT_MILLIS = 15_000;
 
   private final NetworkControl network;
 
@@ -49,14 +53,33 @@ public final class DeviceResource {
   }
 
   public void revokeDevices(Exchange exchange) throws IOException {
+    RevocationRequest request = parseRequest(exchange);
     exchange.sendJsonWhenDone(
-        network.getAccessControl().revokeDevices(parseRequest(exchange)),
+        network
+            .getAccessControl()
+            .awaitDeviceKey(KEY_TIMEOUT_MILLIS)
+            .thenCompose(isKeyLoaded -> applyRequest(request, isKeyLoaded)),
         outcome ->
             json -> {
               writeDevices(json, "revoked", outcome.revoked());
               writeDevices(json, "excluded", outcome.excluded());
               json.writeNumberField("retainedCount", outcome.retained().size());
             });
+  }
+
+  private CompletableFuture<RevocationRequest.Outcome> applyRequest(
+      RevocationRequest request, boolean isKeyLoaded) {
+    if (!isKeyLoaded) {
+      throw HttpException.createBusy(
+          "this peer has not loaded device.key within "
+              + KEY_TIMEOUT_MILLIS
+              + " ms; see its log, and retry");
+    }
+    try {
+      return network.getAccessControl().revokeDevices(request);
+    } catch (AccessException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private static RevocationRequest parseRequest(Exchange exchange) throws IOException {
