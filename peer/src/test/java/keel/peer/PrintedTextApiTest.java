@@ -9,6 +9,8 @@ import keel.formats.Formats;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replacements, searches and change bars where the printed text is not the stored one. */
 class PrintedTextApiTest {
@@ -53,6 +55,27 @@ class PrintedTextApiTest {
     replaceWord("30", "28");
     assertThat(peer.exportDocument("html").replaceAll("<[^>]*>", ""))
         .contains("Nut 28 ±4 of steel 316");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "To <ph product='tanker'>50</ph> Nm.|50 Nm|60 Nm|To 60 [product: tanker] Nm.",
+        "To <ph product='tanker'>50</ph>Nm.|50Nm|60Nm|To 60 [product: tanker]",
+        "To <ph product='tanker'>50</ph>Nm.|50|60|To 60 [product: tanker]",
+        "An <tm tmtype='reg'>Acme</tm> pump|Acme pump|Apex fan|An Apex® fan",
+        "Shut the <q>red</q> valve|the red valve|the blue valve|Shut the “blue” valve"
+      })
+  void replacementMatchesAcrossGeneratedWords(
+      String markup, String find, String replace, String expected) throws Exception {
+    importFile(
+        "pump.dita",
+        "<!DOCTYPE topic PUBLIC '-//OASIS//DTD DITA Topic//EN' 'topic.dtd'><topic id='pump'><title>Pump</title><body><p>%s</p></body></topic>"
+            .formatted(markup));
+    assertThat(countMatches(find)).isEqualTo(1);
+    replaceWord(find, replace);
+    assertThat(peer.exportDocument("html").replaceAll("<[^>]*>", "")).contains(expected);
   }
 
   @Test

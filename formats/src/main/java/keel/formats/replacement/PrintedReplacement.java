@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keel.core.Change;
 import keel.core.Mark;
@@ -33,6 +34,12 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
   private static final Set<String> SCRIPT_STYLES = Set.of("superscript", "subscript");
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  /** A position inside a number, or after a letter inside a word of a script that uses spaces. */
+  private static final Pattern TOKEN_INTERIOR =
+      Pattern.compile(
+          "(?<=\\p{N}[-−.,/⁄]?)(?=[-−.,/⁄]?\\p{N})"
+              + "|(?<=[\\p{L}&&[^\\u2E80-\\uFFFF]])(?=[\\p{L}\\p{N}&&[^\\u2E80-\\uFFFF]])");
 
   private record ObjectChange(Mark before, Mark after, int matchCount) {}
 
@@ -183,7 +190,10 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
         : IntList.of();
   }
 
-  /** Generated words divide a text into parts, which are searched separately. */
+  /**
+   * Generated words end a word or number. A match may include their position, unless it would read
+   * the characters on both sides as one word or number.
+   */
   private IntList listMatches(String text, List<PresentedText.Span> spans) {
     BitSet partEnds = new BitSet();
     BitSet scriptEdges = new BitSet();
@@ -200,15 +210,30 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
         scriptEdges.set(span.to());
       }
     }
+    BitSet tokenEnds = new BitSet();
+    tokenEnds.set(text.length());
+    Matcher interior = TOKEN_INTERIOR.matcher(text).useTransparentBounds(true);
+    partEnds.stream().filter(end -> interior.region(end, end).matches()).forEach(tokenEnds::set);
+    BitSet candidates = findMatchesInParts(text, partEnds);
+    candidates.or(findMatchesInParts(text, tokenEnds));
     IntList offsets = new IntArrayList();
+    int previousEnd = 0;
+    for (int offset : candidates.stream().toArray()) {
+      if (offset >= previousEnd && !misreadsNumber(offset, scriptEdges)) {
+        offsets.add(offset);
+        previousEnd = offset + replacement.find().length();
+      }
+    }
+    return offsets;
+  }
+
+  /** Searches each part of {@code text} separately, and returns the offsets in {@code text}. */
+  private BitSet findMatchesInParts(String text, BitSet partEnds) {
+    BitSet offsets = new BitSet();
     for (int start = 0; start < text.length(); start = partEnds.nextSetBit(start + 1)) {
-      for (int offset :
-          replacement
-              .listMatches(text.substring(start, partEnds.nextSetBit(start + 1)))
-              .toIntArray()) {
-        if (!misreadsNumber(start + offset, scriptEdges)) {
-          offsets.add(start + offset);
-        }
+      String part = text.substring(start, partEnds.nextSetBit(start + 1));
+      for (int offset : replacement.listMatches(part).toIntArray()) {
+        offsets.set(start + offset);
       }
     }
     return offsets;
