@@ -1,5 +1,6 @@
 package keel.formats;
 
+import static keel.formats.XmlFixture.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -23,6 +24,8 @@ import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.comparison.Comparison;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComparisonTest {
   /** Whatever the page size, the list covers each difference that a reader can see. */
@@ -46,6 +49,59 @@ class ComparisonTest {
       assertThat(listChanges(first, first, 1)).isEmpty();
       checkChanges(first, second, "seed " + seed);
       checkChanges(second, first, "seed " + seed + ", reversed");
+    }
+  }
+
+  /** Each bit of {@code splitMask} enables one split: 1 of a paragraph, 2 of the section. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void listsAMovePastSplitOffContentUnlessItIsReverted(int splitMask) {
+    for (boolean isReverted : List.of(false, true)) {
+      Document document = createSectionDocument();
+      Id section = document.getChildren(document.getRootId()).getFirst();
+      List<Id> paragraphs = document.getChildren(section);
+      DocumentSnapshot before = document.createSnapshot();
+      if ((splitMask & 1) != 0) {
+        applyEdit(document, new Operation.SplitText(paragraphs.get(2), 4, null));
+      }
+      List<Id> reversed = document.getChildren(section).reversed();
+      Id moved = paragraphs.getLast();
+      applyEdit(document, new Operation.Move(moved, section, new Position.After(reversed.get(2))));
+      if (isReverted) {
+        applyEdit(document, new Operation.Move(moved, section, Position.LAST));
+      } else if ((splitMask & 2) != 0) {
+        applyEdit(document, new Operation.Split(section, reversed.get(1), "Service"));
+      }
+      checkMovedNodes(before, document.createSnapshot(), isReverted ? List.of() : List.of(moved));
+    }
+  }
+
+  @Test
+  void listsAMoveFromBetweenJoinedParagraphs() {
+    Document document = createSectionDocument();
+    Id section = document.getChildren(document.getRootId()).getFirst();
+    List<Id> paragraphs = document.getChildren(section);
+    DocumentSnapshot before = document.createSnapshot();
+    applyEdit(document, new Operation.Move(paragraphs.get(2), section, Position.LAST));
+    applyEdit(document, new Operation.JoinText(paragraphs.get(3), paragraphs.get(1)));
+    checkMovedNodes(before, document.createSnapshot(), List.of(paragraphs.get(2)));
+    checkMovedNodes(document.createSnapshot(), before, List.of(paragraphs.get(2)));
+  }
+
+  private static Document createSectionDocument() {
+    Document document = Document.open(EmptyNodeStore.INSTANCE, 1, new SplittableRandom(1));
+    NodeContent section = createParent("section", NodeContent.of("para", "", "Set 50 Nm"));
+    applyEdit(document, new Operation.Insert(null, Position.LAST, createParent("book", section)));
+    return document;
+  }
+
+  private static void checkMovedNodes(
+      DocumentSnapshot before, DocumentSnapshot after, List<Id> expected) {
+    for (int limit : List.of(1, Integer.MAX_VALUE)) {
+      assertThat(listChanges(before, after, limit))
+          .filteredOn(change -> change.kind() == Change.Kind.MOVED)
+          .map(Change::node)
+          .isEqualTo(expected);
     }
   }
 

@@ -156,6 +156,23 @@ public final class Comparison {
         if (reportedKeys.add(new ChangeKey(change.node(), change.kind(), change.attribute()))) {
           consumer.accept(change);
         }
+        if (isSplitOrJoin(change) && id.equals(change.node())) {
+          reportMovesPastPart(Objects.requireNonNull(change.source()));
+        }
+      }
+    }
+
+    /** The walk skips an equal child list, though a child may have passed content of a part. */
+    private void reportMovesPastPart(Id parent) {
+      NodeView node = findVisibleNode(after, parent);
+      if (node != null
+          && findVisibleNode(before, parent) != null
+          && isInSubtree.test(parent)
+          && entersNode.test(node)
+          && after.getChildren(parent).equals(before.getChildren(parent))) {
+        for (Id child : findReorderedChildren(parent)) {
+          reportNode(child, before.getNode(child), after.getNode(child));
+        }
       }
     }
   }
@@ -225,32 +242,12 @@ public final class Comparison {
     Id parent = former == null ? null : former.parent();
     return parent != null
         && parent.equals(after.findParent(change.node()))
-        && !reorderedChildrenByParent
-            .computeIfAbsent(parent, this::findReorderedChildren)
-            .contains(change.node());
+        && !findReorderedChildren(parent).contains(change.node());
   }
 
-  /** Of the children that {@code parent} has in both states, returns those that passed another. */
   private Set<Id> findReorderedChildren(Id parent) {
-    List<Id> children = after.getChildren(parent);
-    Map<Id, Integer> formerIndexes = new HashMap<>();
-    before.getChildren(parent).stream()
-        .filter(new HashSet<>(children)::contains)
-        .forEachOrdered(child -> formerIndexes.put(child, formerIndexes.size()));
-    Set<Id> reordered = new HashSet<>();
-    int index = 0;
-    int maxFormerIndex = 0;
-    for (Id child : children) {
-      Integer formerIndex = formerIndexes.get(child);
-      if (formerIndex != null) {
-        maxFormerIndex = Math.max(maxFormerIndex, formerIndex);
-        if (formerIndex != index || maxFormerIndex != index) {
-          reordered.add(child);
-        }
-        index++;
-      }
-    }
-    return reordered;
+    return reorderedChildrenByParent.computeIfAbsent(
+        parent, _ -> ChildOrder.findReorderedChildren(before, after, parent));
   }
 
   private void moveRemovals(List<Id> removed, Gap gap) {
