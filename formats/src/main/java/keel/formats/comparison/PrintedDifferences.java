@@ -20,9 +20,11 @@ import keel.formats.presentation.Presenter;
  * reused content, a key or a reference. Used by one thread.
  */
 final class PrintedDifferences {
+  private record ReusedNode(Id id, Presenter before, Presenter after) {}
+
   private final Presenter before;
   private final Presenter after;
-  private final Map<Id, Boolean> resultsByReusedNode = new HashMap<>();
+  private final Map<ReusedNode, Boolean> resultsByReusedNode = new HashMap<>();
 
   PrintedDifferences(Presenter before, Presenter after) {
     this.before = before;
@@ -33,8 +35,14 @@ final class PrintedDifferences {
   boolean hasDifference(NodeView former, NodeView node) {
     return hasOwnDifference(former, node)
         || listReusedNodes(after, node).stream()
-            .anyMatch(
-                source -> resultsByReusedNode.computeIfAbsent(source, this::hasSubtreeDifference));
+            .map(id -> new ReusedNode(id, before.enterReuse(former), after.enterReuse(node)))
+            .anyMatch(this::hasReusedDifference);
+  }
+
+  private boolean hasReusedDifference(ReusedNode reused) {
+    return resultsByReusedNode.computeIfAbsent(
+        reused,
+        _ -> new PrintedDifferences(reused.before, reused.after).hasSubtreeDifference(reused.id));
   }
 
   private boolean hasOwnDifference(NodeView former, NodeView node) {

@@ -53,9 +53,17 @@ final class ElementFactory {
    *
    * @param reuseDepth the number of content references that the node is written for
    * @param spliceDepth the number of its nearest ancestors that have no element
+   * @param presenter resolves keys in the key scope that applies here
    */
-  private record Context(@Nullable TitleOverride override, int reuseDepth, int spliceDepth) {
-    static final Context NONE = new Context(null, 0, 0);
+  private record Context(
+      @Nullable TitleOverride override, int reuseDepth, int spliceDepth, Presenter presenter) {
+    Context(Presenter presenter) {
+      this(null, 0, 0, presenter);
+    }
+
+    Context enterReuse(NodeView reference) {
+      return new Context(null, reuseDepth + 1, spliceDepth, presenter.enterReuse(reference));
+    }
   }
 
   private final ManualIndex index;
@@ -91,8 +99,13 @@ final class ElementFactory {
     Translator.translateTag(targetVocabulary, parent);
     List<XmlNode> nodes = new ArrayList<>();
     index.precedingWarnings.forEach(
-        warning -> appendNode(tree.getNode(warning), parent, Context.NONE, nodes));
-    appendNode(node, parent, Context.NONE, nodes);
+        (warning, warningPresenter) ->
+            appendNode(
+                tree.getNode(warning),
+                parent,
+                new Context(null, warningPresenter.equals(presenter) ? 0 : 1, 0, warningPresenter),
+                nodes));
+    appendNode(node, parent, new Context(presenter), nodes);
     parent.setChildren(nodes);
     return nodes.size() == 1 && id.equals(nodes.getFirst().nodeId) ? nodes.getFirst() : parent;
   }
@@ -160,7 +173,8 @@ final class ElementFactory {
     if (!childNodes.isEmpty() || !index.listConflictNotes(node).isEmpty()) {
       XmlNode holder = createParagraph("", parent);
       holder.setChildLoader(
-          () -> appendChildren(node, childNodes, holder, Context.NONE, new ArrayList<>()));
+          () ->
+              appendChildren(node, childNodes, holder, new Context(presenter), new ArrayList<>()));
       siblings.add(holder);
     }
   }
@@ -168,7 +182,7 @@ final class ElementFactory {
   /** Appends {@code node} as it reads, and the rest of the range that it reuses. */
   private void appendPresented(
       NodeView node, XmlNode element, Context context, List<XmlNode> siblings) {
-    if (presenter.isPlaceholder(node)) {
+    if (context.presenter.isPlaceholder(node)) {
       return;
     } else if (!presenter.isPrintedContent(node)
         && !node.attributes().containsKey(Reserved.LABEL)
@@ -183,7 +197,7 @@ final class ElementFactory {
     } else if (context.reuseDepth > 0 && !canReuse(context, element, siblings)) {
       return;
     }
-    Presentation presentation = presenter.presentNode(node);
+    Presentation presentation = context.presenter.presentNode(node);
     boolean isAddressable = context.reuseDepth == 0 && !layout.isPresented(node);
     boolean isTopic = isAddressable && DitaReferences.isTopicOrMap(node.type(), node.attributes());
     String name = isTopic ? node.type() : presented.selectName(node, presentation);
@@ -206,7 +220,11 @@ final class ElementFactory {
         context.reuseDepth == 0 || presentation.role() == Role.SECTION ? node.id() : null;
     boolean isSpliced = name == null && context.spliceDepth < MAX_DEPTH;
     Context inner =
-        new Context(context.override, context.reuseDepth, isSpliced ? context.spliceDepth + 1 : 0);
+        new Context(
+            context.override,
+            context.reuseDepth,
+            isSpliced ? context.spliceDepth + 1 : 0,
+            context.presenter);
     Supplier<List<XmlNode>> loader =
         () -> {
           List<XmlNode> children =
@@ -225,18 +243,14 @@ final class ElementFactory {
               ? XmlNode.createElement("thead", List.of(element))
               : element);
     }
-    for (Id further : presenter.listFurtherReusedNodes(node)) {
-      appendNode(
-          tree.getNode(further),
-          element,
-          new Context(null, context.reuseDepth + 1, context.spliceDepth),
-          siblings);
+    for (Id further : context.presenter.listFurtherReusedNodes(node)) {
+      appendNode(tree.getNode(further), element, context.enterReuse(node), siblings);
     }
   }
 
   private void appendPresentedContent(
       NodeView node, XmlNode element, boolean holdsText, Context context, List<XmlNode> children) {
-    Presentation presentation = presenter.presentNode(node);
+    Presentation presentation = context.presenter.presentNode(node);
     List<NodeView> childNodes = index.readChildren(node.id());
     boolean enclosesChildren = node.text().isEmpty() && !childNodes.isEmpty();
     List<XmlNode> line = presented.createLine(node, presentation, enclosesChildren, element.scope);
@@ -244,7 +258,7 @@ final class ElementFactory {
         holdsText || line.isEmpty()
             ? line
             : List.of(presented.createElement("para", line, element.scope)));
-    Context reuse = new Context(null, context.reuseDepth + 1, context.spliceDepth);
+    Context reuse = context.enterReuse(node);
     if (presentation.reusedNode() != null && canReuse(reuse, element, children)) {
       appendPresentedContent(
           tree.getNode(presentation.reusedNode()), element, holdsText, reuse, children);
@@ -252,12 +266,13 @@ final class ElementFactory {
     Id titleNode = Titles.isWrapper(node.type()) ? null : findTitleNode(childNodes, 0);
     appendChildren(
         node,
-        childNodes.stream().filter(child -> !presenter.isPlaceholder(child)).toList(),
+        childNodes.stream().filter(child -> !context.presenter.isPlaceholder(child)).toList(),
         element,
         new Context(
             titleNode == null ? context.override : new TitleOverride(titleNode, null),
             context.reuseDepth,
-            context.spliceDepth),
+            context.spliceDepth,
+            context.presenter),
         children);
     if (enclosesChildren
         && presentation.generated().blob() == null
@@ -297,7 +312,9 @@ final class ElementFactory {
     }
     children.addAll(createInlineNodes(node, content, element));
     return normalizeChildren(
-        element, appendChildren(node, childNodes, element, new Context(override, 0, 0), children));
+        element,
+        appendChildren(
+            node, childNodes, element, new Context(override, 0, 0, presenter), children));
   }
 
   private List<XmlNode> normalizeChildren(XmlNode element, List<XmlNode> children) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,11 @@ public final class ManualIndex {
   /** The exported node and its ancestors, the manual's root last. */
   public final List<NodeView> ancestors = new ArrayList<>();
 
-  /** The subtrees that are exported before the exported node. They are indexed like it. */
-  public final List<Id> precedingWarnings = new ArrayList<>();
+  /**
+   * The subtrees that are exported before the exported node, each with the presenter for its key
+   * scope. They are indexed like it.
+   */
+  public final Map<Id, Presenter> precedingWarnings = new LinkedHashMap<>();
 
   /** That of the nearest imported file around the exported node, else DocBook 5. */
   public final Vocabulary vocabulary;
@@ -101,9 +105,10 @@ public final class ManualIndex {
     List<Conflict> conflicts = document.listConflicts();
     conflicts.forEach(this::addConflict);
     document.walkSubtree(root, (node, _) -> indexNode(node));
-    precedingWarnings.addAll(PrecedingWarnings.listWarnings(presenter, ancestors.getFirst()));
-    precedingWarnings.forEach(
-        warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
+    precedingWarnings.putAll(PrecedingWarnings.listWarnings(presenter, ancestors.getFirst()));
+    precedingWarnings
+        .keySet()
+        .forEach(warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
     for (Conflict conflict : conflicts) {
       if (isInSubtree(conflict.node())) {
         conflictCount++;
@@ -341,7 +346,7 @@ public final class ManualIndex {
     while (ancestors.size() > 1
         && id != null
         && !id.equals(ancestors.getFirst().id())
-        && !precedingWarnings.contains(id)) {
+        && !precedingWarnings.containsKey(id)) {
       id = presenter.tree.getNode(id).parent();
     }
     return id != null;

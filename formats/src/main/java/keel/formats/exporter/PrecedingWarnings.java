@@ -3,9 +3,9 @@ package keel.formats.exporter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -16,9 +16,11 @@ import keel.formats.presentation.Role;
 
 /** Finds the warnings outside a subtree that apply to it. */
 final class PrecedingWarnings {
+  private record PendingNode(Id id, Presenter presenter) {}
+
   private final Presenter presenter;
   private final ManualTree tree;
-  private final Set<Id> warnings = new LinkedHashSet<>();
+  private final Map<Id, Presenter> warnings = new LinkedHashMap<>();
   private final Set<Id> visited = new HashSet<>();
 
   private PrecedingWarnings(Presenter presenter) {
@@ -28,9 +30,10 @@ final class PrecedingWarnings {
 
   /**
    * Returns the warnings and cautions that the section has before {@code root}, outside other
-   * procedures. A procedure that is printed alone must not lose them.
+   * procedures. A procedure that is printed alone must not lose them. Each has the presenter for
+   * its key scope.
    */
-  static List<Id> listWarnings(Presenter presenter, NodeView root) {
+  static Map<Id, Presenter> listWarnings(Presenter presenter, NodeView root) {
     ManualTree tree = presenter.tree;
     PrecedingWarnings finder = new PrecedingWarnings(presenter);
     List<NodeView> path = tree.listPath(root);
@@ -44,14 +47,17 @@ final class PrecedingWarnings {
           siblings.subList(0, siblings.indexOf(path.get(depth + 1).id())),
           path.get(depth + 1).type());
     }
-    return List.copyOf(finder.warnings);
+    return finder.warnings;
   }
 
   /** A list or item of {@code ownType} is another procedure or step. */
   private void searchNodes(List<Id> nodes, String ownType) {
-    for (Deque<Id> pending = new ArrayDeque<>(nodes); !pending.isEmpty(); ) {
-      NodeView node = tree.getNode(pending.pop());
-      Role role = presenter.findRole(node);
+    Deque<PendingNode> pending = new ArrayDeque<>();
+    pushNodes(pending, nodes, presenter);
+    while (!pending.isEmpty()) {
+      PendingNode next = pending.pop();
+      NodeView node = tree.getNode(next.id);
+      Role role = next.presenter.findRole(node);
       boolean isProcedure =
           (role == Role.STEPS || role == Role.ITEM)
               && (node.type().equals(ownType) || node.type().matches("(?i).*(procedure|steps?)"));
@@ -62,21 +68,28 @@ final class PrecedingWarnings {
         continue;
       }
       if (role == Role.WARNING || role == Role.CAUTION) {
-        warnings.add(node.id());
+        warnings.putIfAbsent(node.id(), next.presenter);
         continue;
       }
       addNotices(node);
-      presenter.listFurtherReusedNodes(node).reversed().forEach(pending::push);
-      tree.getChildren(node).reversed().forEach(pending::push);
-      Optional.ofNullable(presenter.findReusedNode(node))
-          .ifPresent(reused -> pending.push(reused.id()));
+      Presenter reusePresenter = next.presenter.enterReuse(node);
+      pushNodes(pending, next.presenter.listFurtherReusedNodes(node), reusePresenter);
+      pushNodes(pending, tree.getChildren(node), next.presenter);
+      NodeView reused = next.presenter.findReusedNode(node);
+      if (reused != null) {
+        pending.push(new PendingNode(reused.id(), reusePresenter));
+      }
     }
+  }
+
+  private static void pushNodes(Deque<PendingNode> pending, List<Id> ids, Presenter presenter) {
+    ids.reversed().forEach(id -> pending.push(new PendingNode(id, presenter)));
   }
 
   private void addNotices(NodeView node) {
     for (Presentation.Notice notice : presenter.presentNode(node).notices()) {
       if (notice.role() != Role.NOTE && notice.link().node() != null) {
-        warnings.add(notice.link().node());
+        warnings.putIfAbsent(notice.link().node(), presenter);
       }
     }
   }

@@ -120,6 +120,14 @@ final class ReferenceWriter {
 
   private boolean rewriteDitaReferences(Markup source, XmlNode element) {
     SourceScope scope = targets.findScope(source);
+    boolean isEntry = !element.isInline && tree.isMapEntry(source.holder());
+    if (!isEntry
+        && !source.attributes().containsKey("conaction")
+        && targets.findByUri(source, "conkeyref", "conref") != null
+        && !findKeyScope(source.holder()).equals(scope.keyScope())
+        && tree.getOrigin(source.holder()).isPrinted()) {
+      return false; // The keys of the reused content would be resolved in another key scope.
+    }
     for (String name : List.of("keys", "keyref", "conkeyref")) {
       List<String> keys = Whitespace.splitWords(source.attributes().getOrDefault(name, ""));
       List<String> qualified =
@@ -136,7 +144,6 @@ final class ReferenceWriter {
         redirectUri(element, name, DitaReferences.resolvePath(scope.file(), uri));
       }
     }
-    boolean isEntry = !element.isInline && tree.isMapEntry(source.holder());
     NodeView topic = isEntry ? tree.findTopic(source.holder()) : null;
     if (topic != null) {
       NodeView definition = targets.findKeyDefinition(source, "keyref");

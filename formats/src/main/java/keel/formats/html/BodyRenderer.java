@@ -76,10 +76,12 @@ public final class BodyRenderer {
    * What a node inherits.
    *
    * @param level that of a section here; the root has 1
+   * @param presenter resolves keys in the key scope that applies here
    */
-  private record Context(String parentTag, int level, int reuseDepth, Table table) {
+  private record Context(
+      String parentTag, int level, int reuseDepth, Table table, Presenter presenter) {
     Context enterTag(String tag) {
-      return new Context(tag, level, reuseDepth, table);
+      return new Context(tag, level, reuseDepth, table, presenter);
     }
   }
 
@@ -103,21 +105,27 @@ public final class BodyRenderer {
   }
 
   void renderSubtree(Id root) throws IOException {
-    runTasks(List.of(() -> renderNode(tree.getNode(root), new Context("", 1, 0, Table.NONE))));
+    runTasks(
+        List.of(
+            () -> renderNode(tree.getNode(root), new Context("", 1, 0, Table.NONE, presenter))));
   }
 
   /** Renders a node from outside the page's subtree. */
-  void renderExcerpt(Id node) throws IOException {
-    runTasks(List.of(() -> renderNode(tree.getNode(node), new Context("div", 2, 0, Table.NONE))));
+  void renderExcerpt(Id node, Presenter excerptPresenter) throws IOException {
+    runTasks(
+        List.of(
+            () ->
+                renderNode(
+                    tree.getNode(node), new Context("div", 2, 0, Table.NONE, excerptPresenter))));
   }
 
   /**
    * Renders what {@code reference} reuses: the content of {@code source}, and the rest of a range.
    */
   public void renderReused(NodeView reference, Id source) throws IOException {
-    Context context = new Context("div", 2, 0, Table.NONE);
+    Context context = new Context("div", 2, 0, Table.NONE, presenter);
     pushReusedRange(reference, context);
-    runTasks(List.of(() -> renderReused(tree.getNode(source), context)));
+    runTasks(List.of(() -> renderReused(reference, tree.getNode(source), context)));
   }
 
   private void runTasks(List<Task> first) throws IOException {
@@ -150,7 +158,7 @@ public final class BodyRenderer {
       NodeView node, Context context, Map<String, String> spans, @Nullable String number)
       throws IOException {
     if (!context.parentTag.isEmpty()
-        && (!presenter.isPrintedContent(node) || presenter.isPlaceholder(node))) {
+        && (!presenter.isPrintedContent(node) || context.presenter.isPlaceholder(node))) {
       for (NodeView descendant : presenter.listPrintedDescendants(node).reversed()) {
         tasks.push(() -> renderNode(descendant, context));
       }
@@ -161,7 +169,7 @@ public final class BodyRenderer {
       return;
     }
     pushReusedRange(node, context);
-    Presentation presentation = presenter.presentNode(node).replaceNumber(number);
+    Presentation presentation = context.presenter.presentNode(node).replaceNumber(number);
     Role role = presentation.role();
     String tag = selectTag(node, role, context.parentTag);
     if (tag.equals("div") || tag.equals("section")) {
@@ -196,7 +204,8 @@ public final class BodyRenderer {
             tag,
             role == Role.SECTION ? level + 1 : Math.max(2, level),
             context.reuseDepth,
-            context.table);
+            context.table,
+            context.presenter);
     boolean hasTitle = presentation.labelNode().equals(node.id());
     if (!tree.getChildren(node).isEmpty()
         || presentation.reusedNode() != null
@@ -208,13 +217,14 @@ public final class BodyRenderer {
     renderOwnContent(node, presentation, hasTitle ? level : 0, inner);
   }
 
-  private void renderReused(NodeView source, Context context) throws IOException {
+  private void renderReused(NodeView reference, NodeView source, Context context)
+      throws IOException {
     if (context.reuseDepth == MAX_REUSE_DEPTH) {
       renderAlert("[A content reference includes itself.]", context);
       return;
     }
-    Context inner = enterReuse(source, context);
-    Presentation presentation = presenter.presentNode(source);
+    Context inner = enterReuse(reference, source, context);
+    Presentation presentation = inner.presenter.presentNode(source);
     texts.renderLine(presentation, enclosesChildren(source));
     pushReusedRange(source, inner);
     renderChildren(source, presentation, inner);
@@ -271,7 +281,7 @@ public final class BodyRenderer {
 
     tasks.push(() -> renderChildList(node, presentation, children, outer));
     if (reused != null) {
-      tasks.push(() -> renderReused(tree.getNode(reused), outer));
+      tasks.push(() -> renderReused(node, tree.getNode(reused), outer));
     }
   }
 
@@ -333,7 +343,7 @@ public final class BodyRenderer {
 
   private Context openTable(NodeView table, Context outer) throws IOException {
     openElement("table");
-    return new Context("table", outer.level, outer.reuseDepth, readTable(table));
+    return new Context("table", outer.level, outer.reuseDepth, readTable(table), outer.presenter);
   }
 
   private Table readTable(NodeView table) {
@@ -344,7 +354,7 @@ public final class BodyRenderer {
   }
 
   /** Reused rows have the layout of the table that they stand in. */
-  private Context enterReuse(NodeView source, Context context) {
+  private Context enterReuse(NodeView reference, NodeView source, Context context) {
     NodeView table = Grids.findTable(tree, source);
     return new Context(
         context.parentTag,
@@ -352,7 +362,8 @@ public final class BodyRenderer {
         context.reuseDepth + 1,
         table.id().equals(source.id())
             ? context.table
-            : reusedTables.computeIfAbsent(table.id(), id -> readTable(tree.getNode(id))));
+            : reusedTables.computeIfAbsent(table.id(), id -> readTable(tree.getNode(id))),
+        context.presenter.enterReuse(reference));
   }
 
   /** Schedules the rest of the range that {@code reference} reuses. Its items count on. */
@@ -361,14 +372,15 @@ public final class BodyRenderer {
     int itemCount = 0;
     for (Id id :
         context.reuseDepth < MAX_REUSE_DEPTH
-            ? presenter.listFurtherReusedNodes(reference)
+            ? context.presenter.listFurtherReusedNodes(reference)
             : List.<Id>of()) {
       NodeView node = tree.getNode(id);
       String number =
           Role.fromType(node.type()) == Role.ITEM
-              ? presenter.numberFollowingItem(reference, ++itemCount).shown()
+              ? context.presenter.numberFollowingItem(reference, ++itemCount).shown()
               : null;
-      next.add(() -> renderNode(node, enterReuse(node, context), node.attributes(), number));
+      next.add(
+          () -> renderNode(node, enterReuse(reference, node, context), node.attributes(), number));
     }
     pushTasks(next);
   }

@@ -2,6 +2,7 @@ package keel.formats.html;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -39,8 +40,8 @@ class IndexedPage implements BodyRenderer.Page {
   final void renderBody(TextOutput output, BlobSource blobs) throws IOException {
     BodyRenderer renderer =
         new BodyRenderer(presenter, this, new HtmlWriter(output, blobs), index.getMaxReusedCount());
-    for (Id warning : index.precedingWarnings) {
-      renderer.renderExcerpt(warning);
+    for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
+      renderer.renderExcerpt(warning.getKey(), warning.getValue());
     }
     renderer.renderSubtree(root.id());
   }

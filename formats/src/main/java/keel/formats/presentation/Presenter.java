@@ -3,6 +3,7 @@ package keel.formats.presentation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -46,18 +47,49 @@ public final class Presenter {
   private final SectionNumbers sections;
   private final ItemNumbers items;
   public final Targets targets;
-  private final ReferencePresenter references;
+  final ReferencePresenter references;
   private final TextPresenter texts;
+
+  /** The instance that resolves each key in the key scope of its own element. */
+  final Presenter base;
+
+  private final Map<String, Presenter> presentersByKeyScope = new HashMap<>();
 
   /** {@code index} is called only for an imported reference, and for each. */
   public Presenter(ManualTree tree, Supplier<TargetIndex> index) {
     this.tree = tree;
+    base = this;
     titles = new TitleFinder(tree);
     sections = new SectionNumbers(tree, titles);
     items = new ItemNumbers(tree, this::countItems);
     targets = new Targets(tree, index);
     references = new ReferencePresenter(this, tree, targets, sections);
     texts = new TextPresenter(tree, references);
+  }
+
+  private Presenter(Presenter base, String reuseKeyScope) {
+    this.base = base;
+    tree = base.tree;
+    titles = base.titles;
+    sections = base.sections;
+    items = new ItemNumbers(tree, this::countItems);
+    targets = new Targets(base.targets, reuseKeyScope);
+    references = new ReferencePresenter(this, tree, targets, sections);
+    texts = new TextPresenter(tree, references);
+  }
+
+  /**
+   * Returns the presenter for the content that {@code reference} reuses. It resolves keys in the
+   * key scope of the outermost reference.
+   */
+  public Presenter enterReuse(NodeView reference) {
+    return enterReuse(new Markup(reference.type(), reference.attributes(), reference, true));
+  }
+
+  Presenter enterReuse(Markup reference) {
+    return base.presentersByKeyScope.computeIfAbsent(
+        targets.findKeyResolutionScope(reference).keyScope(),
+        keyScope -> new Presenter(base, keyScope));
   }
 
   /**
@@ -149,7 +181,7 @@ public final class Presenter {
     NodeView source = note;
     while (source.attributes().getOrDefault("type", "-dita-use").startsWith("-dita-use")
         && visited.add(source.id())) {
-      source = Objects.requireNonNullElse(findReusedNode(source), source);
+      source = Objects.requireNonNullElse(enterReuse(note).findReusedNode(source), source);
     }
     return source;
   }
@@ -340,8 +372,9 @@ public final class Presenter {
                   id ->
                       text.append(' ')
                           .append(
-                              references.formatContent(
-                                  new Targets.Target(tree.getNode(id), null))));
+                              enterReuse(node)
+                                  .references
+                                  .formatContent(new Targets.Target(tree.getNode(id), null))));
           return true;
         });
     return Whitespace.normalizeText(text.toString());
@@ -354,7 +387,7 @@ public final class Presenter {
     }
     NodeView source = findReusedNode(node);
     if (source != null) {
-      return title.appendGenerated(references.formatTitle(source));
+      return title.appendGenerated(enterReuse(node).references.formatTitle(source));
     } else if (tree.isMapEntry(node)) {
       return title.appendGenerated(formatNavigationTitle(node));
     }

@@ -132,11 +132,12 @@ final class ReferencePresenter {
       return PresentedText.fromString(describeMissing(reference));
     }
     Mark mark = target.mark();
+    Presenter reusePresenter = presenter.enterReuse(reference);
     return mark == null
-        ? PresentedText.fromString(formatContent(target))
+        ? PresentedText.fromString(reusePresenter.references.formatContent(target))
         : expandTarget(
             target,
-            () -> presenter.presentMark(target.node(), mark),
+            () -> reusePresenter.presentMark(target.node(), mark),
             PresentedText.fromString(ELLIPSIS));
   }
 
@@ -242,10 +243,17 @@ final class ReferencePresenter {
         endTerm != null
             ? formatContent(endTerm)
             : target != null
-                ? describeTarget(target)
+                ? selectPresenter(target).describeTarget(target)
                 : Objects.requireNonNullElseGet(
                     findOtherFile(element), () -> describeMissing(element));
     return createWords(isBranch ? " Go to " + text : text, link);
+  }
+
+  /**
+   * A printed {@code target} is named as it reads at its own position, also from reused content.
+   */
+  private ReferencePresenter selectPresenter(Targets.Target target) {
+    return tree.getOrigin(target.node()).isPrinted() ? presenter.base.references : this;
   }
 
   /** Returns whether {@code code} names a module that a publication lists as its content. */
@@ -279,7 +287,9 @@ final class ReferencePresenter {
     NodeView keywords = tree.findChild(metadata, "keywords"::equals);
     node = keywords == null ? null : tree.findChild(keywords, "keyword"::equals);
     node = node != null ? node : tree.findChild(metadata, type -> type.matches("keytext|linktext"));
-    return node == null ? "" : formatContent(new Targets.Target(node, null));
+    return node == null
+        ? ""
+        : presenter.base.references.formatContent(new Targets.Target(node, null));
   }
 
   String formatContent(Targets.Target target) {
@@ -330,16 +340,17 @@ final class ReferencePresenter {
 
   /** Returns the result of {@code expansion}, or {@code fallback} in a cycle or past the limits. */
   private <T> T expandTarget(Targets.Target target, Supplier<T> expansion, T fallback) {
-    expansionCount = activeTargets.isEmpty() ? 0 : expansionCount + 1;
-    if (activeTargets.size() == MAX_DEPTH
-        || expansionCount > MAX_EXPANSION_COUNT
-        || !activeTargets.add(target)) {
+    ReferencePresenter base = presenter.base.references; // The limits span all key scopes.
+    base.expansionCount = base.activeTargets.isEmpty() ? 0 : base.expansionCount + 1;
+    if (base.activeTargets.size() == MAX_DEPTH
+        || base.expansionCount > MAX_EXPANSION_COUNT
+        || !base.activeTargets.add(target)) {
       return fallback;
     }
     try {
       return expansion.get();
     } finally {
-      activeTargets.remove(target);
+      base.activeTargets.remove(target);
     }
   }
 }

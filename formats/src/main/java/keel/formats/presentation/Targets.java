@@ -29,16 +29,32 @@ public final class Targets {
 
   private final ManualTree tree;
   private final Supplier<TargetIndex> index;
+
+  /** The instance without a {@code reuseKeyScope}. It holds the mutable state. */
+  private final Targets base;
+
+  /** In reused content, the key scope of the outermost content reference; else null. */
+  private final @Nullable String reuseKeyScope;
+
   private boolean hasMissedKey;
   private @Nullable Map<Id, List<NodeView>> pushesByTarget;
 
   Targets(ManualTree tree, Supplier<TargetIndex> index) {
     this.tree = tree;
     this.index = index;
+    base = this;
+    reuseKeyScope = null;
+  }
+
+  Targets(Targets base, String reuseKeyScope) {
+    tree = base.tree;
+    index = base.index;
+    this.base = base;
+    this.reuseKeyScope = reuseKeyScope;
   }
 
   boolean hasMissedKey() {
-    return hasMissedKey;
+    return base.hasMissedKey;
   }
 
   /** Returns what stands for the target {@code name}, which was not found. */
@@ -74,7 +90,9 @@ public final class Targets {
 
   /** Returns the elements whose {@code conaction} applies to {@code target} or its text. */
   List<NodeView> listPushedNodes(NodeView target) {
-    if (pushesByTarget == null) {
+    if (reuseKeyScope != null) {
+      return base.listPushedNodes(target);
+    } else if (pushesByTarget == null) {
       pushesByTarget = new HashMap<>();
       for (Id id : index.get().pushes) {
         NodeView push = tree.findNode(id);
@@ -133,6 +151,14 @@ public final class Targets {
     return tree.getOrigin(element.holder()).source().enterElement(element.attributes());
   }
 
+  /** Returns the scope in which the keys that {@code element} names are resolved. */
+  SourceScope findKeyResolutionScope(Markup element) {
+    SourceScope scope = findScope(element);
+    return reuseKeyScope == null
+        ? scope
+        : new SourceScope(scope.vocabulary(), scope.file(), scope.qualifier(), reuseKeyScope);
+  }
+
   private SourceScope findUriScope(Markup reference, @Nullable NodeView keyDefinition) {
     return keyDefinition != null ? tree.getOrigin(keyDefinition).source() : findScope(reference);
   }
@@ -143,7 +169,7 @@ public final class Targets {
     return value == null
         ? null
         : findIndexed(
-            findScope(reference).listKeyNames(value.split("/", 2)[0]).stream()
+            findKeyResolutionScope(reference).listKeyNames(value.split("/", 2)[0]).stream()
                 .map(TargetIndex::createDitaKey)
                 .toArray(String[]::new));
   }
@@ -250,7 +276,7 @@ public final class Targets {
         }
       }
     }
-    hasMissedKey = true;
+    base.hasMissedKey = true;
     return null;
   }
 }
