@@ -7,3 +7,5 @@
   shown side still failed 13 of 2,500 histories.
 - **Test.** `ColleagueTextTest.oppositeChoicesConflict` and the `resolutions` workload.
 - **Cost.** One more entry for each resolution.
+- **Regression.** An independent tester of merges (a model) found that a confirmation beside competing joins made the merge throw, on a cell without copies.
+  `ColleagueTextTest.choiceBesideCompetingJoinsMerges` shows it.

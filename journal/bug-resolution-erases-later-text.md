@@ -8,3 +8,5 @@
   values. Closing the replaced entry, so that an undo could reopen it, lost a side in one of 4,000 histories; it is now removed.
 - **Test.** `ColleagueTextTest.choiceKeepsUndisputedWords` and `changedConflictRefusesAnEarlierChoice`. The intention checker now also knows
   the word beside a space that an author erases with a key, which it had not recorded.
+- **Later.** Three of 1,000 `hot_paragraph` histories failed, and are now in `IntentionTest`. In two, a merge showed a side's characters outside its new bounds, so the
+  range now includes those. In one, storing the merge reordered the sides, so a choice now goes by the listed value.

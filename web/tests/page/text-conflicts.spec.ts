@@ -150,7 +150,11 @@ test("two people who type in one title at once both keep their text", async ({ p
 
 test("two words typed at one offset stay whole, although their keys cross", async ({ pair }) => {
   const node = (await pair.ann.locator("[data-text]").last().getAttribute("data-text"))!;
-  for (const page of [pair.ann, pair.bo]) await placeCaret(page, node, 0);
+  for (const page of [pair.ann, pair.bo]) {
+    // However long the peers take to reconnect, the typists make no pause.
+    await page.clock.setFixedTime(Date.now());
+    await placeCaret(page, node, 0);
+  }
   for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
     await pair.editApart(async () => {
       await pair.ann.keyboard.type(annKey!);
@@ -166,3 +170,25 @@ test("two words typed at one offset stay whole, although their keys cross", asyn
     await expect(page.locator(".page-conflict")).toHaveCount(0);
   }
 });
+
+for (const [target, text] of [
+  ["50", "60"],
+  ["to ", "to 1"],
+] as const) {
+  test(`typing at an idle caret keeps a colleague's "${text}" that the page has shown`, async ({
+    pair,
+  }) => {
+    const node = (await pair.ann.locator("[data-text]").last().getAttribute("data-text"))!;
+    await placeCaret(pair.ann, node, TEXT.indexOf("50"));
+    await placeCaret(pair.bo, node, TEXT.indexOf(target) + target.length);
+    await pressKey(pair.bo, "Backspace", text.startsWith(target) ? 0 : target.length);
+    await pair.bo.keyboard.type(text.replace(target, ""));
+    const corrected = TEXT.replace(target, text);
+    await pair.expectText(corrected);
+    await pair.ann.clock.setFixedTime(Date.now() + 5000);
+
+    await pair.ann.keyboard.type("max ");
+
+    await pair.expectText(corrected.replace("to ", "to max "));
+  });
+}

@@ -224,7 +224,7 @@ export class Draft {
       cursor: createLocalId(),
     };
     const { cursor } = run;
-    this.run = { cursor };
+    this.run = { cursor, changeMillis: Date.now() };
     this.runEnd = createTextPosition(node, from + text.length);
     if (last?.kind === "splice") {
       const [own] = findRanges(runs, [{ source: last.source, start: 0, length: last.text.length }]);

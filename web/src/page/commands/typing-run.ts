@@ -10,8 +10,33 @@ import type { PageSession } from "../sync/session";
 
 export interface TypingRun {
   cursor: string;
-  /** Until the first splice: the caret and its text when it was placed. */
+  /** The time of the latest splice, or before the first, that of a colleague's typing at the caret. */
+  changeMillis?: number;
+  /** Until the first splice: the caret and its text before that typing. */
   origin?: { anchor: Anchor; seen: SeenText; revision?: string };
+}
+
+/** After this time, the user has seen what a colleague typed at the caret. */
+const REACTION_MILLIS = 1000;
+
+/** After a longer pause, the user types in the text that the page shows. */
+const MAX_PAUSE_MILLIS = 3000;
+
+export function isExpired({ changeMillis, origin }: TypingRun): boolean {
+  return (
+    changeMillis !== undefined &&
+    Date.now() - changeMillis > (origin ? REACTION_MILLIS : MAX_PAUSE_MILLIS)
+  );
+}
+
+/** Returns what `run` becomes when the page has changed, and its caret is `anchor`. */
+export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): TypingRun {
+  if (isExpired(run)) return startRun(session, anchor);
+  if (!run.origin) return run;
+  const text = session.model.nodes.get(anchor.node)?.text ?? "";
+  return findContestedOrigin(run, anchor, text)
+    ? { changeMillis: Date.now(), ...run }
+    : startRun(session, anchor);
 }
 
 export function startRun(session: PageSession, anchor: Anchor): TypingRun {
@@ -32,6 +57,7 @@ export function findContestedOrigin(
   const placed = run.origin?.anchor;
   const isContested =
     placed?.node === anchor.node &&
+    isInsertionAt(anchor.offset, run.origin!.seen.text, text) &&
     /\S/.test(text.charAt(anchor.offset)) &&
     hasSameCharacters(getLastCharacter(placed), getLastCharacter(anchor)) &&
     !hasSameCharacters(placed.right, anchor.right);
@@ -40,6 +66,14 @@ export function findContestedOrigin(
 
 export function isAtPosition(position: Position, node: string, offset: number): boolean {
   return position.node === node && position.field === "text" && position.offset === offset;
+}
+
+function isInsertionAt(offset: number, before: string, after: string): boolean {
+  return (
+    after.length > before.length &&
+    after.startsWith(before.slice(0, offset)) &&
+    after.endsWith(before.slice(offset))
+  );
 }
 
 function getLastCharacter({ left }: Anchor) {

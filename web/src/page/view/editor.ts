@@ -14,7 +14,7 @@ import { Draft, type Command } from "../commands/draft";
 import { listFormats, setFormats, toggleFormat } from "../commands/format-commands";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
-import { startRun, type TypingRun } from "../commands/typing-run";
+import { isExpired, renewRun, startRun, type TypingRun } from "../commands/typing-run";
 import { createAnchor, isSameField, resolveAnchor } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
@@ -202,7 +202,10 @@ export class Editor {
     const anchor = resolveAnchor(model, this.selection!.anchor) ?? head;
     const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
     this.selection = { anchor: createAnchor(model, anchor), head: createAnchor(model, head) };
-    this.caretRun = run && { selection: this.selection, run };
+    this.caretRun = run && {
+      selection: this.selection,
+      run: renewRun(run, this.session, this.selection.head),
+    };
   }
 
   /** Makes ProseMirror read a selection or text change that the browser has not yet reported. */
@@ -440,6 +443,7 @@ export class Editor {
     });
     if (
       this.caretRun?.selection === this.selection &&
+      !isExpired(this.caretRun.run) &&
       draft.isCollapsed &&
       this.caret?.offset === draft.to.offset
     )

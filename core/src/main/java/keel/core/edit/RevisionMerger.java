@@ -113,6 +113,10 @@ final class RevisionMerger implements Heads {
 
   /** Also merges what others have joined to the revision, as it may have become part of a word. */
   Patch merge() {
+    if (!edit.isNew(edit.getLatestId())) {
+      edit.createId(); // It names the client's change, which has only removed what others had
+      // removed.
+    }
     String clientText =
         fragments.stream()
             .map(fragment -> fragment.versions.client.getCharacters())

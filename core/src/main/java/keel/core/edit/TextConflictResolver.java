@@ -3,6 +3,7 @@ package keel.core.edit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
+import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -41,10 +43,11 @@ record TextConflictResolver(
     for (TextConflict conflict : TextConflicts.findOpen(edit.nodes, node)) {
       if (conflict.spans().getFirst().from() == listed.from()) {
         sides.closeSides(conflict);
-        if (sideIndex >= 0 && conflict.isShown(conflict.versions().get(sideIndex))) {
+        TextConflict.Version version =
+            sideIndex < 0 ? null : findVersion(conflict, listed.sides().get(sideIndex));
+        if (version != null && conflict.isShown(version)) {
           confirmShownText(conflict.spans());
-        } else if (sideIndex >= 0) {
-          TextConflict.Version version = conflict.versions().get(sideIndex);
+        } else if (version != null) {
           checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
           // Joined first, the paragraphs are split by an undo only between the words that they had.
           List<Span> spans =
@@ -57,6 +60,22 @@ record TextConflictResolver(
         }
       }
     }
+  }
+
+  /** Storing the merge can change the order of the versions. */
+  private static TextConflict.Version findVersion(TextConflict conflict, Conflict.Side side) {
+    return conflict.versions().stream()
+        .filter(version -> version.text().equals(side.value()))
+        .max(
+            Comparator.comparing(
+                version ->
+                    Marks.computeCoverage(version.marks())
+                        .equals(Marks.computeCoverage(side.marks()))))
+        .orElseThrow(
+            () ->
+                new InvalidOperationException(
+                    InvalidOperationException.Code.UNKNOWN_CONFLICT,
+                    "the conflict has other sides now"));
   }
 
   /** A marker that an author typed has keys. */

@@ -272,7 +272,8 @@ final class Cell {
   }
 
   boolean isRemovedOrRestored() {
-    return hasRemoval() || (!isCommon && copies.getFirst().copy() != Run.ORIGINAL);
+    return hasRemoval()
+        || (!isCommon && copies.stream().anyMatch(copy -> copy.copy() != Run.ORIGINAL));
   }
 
   int countHolders(List<Branch> branches) {

@@ -26,7 +26,9 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.state.Text;
 import keel.core.text.Marks;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
@@ -34,6 +36,7 @@ import keel.core.text.TextRange;
 import keel.core.text.Words;
 import keel.core.tree.TextConflict.Span;
 import keel.core.tree.TextConflict.Version;
+import org.jspecify.annotations.Nullable;
 
 /** Presents the hidden sides in a paragraph as conflicts. Overlapping sides form one conflict. */
 public final class TextConflicts {
@@ -114,8 +117,10 @@ public final class TextConflicts {
         List<HiddenSide> open =
             filter.test(item) && mayCoverNode(item) ? index.listOpenSides(side) : List.of();
         if (!open.isEmpty()) {
+          TextSides range = includeShownSources(family, side);
           Located first =
-              locatedByBounds.computeIfAbsent(Bounds.of(family.id, side), _ -> locateSide(item));
+              locatedByBounds.computeIfAbsent(
+                  Bounds.of(family.id, range), _ -> locateSide(new Patch.Item<>(family.id, range)));
           sides.add(new Located(item, open, first.spans, first.shownText));
         }
       }
@@ -131,6 +136,47 @@ public final class TextConflicts {
       conflicts.add(createConflict(sides.subList(start, end)));
     }
     return conflicts;
+  }
+
+  /** A merge can show characters of a side again, outside the bounds that later typing gave it. */
+  private TextSides includeShownSources(Node family, TextSides entry) {
+    if (nodes.getRules() == MergeRules.FORMAT_2
+        || entry.upperFamily() != family.id
+        || family.hasKind(EntryKind.JOIN)) {
+      return entry;
+    }
+    int[] lower = entry.lower();
+    int[] upper = entry.upper();
+    for (HiddenSide side : entry.sides()) {
+      for (HiddenSide.Source source : side.sources()) {
+        if (OrderKeys.compare(lower, source.run().key(), sites) < 0) {
+          break;
+        }
+        Text.Piece shown = findShownPiece(family, source.run());
+        lower =
+            shown != null && OrderKeys.compare(shown.run().key(), lower, sites) <= 0
+                ? OrderKeys.getBoundBefore(shown.run().key())
+                : lower;
+      }
+      for (HiddenSide.Source source : side.sources().reversed()) {
+        int[] last = source.run().getKey(source.run().length() - 1);
+        if (OrderKeys.compare(last, upper, sites) < 0) {
+          break;
+        }
+        Text.Piece shown = findShownPiece(family, source.run());
+        int[] end =
+            shown == null
+                ? upper
+                : OrderKeys.getBoundAfter(shown.run().getKey(shown.run().length() - 1));
+        upper = OrderKeys.compare(upper, end, sites) < 0 ? end : upper;
+      }
+    }
+    return new TextSides(
+        entry.id(), entry.winner(), lower, family.id, upper, entry.isClosed(), entry.sides());
+  }
+
+  private Text.@Nullable Piece findShownPiece(Node family, Run run) {
+    return family.text.findPiece(run.getSiteIndex(), run.getOffset(), run.getEndOffset(), sites);
   }
 
   /** Joins can put any paragraph between the bounds of a side. */

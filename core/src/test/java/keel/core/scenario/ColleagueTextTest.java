@@ -306,4 +306,31 @@ class ColleagueTextTest {
     mergeText();
     assertThat(first.document.getChildren(first.getId("R"))).hasSize(2);
   }
+
+  @Test
+  void firstEditOfASiteCanBeAStaleDeletion() {
+    createPeers("to 150 Nm");
+    String revision = second.getRevision("t");
+    first.replaceText("t", "150", "120");
+    mergeText();
+    second.apply(new Operation.Splice(second.getId("t"), 5, 1, "", revision));
+    second.restart();
+    assertThat(mergeText()).isEqualTo("to 15 Nm");
+  }
+
+  @Test
+  void choiceBesideCompetingJoinsMerges() {
+    createPeers("ab cd");
+    Peer third = peers.getLast();
+    first.spliceText("t", 0, 0, "x");
+    third.splitText("t", " cd", "u");
+    Peer.synchronize(List.of(second, third));
+    second.insertNode("t", 0, "c'5'");
+    third.joinText("u", "t");
+    second.joinText("c", "t");
+    Peer.synchronize(List.of(first, second));
+    first.apply(planChoice(first, ""));
+    mergeText();
+    assertThat(first.renderTree()).contains("ab", "5", "cd");
+  }
 }
