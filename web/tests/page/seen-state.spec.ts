@@ -3,7 +3,7 @@ import type { Operation } from "../../src/api/types";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { createSection, getRow, indexNodes, openPanel, pressKeys } from "../support/shell";
 import { createLine, test, type OpenSection } from "./open-section";
-import { createParagraph, sendClipboardEvent } from "./support";
+import { clickAction, createParagraph, createTable, sendClipboardEvent } from "./support";
 
 /** Runs `input` while the peer is down. The peer has `operation` before the tab sends its queue. */
 async function raceQueue(
@@ -169,4 +169,65 @@ test("a confirmed deletion of a long list keeps what was moved into its unloaded
   ]);
   await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
   await expect.poll(async () => (await peer.api.getNode(parent!)).state).toBe("retained");
+});
+
+test("Delete table keeps a row that was moved into the unloaded part of a long table", async ({
+  openSection,
+}) => {
+  const rows = Array.from({ length: 130 }, (_, index) => [`M${index}.`]);
+  const section = await openSection(
+    createTable(["Spare"]),
+    createParagraph("Top"),
+    createTable(...rows),
+  );
+  const { page, peer } = section;
+  const getParent = async (id: string) => (await peer.api.getNode(id)).parent!;
+  const node = await getParent(await peer.findNodeId("Spare"));
+  const parent = await getParent(await getParent(await peer.findNodeId("M0.")));
+  await page.route(
+    "**/api/v1/edits",
+    async (route) => {
+      await peer.submitEdit("Bo", { op: "move", node, parent });
+      await route.fallback();
+    },
+    { times: 1 },
+  );
+  await section.selectText("M0.|");
+  await clickAction(page, "Delete table");
+  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+  await expect.poll(async () => (await peer.api.getNode(parent)).state).toBe("retained");
+});
+
+for (const op of ["delete", "move"] as const) {
+  test(`a queued join keeps its text after a colleague's ${op} of the first paragraph`, async ({
+    openSection,
+  }) => {
+    const section = await openSection(...["Top", "Stop.", "Vent."].map(createParagraph));
+    const getId = await indexNodes(section.peer);
+    await section.selectText("|Vent.");
+    const node = getId("Stop.");
+    const operation = op === "move" ? { op, node, parent: getId("Valves") } : { op, node };
+    await raceQueue(section, () => pressKeys(section.page, "Backspace"), operation);
+    await section.expectExport("para:Top", "para:Vent.");
+  });
+}
+
+test("a queued paste of a step that was cut before a reload keeps its position", async ({
+  openSection,
+}) => {
+  const steps = ["Vent", "Stop", "Close", "Open"].map((text) => createLine("step", text));
+  const section = await openSection(createLine("procedure", "", ...steps));
+  const { page, peer } = section;
+  const getId = await indexNodes(peer);
+  await section.selectText("|Vent", "|Stop");
+  const clipboard = await sendClipboardEvent(page, "cut", {});
+  await waitUntilSaved(page);
+  await page.reload();
+  await expect(page.locator(".ProseMirror")).toContainText("Close");
+  await section.selectText("Close|");
+  const operation = { op: "move", node: getId("Close"), parent: getId("Stop") } as const;
+  await raceQueue(section, () => sendClipboardEvent(page, "paste", clipboard), operation);
+  const exported = (await peer.exportNodes()).filter(({ type }) => type === "step");
+  test.fail(true, "the paste of another session's cut has no base version");
+  expect(exported.map(({ text }) => text)).toEqual(["Stop", "Close", "Vent", "Open"]);
 });

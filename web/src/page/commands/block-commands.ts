@@ -13,6 +13,7 @@ import {
 import type { PageNode } from "../model/page-model";
 import { getRole } from "../model/vocabulary";
 import type { LocalNode } from "../sync/intents";
+import { describeDeletion } from "./delete-selection";
 import type { Command, Draft } from "./draft";
 import { isEmpty } from "./joins";
 
@@ -92,8 +93,15 @@ export function moveBlocks(draft: Draft, direction: -1 | 1): void {
 
 /** Deletes `block`, and puts the caret at the end of the field before it. */
 export function deleteBlock(draft: Draft, block: PageNode): void {
+  const deletion = describeDeletion(draft, [block], []);
+  // Only the confirmed size has a base version that covers the unloaded nodes.
+  if (deletion.unloadedRoots.length > 0 && !draft.confirmedDeletion) {
+    draft.unconfirmedDeletion = deletion;
+    return;
+  }
   const previous = draft.findFieldBefore(block.id);
-  draft.applyOperation({ op: "delete", node: block.id });
+  const baseVersion = draft.confirmedDeletion?.baseVersion;
+  draft.addChange({ kind: "operation", operation: { op: "delete", node: block.id }, baseVersion });
   if (previous) draft.setCaret(draft.getEnd(previous));
 }
 

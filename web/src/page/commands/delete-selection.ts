@@ -55,7 +55,7 @@ export function deleteSelection(draft: Draft, purpose: Purpose): boolean {
   return true;
 }
 
-function describeDeletion(draft: Draft, blocks: PageNode[], ranges: FieldRange[]): Deletion {
+export function describeDeletion(draft: Draft, blocks: PageNode[], ranges: FieldRange[]): Deletion {
   const nodeIds = new Set(ranges.filter(({ from, to }) => from < to).map(({ node }) => node));
   const texts = ranges.map((range) => draft.getText(range).slice(range.from, range.to));
   const unloadedRoots: NodeId[] = [];
