@@ -419,8 +419,8 @@ paths:
       summary: The peer's state
       description: >-
         http-api.md explains the main fields. `nodeCount` counts the visible nodes. `manualId` and `deviceId` name the
-        manual and this copy of it. `treeHash` is null while a joiner holds steps on deleted nodes that it has not
-        fetched.
+        manual and this copy of it. `treeHash` is null while an incomplete directory holds steps on deleted nodes that it
+        has not fetched.
 
         `transfer` is the checkpoint download, whose total is an estimate. `exclusion` is set while other peers refuse
         this one after a revocation. `startMillis` is when this process started to serve, and `sentBytes` and
@@ -1271,6 +1271,7 @@ components:
         type: { type: string }
         label: { type: string }
         text: { type: string }
+        marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
         nodeCount: { type: integer }
         path: { type: array, items: { type: string } }
         edit: { type: [string, "null"] }
@@ -1284,6 +1285,7 @@ components:
         node: { type: string }
         label: { type: string }
         text: { type: string }
+        marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
     VersionPage:
       type: object
       required: [items, next, complete]

@@ -262,9 +262,10 @@ export interface MemoryItem extends EditOrigin {
   type: string;
   label: string;
   text: string;
+  marks?: Mark[];
   nodeCount: number;
   path: string[];
-  match?: { node: NodeId; label: string; text: string };
+  match?: { node: NodeId; label: string; text: string; marks?: Mark[] };
 }
 
 export interface HistoryItem extends EditOrigin {
@@ -273,6 +274,7 @@ export interface HistoryItem extends EditOrigin {
   label: string;
   text: string;
   attributes: Attributes;
+  marks?: Mark[];
   parent: NodeId | null;
   parentLabel: string | null;
   deleted: boolean;

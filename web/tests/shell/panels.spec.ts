@@ -168,3 +168,21 @@ test("a paste is unsaved while its picture uploads, and lands where it was made"
   upload.release();
   await section.expectExport("para:Top", "para:Fit", "image:", "para:150 Nm");
 });
+
+for (const name of ["History", "Edits", "Memory area"] as const) {
+  test(`${name} quotes an exponent as an exponent`, async ({ openSection }) => {
+    const section = await openSection({
+      ...createParagraph("At 104"),
+      marks: [{ from: 5, to: 6, ...FORMATS.superscript }],
+    });
+    const { page, peer } = section;
+    const node = await peer.findNodeId("At 104");
+    await section.selectText("At 104|");
+    await peer.submitEdit("Bo", { op: "text", node, offset: 6, insert: " Pa" });
+    if (name === "Memory area") await peer.submitEdit("Bo", { op: "delete", node });
+    const panel = await openPanel(page, name);
+    await expect(panel).toContainText(/At 10. Pa/);
+    test.fail(name === "Edits", "a change has no marks");
+    expect(await panel.innerText()).not.toContain("At 104");
+  });
+}

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { createRandomKey } from "../../api/client";
 import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
+import { flattenScripts } from "../../page/clipboard/scripts";
 import { preferences } from "../preferences";
 import { useQuery } from "../use-query";
 import { describeType, formatAuthor, formatOrigin, formatTime, formatTitle } from "../wording";
@@ -85,7 +86,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
     if (await workspace.confirmDestination(parent!)) await revertNode(edit, ["location"]);
   }
 
-  // An item has no marks, so each version before a change of them may differ.
+  // Each version before a change of the marks may differ.
   const marksIndex = page.items.findIndex(({ changes }) => changes.includes("marks"));
   return (
     <>
@@ -122,7 +123,9 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                 ` ${item.changes.includes("created") ? "in" : "into"} “${item.parentLabel}”`}
               <div class="detail">{formatTime(item.timeMillis!)}</div>
               {(item.label || item.text) && (
-                <blockquote>{[item.label, item.text].filter(Boolean).join("\n")}</blockquote>
+                <blockquote>
+                  {[item.label, flattenScripts(item)].filter(Boolean).join("\n")}
+                </blockquote>
               )}
               <div class="card-actions">
                 {hasOtherContent && (

@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import type { ItemPage, MemoryItem, Operation } from "../../api/types";
+import { flattenScripts } from "../../page/clipboard/scripts";
 import { useQuery } from "../use-query";
 import { describeType, formatCount, formatOrigin, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
@@ -7,7 +8,7 @@ import { ActionButton, EmptyState, NodeLink, PAGE_SIZE, Pager, QueryStatus } fro
 
 /** An entry of a DITA map has its title in an attribute, or in its topic. */
 async function loadTitle({ api }: Workspace, item: MemoryItem): Promise<string> {
-  if (item.label || item.text || item.nodeCount === 1) return item.label || item.text;
+  if (item.label || item.text || item.nodeCount === 1) return item.label || flattenScripts(item);
   const { children } = await api.getNode(item.node);
   const [own, ...others] = await api.getLocations([item.node, ...children.slice(0, 2)]);
   const topic = item.type === "section" ? undefined : others.find((other) => other?.isSection);
@@ -54,7 +55,9 @@ function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle:
         {item.path.findLast(Boolean) ?? "the manual"}
       </div>
       {item.timeMillis && <div class="detail">Deleted by {formatOrigin(item)}</div>}
-      {match && match.node !== node && <blockquote>{match.text || match.label}</blockquote>}
+      {match && match.node !== node && (
+        <blockquote>{flattenScripts(match) || match.label}</blockquote>
+      )}
       <div class="card-actions">
         <ActionButton workspace={workspace} action={() => restoreNode({ op: "restore", node })}>
           Restore

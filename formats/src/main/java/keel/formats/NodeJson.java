@@ -29,9 +29,7 @@ public final class NodeJson {
     json.writeStringField("text", node.text());
     writeAttributes(json, node.attributes());
     json.writeStringField("state", getStateName(node.state()));
-    if (!node.marks().isEmpty()) {
-      writeMarks(json, node.marks());
-    }
+    writeOptionalMarks(json, node.marks());
   }
 
   /** Writes the field {@code joinedTo}, unless {@code node} is its own text {@code host}. */
@@ -48,6 +46,13 @@ public final class NodeJson {
       json.writeString(id.toString());
     }
     json.writeEndArray();
+  }
+
+  /** Writes the field {@code marks}, unless there are none. */
+  public static void writeOptionalMarks(JsonGenerator json, List<Mark> marks) throws IOException {
+    if (!marks.isEmpty()) {
+      writeMarks(json, marks);
+    }
   }
 
   /** Writes the field {@code marks}. */

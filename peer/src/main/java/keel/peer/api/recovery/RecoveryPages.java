@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.DeletedSubtree;
@@ -17,6 +18,7 @@ import keel.core.history.NodeVersion;
 import keel.core.search.SearchText;
 import keel.formats.Json;
 import keel.formats.JsonReader;
+import keel.formats.NodeJson;
 import keel.peer.api.context.Paging;
 import keel.peer.api.context.RequestIds;
 import keel.peer.http.HttpException;
@@ -105,7 +107,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
     Json.writeNullableField(json, "parent", root.parent());
     json.writeStringField("type", root.type());
     json.writeStringField("label", root.label());
-    json.writeStringField("text", cutExcerpt(root.text(), 0));
+    writeExcerpt(json, root, 0);
     json.writeNumberField("nodeCount", subtree.nodeCount());
     writeStrings(json, "path", subtree.path());
     if (deletion == null) {
@@ -126,7 +128,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
       json.writeObjectFieldStart("match");
       json.writeStringField("node", match.id().toString());
       json.writeStringField("label", match.label());
-      json.writeStringField("text", cutExcerpt(match.text(), index - EXCERPT_LENGTH / 4));
+      writeExcerpt(json, match, index - EXCERPT_LENGTH / 4);
       json.writeEndObject();
     }
     json.writeEndObject();
@@ -144,6 +146,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
       json.writeStringField(attribute.getKey(), attribute.getValue());
     }
     json.writeEndObject();
+    NodeJson.writeOptionalMarks(json, version.marks());
     Json.writeNullableField(json, "parent", parent);
     Json.writeNullableField(
         json, "parentLabel", parent == null ? null : snapshot.getNode(parent).label());
@@ -165,10 +168,24 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
   }
 
   /** Returns whole characters from about {@code offset} on. */
-  private static String cutExcerpt(String text, int offset) {
-    int start = Math.clamp(offset, 0, text.length());
-    int end = Math.min(text.length(), start + EXCERPT_LENGTH);
-    return text.substring(alignOffset(text, start), alignOffset(text, end));
+  private static void writeExcerpt(JsonGenerator json, NodeView node, int offset)
+      throws IOException {
+    String text = node.text();
+    int start = alignOffset(text, Math.clamp(offset, 0, text.length()));
+    int end = alignOffset(text, Math.min(text.length(), start + EXCERPT_LENGTH));
+    json.writeStringField("text", text.substring(start, end));
+    NodeJson.writeOptionalMarks(
+        json,
+        node.marks().stream()
+            .filter(mark -> mark.from() < end && mark.to() > start)
+            .map(
+                mark ->
+                    new Mark(
+                        Math.max(mark.from(), start) - start,
+                        Math.min(mark.to(), end) - start,
+                        mark.type(),
+                        mark.attributes()))
+            .toList());
   }
 
   private static int alignOffset(String text, int offset) {
