@@ -6,4 +6,4 @@
 - **Cause:** `ForeignContent` looked only at added content.
 - **Fix:** For an insert it also checks the position of the root, visible parts and tombstones of the inserted text.
 - **Test:** `RevertTest.keepsAnInsertedNodeThatAnotherAuthorHasMovedSplitOrShortened`.
-- **Cost and remainder:** Formatting, or the deletion of a child, by someone else does not keep the node.
+- **Cost and remainder:** The deletion of a child by someone else does not keep the node.

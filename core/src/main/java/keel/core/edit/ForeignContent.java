@@ -31,7 +31,7 @@ record ForeignContent(EditContext edit, long[] priorContext) {
     return isInSubtree(root, this::isInNode);
   }
 
-  /** As {@link #isInSubtree(Node)}, or others have moved, split or shortened the content. */
+  /** As {@link #isInSubtree(Node)}, or others have moved, split, shortened or formatted it. */
   boolean isInInsertedSubtree(Node root) {
     return (isForeign(root.placement.id())
             && !root.placement.hasSamePosition(root.getInitialPlacement()))
@@ -48,6 +48,7 @@ record ForeignContent(EditContext edit, long[] priorContext) {
                           && edit.nodes.findVisibleNode(boundary.member()) != null;
                   case Entry.Tombstone tombstone ->
                       isForeign(tombstone.id()) && isOwnTextMissing(node, tombstone);
+                  case Entry.Markup markup -> isForeign(markup.id());
                   default -> false;
                 });
   }

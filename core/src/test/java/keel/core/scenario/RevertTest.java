@@ -146,6 +146,15 @@ class RevertTest {
   }
 
   @Test
+  void keepsAnInsertedNodeThatAnotherAuthorHasFormatted() {
+    Id mistake = shareEdit(author.insertNode("B", 0, "N(n'104 Pa')"));
+    Id format = reverter.addMark("n", "4", "superscript");
+    assertReverted(mistake, reverter.renderTree(), "N");
+    reverter.undoEdit(format);
+    assertReverted(mistake, TREE);
+  }
+
+  @Test
   void revertsTheReplacementsThatAreNotBesideLaterTyping() {
     author.replaceText("q", "it", "the pump and the pump.");
     Id mistake =
