@@ -41,7 +41,7 @@ final class Backup {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
 
   private static final List<String> IGNORED_TARGET_NAMES =
-      List.of("lock", "lost+found", BlobStore.DIRECTORY_NAME);
+      List.of("lock", "lost+found", "join.html", BlobStore.DIRECTORY_NAME);
 
   private final Disk source;
   private final Disk target;

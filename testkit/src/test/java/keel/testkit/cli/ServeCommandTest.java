@@ -127,6 +127,20 @@ class ServeCommandTest extends ProcessFixture {
   }
 
   @Test
+  void backupIsRestoredIntoTheDirectoryOfAKilledWaitingPeer() throws Exception {
+    Path empty = directory.resolve("new");
+    try (PeerProcess peer = PeerProcess.launch(Launcher.findInCheckout(), empty)) {
+      Polling.waitUntil("the peer names its join page", () -> peer.readLog().contains("join.html"));
+      peer.kill();
+    }
+    Path backup = workspace.createManual("backup");
+
+    KEEL.runCommand("restore", "--data", empty, "--from", backup).requireSuccess();
+
+    assertThat(queryPeer("export", empty)).isEqualTo(queryPeer("export", backup));
+  }
+
+  @Test
   void secondProcessOnADirectoryIsRefused() throws Exception {
     PeerProcess peer = workspace.startPeer(data);
     Endpoint endpoint = peer.awaitEndpoint();
