@@ -257,3 +257,34 @@ test("the history of a DITA map's entry has the rename of its topic", async ({ o
   });
   await expect(await openPanel(page, "History")).toContainText("renamed it");
 });
+
+test("Enter in a reused paragraph does not shorten its reuses", async ({ openImport }) => {
+  const section = await openImport(
+    createDita('<p id="oil">Hot. Isolate.</p><p>Reuse</p><p conref="#a/oil"/>'),
+  );
+  await section.selectText("Hot. |Isolate.");
+  await pressKeys(section.page, "Enter");
+  await waitUntilSaved(section.page);
+  const html = await section.peer.exportText("html");
+  test.fail(true, "only the first part of a split paragraph has its id");
+  expect(html.slice(html.lastIndexOf("Reuse"))).toContain("Isolate.");
+});
+
+test("an indent returns an outdented DITA section to its topic", async ({ openImport }) => {
+  const { page, peer } = await openImport(
+    createDita("<section><title>Seals</title><p>Oil</p></section>"),
+  );
+  const node = await peer.findNodeId("Seals");
+  const getParent = async () => (await peer.api.getNode(node)).parent;
+  const body = await getParent();
+  await getRow(page, "1.1 Pumps").click();
+  await pressKeys(page, "ArrowRight");
+  await getRow(page, "1.1.1 Seals").click();
+  await pressKeys(page, "Alt+Shift+ArrowLeft");
+  await expect(getRow(page, "1.2 Seals")).toBeVisible();
+  const outerParent = await getParent();
+  await pressKeys(page, "Alt+Shift+ArrowRight");
+  await expect.poll(getParent).not.toBe(outerParent);
+  test.fail(true, "the section becomes a child of the map entry");
+  expect(await getParent()).toBe(body);
+});

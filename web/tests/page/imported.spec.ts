@@ -71,6 +71,5 @@ test("a DITA property without a type shows its value in the value column", async
   const getLeftEdge = async (text: string) =>
     (await page.locator(".ProseMirror").getByText(text).boundingBox())!.x;
   const offset = (await getLeftEdge("10 bar")) - (await getLeftEdge("Pressure"));
-  test.fail(true, "the page lays out the cells of a properties table by position");
   expect(Math.abs(offset)).toBeLessThan(2);
 });

@@ -361,3 +361,32 @@ test("two replacements are a conflict of pictures, and a release keeps the origi
   await releases.getByRole("button", { name: "Read", exact: true }).first().click();
   await expectPictures(page, [400], "#viewer-sheet");
 });
+
+test("a delayed replacement of a picture conflicts with a colleague's", async ({
+  editor: { peer, page },
+}) => {
+  await addFiles(page, createSvgFile(400));
+  await expectPictures(page, [400]);
+  await waitUntilSaved(page);
+  const node = (await peer.exportNodes()).find(({ type }) => type === "image")!.id;
+  const value = await storeDiagram(peer, 200);
+  await page.route(
+    "**/api/v1/edits",
+    async (route) => {
+      await peer.submitEdit("Bo", { op: "setAttribute", node, name: "blob", value });
+      await route.fallback();
+    },
+    { times: 1 },
+  );
+  await page.getByRole("img", { name: "Picture" }).click();
+  await chooseFiles(
+    page,
+    () => page.getByRole("button", { name: "Replace the picture" }).click(),
+    createSvgFile(300),
+  );
+  await expectPictures(page, [300]);
+  await waitUntilSaved(page);
+  const { conflicts } = (await peer.exportNodes()).find(({ id }) => id === node)!;
+  test.fail(true, "setAttribute does not name the value that its author saw");
+  expect(conflicts ?? []).toHaveLength(1);
+});

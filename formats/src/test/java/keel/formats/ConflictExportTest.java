@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every export marks a text with an open conflict, and keeps the side that the manual hides. */
 class ConflictExportTest {
@@ -141,6 +142,31 @@ class ConflictExportTest {
             .contains("20^3", "40^3");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "JSON Lines have no marks of a hidden side",
+      withExceptions = AssertionError.class)
+  void jsonLinesKeepAnExponentThatOnlyTheHiddenSideHas() throws IOException {
+    second.integrate(
+        List.of(
+            XmlFixture.applyEdit(
+                first,
+                new Operation.Insert(
+                    null, Position.LAST, NodeContent.of("para", "", "At 50 Pa")))));
+    Id root = first.getRootId();
+    XmlFixture.applyEdit(first, new Operation.Splice(root, 3, 2, "104", null));
+    XmlFixture.applyEdit(
+        first, new Operation.AddMark(root, new Mark(5, 6, "superscript", Map.of()), null));
+    PendingEdit later =
+        second.prepareEdit("", List.of(new Operation.Splice(root, 3, 2, "60", null)), 1000);
+    later.commit();
+    first.integrate(List.of(later.getEdit()));
+    Document copy =
+        SourceFixture.importSources(
+            directory, "a.jsonl", XmlFixture.exportText(first, ExportFormat.JSONL));
+    assertThat(SourceFixture.printText(copy)).contains("10^4");
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever edits do to a tree, its export validates against the official schema. */
 class DocBookValidityTest {
@@ -177,5 +178,49 @@ class DocBookValidityTest {
       }
     }
     return xml;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the label of an info becomes a second title of its parent",
+      withExceptions = AssertionError.class)
+  void relabeledInfoIsExportedAsValidDocBook() throws Exception {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            SourceFixture.formatBook(
+                "<chapter><info><title>Pumps</title><date>2020</date></info><para>Stop.</para></chapter><chapter><title>Fans</title><info><date>2021</date></info><para>Run.</para></chapter>"));
+    SourceFixture.listIds(document, "info")
+        .forEach(info -> XmlFixture.applyEdit(document, new Operation.Relabel(info, "Valves")));
+    String export = XmlFixture.exportText(document, ExportFormat.XML);
+    assertThat(export).contains("Pumps", "Fans", "Valves");
+    XmlFixture.assertValidDocBook(
+        5, List.of(Files.writeString(directory.resolve("export.xml"), export)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the export keeps the DOCTYPE, but is repaired to DocBook 4.5",
+      withExceptions = AssertionError.class)
+  void editedManualOfAnOlderDocBookIsValidUnderItsOwnDtd() throws Exception {
+    Path dtd = Path.of("/usr/share/xml/docbook/schema/dtd/4.1.2/docbookx.dtd");
+    assumeTrue(Files.exists(dtd), dtd + " is not installed");
+    List<String> command = new ArrayList<>(List.of("xmllint", "--nonet", "--noout", "--valid"));
+    for (int seed = 0; seed < 20; seed++) {
+      Document document =
+          SourceFixture.importSources(
+              directory,
+              "a.xml",
+              "<!DOCTYPE book PUBLIC '-//OASIS//DTD DocBook XML V4.1.2//EN' '%s'><book><title>Manual</title></book>"
+                  .formatted(dtd));
+      applyRandomEdits(document, new SplittableRandom(seed), 50);
+      command.add(
+          Files.write(
+                  directory.resolve(seed + ".xml"),
+                  XmlFixture.exportBytes(document, ExportFormat.XML))
+              .toString());
+    }
+    XmlFixture.runProgram(command);
   }
 }

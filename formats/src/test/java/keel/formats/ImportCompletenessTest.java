@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import holds everything that its source names, or says what it lacks. */
 class ImportCompletenessTest {
@@ -237,5 +239,22 @@ class ImportCompletenessTest {
 
   private Path writeFile(String name, String content) throws IOException {
     return Files.writeString(directory.resolve(name), content);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the encoding of the main file decides whether U+FFFD is an error",
+      withExceptions = AssertionError.class)
+  void invalidByteOfAnEntityInALegacyEncodingIsRefused() throws IOException {
+    Path file =
+        SourceFixture.writeSources(
+            directory,
+            "a.xml",
+            "<!DOCTYPE para [<!ENTITY gap SYSTEM 'gap.xml'>]><para>&gap;</para>");
+    Files.writeString(
+        file.resolveSibling("gap.xml"),
+        "<?xml version='1.0' encoding='windows-1252'?>5 \u0081m",
+        StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> Formats.importFile(file)).hasMessageContaining("not valid");
   }
 }

@@ -16,16 +16,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.xml.Reserved;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DITA content references read as DITA defines them. */
 class ReuseTest {
@@ -123,6 +126,43 @@ class ReuseTest {
         document, new Operation.SetAttribute(listIds(document, "image").getFirst(), "blob", hash));
     assertThat(exportText(document, ExportFormat.HTML)).contains(hash);
     assertThat(exportFiles(document).get("a.dita")).doesNotContain("keyref");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an earlier release did not record which picture is the fallback",
+      withExceptions = AssertionError.class)
+  void replacedPictureOverridesTheKeyThatAnEarlierReleaseImported() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<keydef keys='k' href='k.svg' format='svg'/><topicref href='a.dita'/>"),
+            "a.dita",
+            formatTopic("a", "<fig><image keyref='k' href='k.svg'/></fig>"),
+            "k.svg",
+            SVG);
+    Id image = listIds(document, "image").getFirst();
+    applyEdit(document, new Operation.SetAttribute(image, Reserved.FALLBACK_BLOB, null));
+    String hash = "ab".repeat(32);
+    applyEdit(document, new Operation.SetAttribute(image, "blob", hash));
+    assertThat(exportText(document, ExportFormat.HTML)).contains(hash);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a joined paragraph counts as a deleted target",
+      withExceptions = AssertionError.class)
+  void referenceFollowsAJoinedParagraph() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            SourceFixture.formatBook(
+                "<chapter><title>Pumps</title><para>Stop.</para><para xml:id='v'>Vent.</para><para>See <xref linkend='v'/></para></chapter>"));
+    List<Id> paragraphs = listIds(document, "para");
+    applyEdit(document, new Operation.JoinText(paragraphs.get(1), paragraphs.get(0)));
+    assertThat(printText(document)).doesNotContain("[");
   }
 
   @Test

@@ -362,6 +362,21 @@ class SourceScopeTest {
     assertThat(printText(document)).doesNotContain("Deck hazard Panel step");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the move of an earlier release has bound no scope",
+      withExceptions = AssertionError.class)
+  void stepThatAnEarlierReleaseMovedKeepsItsWarning() throws IOException {
+    Document document = createUnboundModules();
+    applyEdit(
+        document,
+        new Operation.Move(
+            findNode(document, "Panel step").id(),
+            listIds(document, "dmodule").getLast(),
+            Position.LAST));
+    assertThat(printText(document)).endsWith("Panel hazard Panel step");
+  }
+
   private static Document createUnboundModules() {
     List<NodeContent> modules =
         Stream.of("Panel", "Deck")

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Comparisons, unread changes and reverts, in subtrees and in pages. */
 class ChangeListingApiTest {
@@ -104,6 +105,21 @@ class ChangeListingApiTest {
     restartPeer();
     peer.sendGet(nextPaths.getFirst()).assertError(409, "stale_cursor", "first page");
     assertThat(listValues(nextPaths.getLast(), "node")).contains(hull.get(1), deck.get(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both parts report the split, and a page does not know the items of the previous one",
+      withExceptions = AssertionError.class)
+  void pagesOfAComparisonListASplitOnce() throws Exception {
+    submitEdit("{'op':'splitText','node':'%s','offset':7}".formatted(fuel.get(1)));
+    List<String> kinds = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = peer.sendGet("/comparison?sinceRelease=A&limit=1&cursor=" + cursor).getJson();
+      kinds.addAll(page.findValuesAsText("kind"));
+      cursor = page.get("next").textValue();
+    }
+    assertThat(kinds).containsExactly("split");
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replacements, reverts and the lists of edits, changes and conflicts, on two peers. */
 class ReviewApiTest {
@@ -224,6 +225,33 @@ class ReviewApiTest {
                 .getJson()
                 .get("items"))
         .hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "members of the second group move up into the first, which precedes the cursor",
+      withExceptions = AssertionError.class)
+  void groupCursorSkipsNoMemberOfALargeCause() throws Exception {
+    List<String> ids = insertChapter("Hull", 1001);
+    first.waitUntilIdentical(second);
+    second.setOnline(false);
+    first.applyEdit("{'op':'delete','node':'%s'}", ids.getFirst());
+    List<String> operations =
+        ids.stream()
+            .skip(1)
+            .map(id -> "{'op':'relabel','node':'%s','label':'Bow'}".formatted(id))
+            .toList();
+    second.sendPost("/edits", "{'operations':" + operations + "}").getJson();
+    second.setOnline(true);
+    first.waitUntilIdentical(second);
+    JsonNode page = first.sendGet("/conflicts/groups?limit=1").getJson();
+    first.applyEdit("{'op':'dismiss','conflict':%s}", page.requiredAt("/items/0/members/999/id"));
+    assertThat(
+            first
+                .sendGet("/conflicts/groups?cursor=" + page.get("next").asText())
+                .getJson()
+                .get("items"))
+        .hasSize(1);
   }
 
   @Test

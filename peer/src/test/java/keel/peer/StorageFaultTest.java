@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import keel.storage.table.TableStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What HTTP clients see of a full disk, a failed fsync and an unfinished join. */
 @Timeout(120)
@@ -59,6 +61,34 @@ class StorageFaultTest {
       peer.sendEdit(RELABEL.formatted("Unsaved")).assertError(500, "failed", "");
       assertThatThrownBy(peer.peer::awaitTermination).isInstanceOf(IOException.class);
       assertThat(Endpoint.read(directory)).isNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a table command is saved as several edits",
+      withExceptions = AssertionError.class)
+  void interruptedDeletionOfALongColumnIsAtomic() throws Exception {
+    MemoryDisk disk = new MemoryDisk();
+    try (PeerFixture peer = createManualOn(disk)) {
+      String cell = "{'type':'entry','text':'%s','attributes':{'keel-column':'%d'}}";
+      String row =
+          "{'type':'row','children':[%s,%s]}"
+              .formatted(cell.formatted("bolt", 1), cell.formatted("50 Nm", 2));
+      String table =
+          peer.insertNode(
+                  "root", "{'type':'table','children':" + Collections.nCopies(300, row) + "}")
+              .getFirst();
+      disk.setSyncFailing(true);
+      peer.sendPost("/tables/" + table + "/edits", "{'command':'deleteColumn','column':'2'}")
+          .assertError(500, "failed", "");
+      assertThatThrownBy(peer.peer::awaitTermination).isInstanceOf(IOException.class);
+    }
+    DataDirectory files = new DataDirectory(disk.copyAfterKill());
+    try (PeerFixture peer =
+        new PeerFixture(Peer.start(PeerFixture.createOptions(directory, null), files))) {
+      assertThat(peer.getExport("manual").lines().filter(line -> line.contains("50 Nm")).count())
+          .isIn(0L, 300L);
     }
   }
 

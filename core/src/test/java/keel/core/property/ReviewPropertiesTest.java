@@ -111,47 +111,58 @@ class ReviewPropertiesTest {
   @Test
   void historyGivesTheEarlierLabelsAndTexts() {
     int[] changeCount = {0};
-    RandomHistory.forEachSeed(
-        50,
-        history -> {
-          history.runSteps(50);
-          DocumentSnapshot before = history.replicas.getLast().document.createSnapshot();
-          history.runSteps(30);
-          history.synchronizeAll();
-          Replica replica = history.replicas.getFirst();
-          DocumentSnapshot after = replica.document.createSnapshot();
-          List<Id> nodes = Dumps.listAllNodes(after).stream().map(NodeView::id).toList();
-          ChangeHistory changes = after.startChangeHistory(nodes);
-          listEdits(replica).forEach(changes::addEdit);
-          Set<Id> visible =
-              Dumps.exportSubtree(before, before.getRootId()).stream()
-                  .map(NodeView::id)
-                  .collect(Collectors.toSet());
-          for (Change change : after.listChangesSince(before, nodes)) {
-            if (!change.before().equals(change.after()) && visible.contains(change.node())) {
-              List<Change> replayed =
-                  changes.listUnreadChanges(change.node(), before.getVersion(), "reader");
-              // A replay has no tree, so it cannot know that a live child keeps a node from being
-              // joined.
-              if (replayed.stream()
-                  .noneMatch(
-                      other ->
-                          other.kind() == Change.Kind.SPLIT
-                              && visible.contains(other.node())
-                              && before.getNode(other.node()).state() == NodeState.RETAINED)) {
-                changeCount[0]++;
-                assertThat(replayed).contains(change);
-              }
-            }
-          }
-          for (Edit edit : listEdits(replica)) {
-            for (Id node : after.createEditSubjects().listSubjects(edit)) {
-              assertThat(changes.listChanges(node, edit, edit)).doesNotHaveDuplicates();
-            }
-          }
-          assertThat(before.listChangesSince(after, nodes)).doesNotHaveDuplicates();
-        });
+    RandomHistory.forEachSeed(50, history -> changeCount[0] += checkEarlierValues(history));
     assertThat(changeCount[0]).isGreaterThan(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replay gives another earlier text than the state at the read mark had",
+      withExceptions = AssertionError.class)
+  void historyGivesTheEarlierTextOfEachNode() {
+    checkEarlierValues(new RandomHistory(281, false));
+  }
+
+  /** Returns the number of checked changes. */
+  private static int checkEarlierValues(RandomHistory history) {
+    int changeCount = 0;
+    history.runSteps(50);
+    DocumentSnapshot before = history.replicas.getLast().document.createSnapshot();
+    history.runSteps(30);
+    history.synchronizeAll();
+    Replica replica = history.replicas.getFirst();
+    DocumentSnapshot after = replica.document.createSnapshot();
+    List<Id> nodes = Dumps.listAllNodes(after).stream().map(NodeView::id).toList();
+    ChangeHistory changes = after.startChangeHistory(nodes);
+    listEdits(replica).forEach(changes::addEdit);
+    Set<Id> visible =
+        Dumps.exportSubtree(before, before.getRootId()).stream()
+            .map(NodeView::id)
+            .collect(Collectors.toSet());
+    for (Change change : after.listChangesSince(before, nodes)) {
+      if (!change.before().equals(change.after()) && visible.contains(change.node())) {
+        List<Change> replayed =
+            changes.listUnreadChanges(change.node(), before.getVersion(), "reader");
+        // A replay has no tree, so it cannot know that a live child keeps a node from being
+        // joined.
+        if (replayed.stream()
+            .noneMatch(
+                other ->
+                    other.kind() == Change.Kind.SPLIT
+                        && visible.contains(other.node())
+                        && before.getNode(other.node()).state() == NodeState.RETAINED)) {
+          changeCount++;
+          assertThat(replayed).contains(change);
+        }
+      }
+    }
+    for (Edit edit : listEdits(replica)) {
+      for (Id node : after.createEditSubjects().listSubjects(edit)) {
+        assertThat(changes.listChanges(node, edit, edit)).doesNotHaveDuplicates();
+      }
+    }
+    assertThat(before.listChangesSince(after, nodes)).doesNotHaveDuplicates();
+    return changeCount;
   }
 
   /** A node that reads differently is named in the unread changes, or one of its ancestors is. */

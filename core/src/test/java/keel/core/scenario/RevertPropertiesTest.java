@@ -26,6 +26,11 @@ class RevertPropertiesTest {
     assertThat(changeCount).isGreaterThan(SEED_COUNT / 2);
   }
 
+  @Test
+  void revertShowsOnlySeenWordsInAHistoryThatOnceFailed() {
+    runHistory(14501);
+  }
+
   /** Returns the number of reverts that changed the words. */
   private static int runHistory(int seed) {
     Random random = new Random(seed);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import keel.core.Conflict;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A text keeps a bounded part of its past, and shows no version that needs the rest. */
 class TextPruningTest {
@@ -51,6 +52,23 @@ class TextPruningTest {
 
     assertThat(peers.getFirst().getText("p")).isEqualTo("Set it to  Nm and then wait");
     assertThat(listSides(peers.getFirst())).containsExactlyInAnyOrder("", "5[…]", "[…]5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both sides need characters whose tombstones are pruned",
+      withExceptions = AssertionError.class)
+  void numberThatTwoPruningAuthorsChangedShowsOneOfTheirVersions() {
+    List<Peer> peers = createPeers("Set it to 150 Nm and then wait");
+    peers.getLast().replaceText("p", "0", "0");
+    Peer.synchronize(peers);
+    peers.getFirst().replaceText("p", "1", "");
+    peers.getLast().replaceText("p", "0", "");
+    pruneTombstones(peers.getFirst());
+    pruneTombstones(peers.getLast(), "wait");
+    Peer.synchronize(peers);
+
+    assertThat(peers.getFirst().getText("p")).containsAnyOf("to 50 Nm", "to 15 Nm");
   }
 
   @Test

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StateCacheTest {
   private record Expected(Version version, List<String> nodes, List<Conflict> conflicts) {
@@ -285,6 +286,23 @@ class StateCacheTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "of two devices, the one with more edits decides the date",
+      withExceptions = AssertionError.class)
+  void typingOnOneSlowClockDoesNotOutvoteOneDevice() {
+    Replica slow = joinWithHistory();
+    long timeMillis = runtime.nowMillis + 1000;
+    long expectedDigest = origin.getDocument().getVersion().getDigest();
+    saveAt(timeMillis + 1000, 1);
+    Fixtures.sendEdits(runtime, origin, slow);
+    runtime.nowMillis -= Duration.ofDays(1).toMillis();
+    Fixtures.saveInserts(runtime, slow, 10);
+    Fixtures.sendEdits(runtime, slow, origin);
+    assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
+        .isEqualTo(expectedDigest);
+  }
+
+  @Test
   void offlineEditsAfterAFastClockAreDatedByTheirOwnClocks() {
     Replica laptop = joinWithHistory();
     Replica fast = joinWithHistory();
@@ -305,6 +323,18 @@ class StateCacheTest {
 
   @Test
   void damageToAnOpenStateIsNoticedAfterMaintenance(@TempDir Path directory) throws IOException {
+    assertDamageIsNoticed(directory, /* runsMaintenance= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a mapped block is checked once between two maintenance runs",
+      withExceptions = AssertionError.class)
+  void damageToAnOpenStateIsNoticedAtOnce(@TempDir Path directory) throws IOException {
+    assertDamageIsNoticed(directory, /* runsMaintenance= */ false);
+  }
+
+  private void assertDamageIsNoticed(Path directory, boolean runsMaintenance) throws IOException {
     Id chapter = Fixtures.getChapter(origin, 0);
     Fixtures.save(runtime, origin, new Operation.Relabel(chapter, "50 Nm"));
     StateCache cache = new StateCache(Disk.forDirectory(directory), runtime.random, _ -> false);
@@ -325,7 +355,9 @@ class StateCacheTest {
           ISO_8859_1,
           StandardOpenOption.WRITE);
     }
-    cache.runMaintenance();
+    if (runsMaintenance) {
+      cache.runMaintenance();
+    }
     assertThatThrownBy(reader::run).isInstanceOf(StorageException.class);
   }
 

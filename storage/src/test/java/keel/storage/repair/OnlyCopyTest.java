@@ -10,8 +10,10 @@ import static keel.storage.Fixtures.saveInserts;
 import static keel.storage.Fixtures.sendEdits;
 import static keel.storage.Fixtures.submitInsert;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.Version;
 import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.DifferenceCursor;
@@ -40,6 +43,7 @@ import keel.storage.file.RepairRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repair keeps whatever is intact, since no other peer may have it. */
 class OnlyCopyTest {
@@ -205,6 +209,44 @@ class OnlyCopyTest {
     sendEdits(runtime, origin, rejoined);
     rejoined.runMaintenance();
     assertThat(dump(rejoined.getDocument())).isEqualTo(dump(laptop.getDocument()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rejoin discards the state of the first join, on which the saved edit depends",
+      withExceptions = AssertionError.class)
+  void rejoinFromAPeerThatIsBehindShowsTheSavedEdits() {
+    Replica behind = join(runtime, origin, new MemoryDisk());
+    saveInserts(runtime, origin, 1);
+    Replica laptop = join(runtime, origin, disk);
+    saveInserts(runtime, laptop, 1);
+
+    Replica rejoined = join(runtime, behind, prepareRejoin());
+
+    assertThat(dump(rejoined.getDocument())).isEqualTo(dump(laptop.getDocument()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each split of a gap takes a quarter of its part numbers",
+      withExceptions = AssertionError.class)
+  void historyIsStoredBehindManyRunsOfLostEdits() {
+    List<Version> versions = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      saveInserts(runtime, origin, 1);
+      versions.add(origin.getDocument().createSnapshot().getVersion());
+    }
+    List<Edit> edits = readMissing(runtime, origin, versions.getFirst());
+    Replica laptop = join(runtime, origin, disk);
+
+    assertThatCode(
+            () -> {
+              for (int index = 0; index < edits.size(); index += 2) {
+                runtime.await(laptop.splitHistoryGaps(versions.get(index)));
+                runtime.await(laptop.appendHistory(List.of(edits.get(index))));
+              }
+            })
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -1,0 +1,24 @@
+# Open faults that were first suspected from the code or the docs
+
+Developers (models) noted these while fixing others. Each is reproduced by a test that is expected to fail and names
+the cause. No fix was built.
+
+| Tests | A fix needs |
+| --- | --- |
+| `KnownMergeFaultsTest.delayedDeletion…` | A base version with gaps, or a site for each client |
+| `seen-state.spec.ts` (cut before a reload), `pictures.spec.ts` (delayed replacement) | The cut's version in the clipboard; `previous` for `setAttribute` |
+| `imported-markup.spec.ts` (Enter, indent) | To know on the page that an id is reused; a DITA entry's body as the target of a move |
+| `KnownMergeFaultsTest.changesOfTwoCopies…` | A conflict between the copies of one cell |
+| `KnownMergeFaultsTest.runStaysWhole…`, `TextPruningTest.numberThatTwo…` | More of a list's or text's past than its record keeps |
+| `ConflictExportTest.jsonLinesKeepAnExponent…` | Marks in `conflicts`, except in stored releases |
+| `ReuseTest.referenceFollows…` | Targets that follow a join |
+| `ReuseTest.replacedPicture…`, `SourceScopeTest.stepThat…` | A migration of earlier imports |
+| `DocBookValidityTest` (two), `ImportCompletenessTest.invalidByte…` | Older schemas, and a rule for two titles; the encoding of each entity |
+| `StorageFaultTest.interruptedDeletion…` | A table command as one edit |
+| `ChangeListingApiTest.pagesOfAComparison…`, `ReviewApiTest.groupCursorSkipsNoMember…` | Cursors that identify the listed items |
+| `ReviewPropertiesTest.historyGivesTheEarlierTextOfEachNode` | A diagnosis |
+| `StateCacheTest` (two) | Clock offsets measured on links; a checksum at each read |
+| `OnlyCopyTest` (two), `LogMirrorTest.saveWhile…` | The first join's state; renumbered parts; a save that waits for the rename |
+
+Not reproduced: 17,658 resolutions after a split and a move doubled no character, and up to 20 undone moves of one node overrode
+no concurrent deletion.
