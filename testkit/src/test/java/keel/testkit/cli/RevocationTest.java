@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import keel.peer.link.Invitation;
 import keel.testkit.process.CommandResult;
 import keel.testkit.process.Directories;
 import keel.testkit.process.PeerClient;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocation of a lost device, on real peer processes. */
 class RevocationTest {
@@ -383,14 +385,7 @@ class RevocationTest {
     Files.createDirectory(deviceKey);
     office.restart();
     PeerClient client = office.createClient();
-    Map<String, Object> body =
-        Map.of(
-            "adminKey",
-            Files.readString(keyFile),
-            "devices",
-            List.of("lost"),
-            "lostSince",
-            Instant.now().toString());
+    Map<String, Object> body = createRevocationBody();
 
     try (var executor = Executors.newSingleThreadExecutor()) {
       var reply = executor.submit(() -> client.sendRequest("POST", "/revocations", body));
@@ -400,6 +395,24 @@ class RevocationTest {
     }
 
     assertThat(getStatuses(office)).containsEntry("lost", "revoked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "POST /revocations ignores the idempotency key",
+      withExceptions = AssertionError.class)
+  void retriedRevocationKeepsTheSecret() throws Exception {
+    PeerProcess office = startPeer("office");
+    startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 2);
+    PeerClient client = office.createClient();
+    Map<String, Object> body = createRevocationBody();
+    client.sendRequest("POST", "/revocations", body, "Idempotency-Key", "key").requireSuccess();
+    byte[] expected = Invitation.parse(createInvitation(office)).getSecret();
+
+    client.sendRequest("POST", "/revocations", body, "Idempotency-Key", "key").requireSuccess();
+
+    assertThat(Invitation.parse(createInvitation(office)).getSecret()).isEqualTo(expected);
   }
 
   @Test
@@ -463,6 +476,16 @@ class RevocationTest {
     command.addAll(List.of("--admin-key", keyFile, "--lost-since", lossTime));
     Stream.of(arguments).forEach(command::add);
     return KEEL.runCommand(command.toArray());
+  }
+
+  private Map<String, Object> createRevocationBody() throws IOException {
+    return Map.of(
+        "adminKey",
+        Files.readString(keyFile),
+        "devices",
+        List.of("lost"),
+        "lostSince",
+        Instant.now().toString());
   }
 
   private static List<Path> listAccessFiles(Path data) throws IOException {
