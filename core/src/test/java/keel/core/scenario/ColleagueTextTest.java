@@ -320,17 +320,18 @@ class ColleagueTextTest {
 
   @Test
   void choiceBesideCompetingJoinsMerges() {
-    createPeers("ab cd");
+    createPeers("ab");
     Peer third = peers.getLast();
     first.spliceText("t", 0, 0, "x");
-    third.splitText("t", " cd", "u");
+    Id node = first.getId("t");
+    Id part =
+        third.commitEdit(List.of(new Operation.SplitText(node, 2, null))).getCreated().getFirst();
     Peer.synchronize(List.of(second, third));
     second.insertNode("t", 0, "c'5'");
-    third.joinText("u", "t");
+    third.apply(new Operation.JoinText(part, node));
     second.joinText("c", "t");
     Peer.synchronize(List.of(first, second));
     first.apply(planChoice(first, ""));
-    mergeText();
-    assertThat(first.renderTree()).contains("ab", "5", "cd");
+    assertThat(mergeText()).isEqualToIgnoringWhitespace("ab5");
   }
 }
