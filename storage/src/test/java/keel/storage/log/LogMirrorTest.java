@@ -17,10 +17,12 @@ import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.StorageException.Code;
 import keel.storage.TestRuntime;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogMirrorTest {
   private static final String LOG = "00000001-0.wal";
@@ -166,6 +168,24 @@ class LogMirrorTest {
     Replica colleague = Fixtures.join(runtime, replica, new MemoryDisk());
     runtime.await(submitInsert(colleague, "x".repeat(110_000), null));
     return Fixtures.readMissing(runtime, colleague, replica.getSendableVersion());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a save is acknowledged although the rename of its mirror has failed",
+      withExceptions = AssertionError.class)
+  void saveWhileACopierHoldsTheMirrorSurvivesThatCopy() throws IOException {
+    saveInserts(runtime, replica, 1);
+    MemoryDisk copy = disk.copyAfterKill();
+    disk.holdFile(getMirrorName(disk), Integer.MAX_VALUE);
+    saveInserts(runtime, replica, 1);
+    MemoryDisk overwritten = disk.copyAfterKill();
+    for (String name : copy.listFiles()) {
+      overwritten.copyFileFrom(copy, name);
+    }
+    Replica restarted =
+        new DataDirectory(overwritten).openOrRepair(runtime.createEnvironment()).replica();
+    assertThat(dump(restarted.getDocument())).isEqualTo(dump(replica.getDocument()));
   }
 
   private static String getMirrorName(MemoryDisk target) throws IOException {
