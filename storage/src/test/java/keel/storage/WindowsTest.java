@@ -95,6 +95,31 @@ class WindowsTest {
   }
 
   @Test
+  void saveWhileACopierHoldsTheMirrorSurvivesTheReturnOfItsCopy() throws IOException {
+    Replica replica = createAndOpen(runtime, disk);
+    saveInserts(runtime, replica, 1);
+    MemoryDisk oldCopy = disk.copyAfterKill();
+    String heldName = LogMirror.listNames(disk, 1).getFirst();
+    disk.holdFile(heldName, 500);
+    saveInserts(runtime, replica, 2);
+
+    MemoryDisk overwritten = disk.copyAfterKill();
+    for (String name : oldCopy.listFiles()) {
+      overwritten.copyFileFrom(oldCopy, name);
+    }
+
+    Replica restarted =
+        Fixtures.openDirectory(overwritten).openOrRepair(runtime.createEnvironment()).replica();
+    assertThat(dump(restarted.getDocument())).isEqualTo(dump(replica.getDocument()));
+
+    disk.holdFile(heldName, 0);
+    replica.runMaintenance();
+    runtime.runAllTasks();
+    assertThat(disk.listFiles()).noneMatch(name -> name.startsWith(heldName));
+    assertVerifies(disk);
+  }
+
+  @Test
   void tableThatIsStillMappedDoesNotPreventARestartAndIsDeletedLater() throws IOException {
     Replica replica = createAndOpen(runtime, disk);
     saveInserts(runtime, replica, 1);

@@ -37,7 +37,7 @@ public final class EditHistory {
   /** The number of new files after which the archive looks for some to merge. */
   private static final int MERGE_INTERVAL = 16;
 
-  /** A gap is split only if each half has part numbers for this many files. */
+  /** A gap gets two part numbers for each counter or, if there are too few, at least this many. */
   private static final int MIN_PART_COUNT = 1 << 13;
 
   private final Disk disk;
@@ -242,8 +242,13 @@ public final class EditHistory {
         continue;
       }
       int previousPart = findPreviousPart(gap);
-      int partCount = (gap.part() - previousPart) / 4;
-      if (partCount < MIN_PART_COUNT) {
+      // A counter takes at most one part number for its file, and one for a gap.
+      long requiredCount = 2L * first.countCounters();
+      int availableCount = gap.part() - previousPart;
+      boolean isSufficient = requiredCount + 2L * rest.countCounters() <= availableCount;
+      int partCount =
+          (int) (isSufficient ? requiredCount : Math.min(requiredCount, availableCount / 4));
+      if (partCount < Math.min(requiredCount, MIN_PART_COUNT)) {
         throw new StorageException(
             StorageException.Code.HISTORY_UNAVAILABLE,
             "the history after log " + gap.sequence() + " has too many gaps for another");

@@ -3,12 +3,14 @@ package keel.storage.log;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror of one log, and how much of it is written and synced. Thread-safe. */
@@ -35,6 +37,9 @@ final class MirrorFile {
 
   /** The bytes that every copy with the present name holds. */
   private long renamedBytes;
+
+  /** Earlier copies of this mirror that another program has held open. */
+  private final List<String> obsoleteNames = new ArrayList<>();
 
   private boolean isClosed;
 
@@ -125,8 +130,8 @@ final class MirrorFile {
 
   /**
    * Makes the durable records before {@code endOffset} durable here too. It holds no lock during
-   * the fsync, so records can be appended. Returns false if another program keeps the file from
-   * being renamed.
+   * the fsync, so records can be appended. Returns false if it must be repeated, because another
+   * program holds a file open.
    */
   boolean sync(long endOffset) throws IOException {
     long end;
@@ -134,7 +139,7 @@ final class MirrorFile {
     synchronized (this) {
       long byteCount = Math.min(endOffset, requiredBytes);
       if (Math.min(syncedBytes, renamedBytes) >= byteCount || closeIfArchived()) {
-        return true;
+        return deleteObsoleteFiles();
       }
       fillGap(byteCount);
       end = writtenBytes;
@@ -150,13 +155,47 @@ final class MirrorFile {
     try {
       renameIfExtended();
     } catch (FileSystemException e) {
-      isRenamed = false;
+      isRenamed = copyToNextName();
     }
     disk.syncDirectory();
     synchronized (this) {
       syncedBytes = Math.max(syncedBytes, Math.min(end, writtenBytes));
     }
-    return isRenamed;
+    return deleteObsoleteFiles() && isRenamed;
+  }
+
+  /** Replaces a rename that another program blocks. Returns false if the copy fails. */
+  private synchronized boolean copyToNextName() {
+    if (renamedBytes >= writtenBytes || closeIfArchived()) {
+      return true;
+    }
+    try (DiskFile source = disk.openFile(formatName(generation), false)) {
+      DiskFiles.copyFile(source, disk, formatName(generation + 1));
+      disk.syncDirectory();
+      obsoleteNames.add(formatName(generation++));
+      renamedBytes = writtenBytes;
+      reopenFile();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Returns whether none remains. */
+  private synchronized boolean deleteObsoleteFiles() {
+    obsoleteNames.removeIf(name -> isClosed || tryDeleteFile(name));
+    return obsoleteNames.isEmpty();
+  }
+
+  /** The rename tests whether the file is still held, since a deletion would wait for it. */
+  private boolean tryDeleteFile(String name) {
+    try {
+      disk.renameFileWithoutRetry(name, name + FileNames.TEMPORARY_SUFFIX);
+    } catch (IOException e) {
+      return e instanceof NoSuchFileException;
+    }
+    DiskFiles.deleteQuietly(disk, name + FileNames.TEMPORARY_SUFFIX);
+    return true;
   }
 
   /** Returns whether this mirror is no longer in use. */

@@ -17,6 +17,7 @@ import keel.storage.checkpoint.ManifestFile;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
+import keel.storage.file.BitErrorCorrector;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
@@ -136,6 +137,13 @@ public final class Repair {
     restoreLostCheckpoint();
     new StrayFileSalvage(disk, manifest).salvageFiles();
     Checkpoint checkpoint = readCheckpoint();
+    boolean isIncomplete =
+        checkpoint != null
+            && !nodeProblems.isEmpty()
+            && !Document.open(checkpoint.store(), 0, new SplittableRandom(0)).isComplete();
+    if (isIncomplete) {
+      checkpoint = correctTables();
+    }
     Version version = checkpoint == null ? null : checkpoint.readVersion();
     long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
     new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
@@ -161,6 +169,12 @@ public final class Repair {
     if (isDiscarding) {
       quarantine.addNote(
           "`keel rejoin` set the manual aside; it is fetched from another peer, and the stored edits are reapplied");
+    }
+    if (store == null && isIncomplete) {
+      quarantine.addNote(
+          "this directory was incomplete, and only a complete peer serves a join; if none has the"
+              + " edits of its first join, restore a `keel backup` of another incomplete peer to a"
+              + " new directory, and copy the salvage- files there before you start it");
     }
     if (store == null || isDiscarding) {
       prepareRejoin(manifest, archive, firstLog, replyTables);
@@ -239,6 +253,28 @@ public final class Repair {
       return null;
     }
     return read.getFirst();
+  }
+
+  /**
+   * As {@link #readCheckpoint}, after correcting flipped bits. The tables of an incomplete state
+   * can be neither replayed nor fetched.
+   */
+  private @Nullable Checkpoint correctTables() throws IOException {
+    for (String name : damagedTables) {
+      BitErrorCorrector.correctFile(disk, name);
+    }
+    nodeProblems.clear();
+    replyProblems.clear();
+    damagedTables.clear();
+    Checkpoint checkpoint = readCheckpoint();
+    if (checkpoint != null && nodeProblems.isEmpty()) {
+      // Wider damage can have the syndrome of one bit.
+      String problem = Failures.findDamage(() -> Scrubber.checkTreeHash(checkpoint.store()));
+      if (problem != null) {
+        nodeProblems.add(problem);
+      }
+    }
+    return checkpoint;
   }
 
   private List<RecordTable> openTable(String name) {

@@ -47,7 +47,9 @@ final class StateRebuilder {
     List<String> notes = new ArrayList<>(status.notes());
     notes.add(
         "a join was interrupted under an earlier release, so this peer lacks what some edits did"
-            + " to deleted nodes; connect it to a peer that has those edits");
+            + " to deleted nodes; connect it to a peer that has those edits. Until then it serves no"
+            + " join, and peers without those edits receive none of its later ones; see \"An"
+            + " incomplete directory\" in docs/repair.md");
     return new RepairStatus(notes, status.waitingEditCount());
   }
 

@@ -1,0 +1,25 @@
+# Edits that follow a lost edit do not reach a complete peer
+
+**Found by** an independent storage tester (a model), on real peers. **Open.**
+
+**How it showed.** Under format 2, a join lost its source, with one unsent edit E, for good. Two peers became provisional, while a laptop was offline.
+After the upgrade the laptop received none of their later edits. Format 2 had delivered them by making the laptop provisional too.
+
+**Cause.** The group's version includes E, but no disk has E or all of its effects. Each later edit F was made in a state that included E.
+
+**Why no fix keeps the rule that one version has one state.** A laptop that has applied F either counts E in its version or does not.
+
+- If it does, it needs the effects of E. Two edits that differ only in what they did to a deleted node leave the same data on all surviving
+  peers, but have different states. So the laptop would guess, or become incomplete.
+- If it does not, F must be independent of E. Edits carry no dependency list, and F may name a node or a character that E created. For such an F there is no state to compute.
+  Repeating its effect as a new edit would apply it twice on the peers that have F.
+
+Declaring one provisional state to be the truth fails too: no peer can know that the source, or a backup of it, will never return.
+
+The same holds for a joiner that joins again, before it has its history, from a peer that is behind: its own edits follow edits that neither peer stores.
+They wait in a `salvage-` file until any peer supplies those.
+
+**What changed.** The note of an incomplete peer now names this consequence, and `docs/repair.md` gives the steps for the laptop.
+The laptop's own status still gives no reason.
+
+**Tests,** both expected to fail: `IncompleteGroupTest.completePeerIsOfferedTheEditsOfAnIncompletePeer` and `MissingHistoryTest.secondJoinFromAPeerThatIsBehindShowsOwnEdits`.
