@@ -22,7 +22,6 @@ import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogMirrorTest {
   private static final String LOG = "00000001-0.wal";
@@ -171,9 +170,6 @@ class LogMirrorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a save is acknowledged although the rename of its mirror has failed",
-      withExceptions = AssertionError.class)
   void saveWhileACopierHoldsTheMirrorSurvivesThatCopy() throws IOException {
     saveInserts(runtime, replica, 1);
     MemoryDisk copy = disk.copyAfterKill();

@@ -227,9 +227,6 @@ class OnlyCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each split of a gap takes a quarter of its part numbers",
-      withExceptions = AssertionError.class)
   void historyIsStoredBehindManyRunsOfLostEdits() {
     List<Version> versions = new ArrayList<>();
     for (int count = 0; count < 100; count++) {
