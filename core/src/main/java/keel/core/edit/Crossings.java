@@ -126,6 +126,34 @@ record Crossings(EditContext edit) {
   }
 
   /**
+   * Call it when an undo or redo has restored {@code node}. The redo of a text split writes a new
+   * crossing in place of the one that the node's author saw; see {@link #removeTextSplit}.
+   */
+  void markRedoneSplitsSeen(Node node) {
+    int[] key = node.placement.key();
+    for (Entry.CrossingContext seen :
+        node.<Entry.CrossingContext>getList(EntryKind.CROSSING_CONTEXT)) {
+      if (Arrays.equals(seen.key(), key)) {
+        List<Entry.Crossing> splits =
+            UnseenCrossings.listCrossingsOver(
+                edit.nodes, edit.nodes.getNode(node.placement.family()), key);
+        splits.removeIf(
+            each ->
+                each.cause() != Cause.TEXT_SPLIT
+                    || !PackedIds.isCovered(each.node(), seen.context()));
+        List<Long> seenParts =
+            splits.stream()
+                .filter(each -> PackedIds.isCovered(each.id(), seen.context()))
+                .map(Entry.Crossing::node)
+                .toList();
+        splits.removeIf(each -> seenParts.contains(each.node()));
+        extendContext(node, key, splits);
+        return;
+      }
+    }
+  }
+
+  /**
    * Call it when {@code host} has got a text whose end was split off before, as this author knows.
    */
   void markEarlierSplitsSeen(Node host) {

@@ -82,6 +82,7 @@ final class DeleteOperations {
           edit.inverses.add(new Inverse.RepeatDelete(part.id, marker, capturePriorState(part)));
         }
         withdrawMarker(node, marker, delete.wasLive());
+        new Crossings(edit).markRedoneSplitsSeen(node);
         isReverted = true;
       }
     }

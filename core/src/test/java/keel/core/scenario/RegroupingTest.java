@@ -93,6 +93,24 @@ class RegroupingTest {
     assertThat(Script.assertMerge(tree, first, second, expected)).containsExactly(conflict);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '/',
+      quoteCharacter = '"',
+      value = {"P(s'A B') / P(s'A '(w) q'B')", "P(s'A B'(k'C')) / P(s'A '(w k'C') q'B')"})
+  void redoOfASplitAndOfAnInsertBetweenItsPartsOpensNoConflict(String tree, String expected) {
+    Peer peer = Scenario.createPeers(tree, 1).getFirst();
+    Id split = peer.splitText("s", "B", "q");
+    Id insert = peer.insertNode("s", 0, "w");
+    for (int redoCount = 0; redoCount < 3; redoCount++) {
+      Id undoneInsert = peer.undoEdit(insert);
+      split = peer.undoEdit(peer.undoEdit(split));
+      insert = peer.undoEdit(undoneInsert);
+      assertThat(peer.renderTree()).isEqualTo(expected);
+      assertThat(peer.describeConflicts()).isEmpty();
+    }
+  }
+
   @Test
   void undoOfAnIndentDoesNotPassWhatAColleagueHasAdded() {
     List<Peer> peers = Scenario.createPeers("P(s'A' t'B')", 2);
