@@ -94,7 +94,8 @@ export class SectionPage implements Page {
       this.pictures,
       `keel.${host.device.manualId}.cut`,
     );
-    this.editor.history.onWithdrawal = (intents) => this.clipboard.handleWithdrawal(intents);
+    this.editor.history.onWithdrawal = (intents) =>
+      this.clipboard.handleWithdrawal(this.session.model, intents);
     this.listenToInput(sheet);
     observeTyping(sheet);
     host.events.subscribe({

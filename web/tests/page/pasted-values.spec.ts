@@ -4,6 +4,7 @@ import { parseRows, test } from "./open-section";
 import {
   createParagraph,
   createTable,
+  describeExport,
   expectGrid,
   expectTexts,
   sendClipboardEvent,
@@ -17,6 +18,10 @@ const TEXT_CASES: [html: string, plainText: string, expected: string][] = [
   ["<pre>10<br>20</pre>", "", "10\n20"],
   ["<details><summary>Stage 1</summary>25</details>50<hr>20", "", "Stage 1|25|50|20"],
   ["<header>2</header><span style='display:block'>30</span>4", "", "2|30|4"],
+  ["<p>To <span style='display:inline-flex'><b>1</b><i>50</i></span> Nm", "", "To 150 Nm"],
+  ["<p>M<span style='display:inline-flex;gap:4px'><b>8</b><i>25</i></span> Nm", "", "M8 25 Nm"],
+  ["<p>M<span style='display:inline-grid'><b>8</b><i>25</i></span> Nm", "", "M8 25 Nm"],
+  ["<div style='display:flex'><b>8</b><i>25</i></div>", "", "8|25"],
   ["<span>4 </span>", "4 ", "4 "],
   ["", "10\v20\f30", "10|20|30"],
   ["<style>.up{vertical-align:super}</style>10<span class=up>4</span>", "", "10^4"],
@@ -94,10 +99,24 @@ for (const holder of [{ type: "warning", text: TEXT }, createTable([TEXT, "Dry"]
     await sendClipboardEvent(page, "paste", { "text/html": "<p>Gloves<p>Goggles" });
     await waitUntilSaved(page);
     await peer.submitEdit("Bo", { op: "text", node, offset: 11, delete: 1, insert: "6", revision });
-    const expected =
-      holder.type === "table"
-        ? ["Hot. Below 60 C.", "Gloves", "Goggles", "Dry"]
-        : ["Hot. ", "Gloves", "Goggles", "Below 60 C."];
-    await expectTexts(page, expected);
+    const expected = ["Hot. ", "Gloves", "Goggles", "Below 60 C."];
+    await expectTexts(page, holder.type === "table" ? [...expected, "Dry"] : expected);
+  });
+
+  test(`a paste into a ${holder.type} is undone and redone without a conflict`, async ({
+    openSection,
+  }) => {
+    const section = await openSection(holder);
+    const { page, peer, id } = section;
+    const original = await describeExport(peer, id);
+    await section.selectText("Hot. |Below 90 C.");
+    await sendClipboardEvent(page, "paste", { "text/html": "<p>Gloves<p>Goggles" });
+    await waitUntilSaved(page);
+    const pasted = await describeExport(peer, id);
+    await section.undoStep();
+    await section.expectExport(...original);
+    await page.keyboard.press("Control+y");
+    await section.expectExport(...pasted);
+    expect(await peer.api.requestJson("GET", "/conflicts", {})).toMatchObject({ items: [] });
   });
 }

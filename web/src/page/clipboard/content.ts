@@ -1,5 +1,5 @@
 /** What the clipboard holds, as nodes. */
-import type { NewNode, NodeId } from "../../api/types";
+import type { Mark, NewNode, NodeId } from "../../api/types";
 import { createEmptyNode, omitIds } from "../model/page-model";
 import { getRole, type Role } from "../model/vocabulary";
 
@@ -69,10 +69,30 @@ function restoreOuterSpaces(node: CopiedNode, text: string): CopiedNode {
   return { ...node, text: before + (node.text ?? "") + after, marks };
 }
 
-/** Returns `node` for a paste that leaves the original, whose phrases keep their XML ids. */
-export function omitMarkIds(node: CopiedNode): CopiedNode {
-  const marks = node.marks?.map((mark) => ({ ...mark, attributes: omitIds(mark.attributes) }));
-  return { ...node, marks, children: node.children?.map(omitMarkIds) };
+function getMarkId({ attributes }: Mark): string | undefined {
+  return attributes.id ?? attributes["xml:id"] ?? attributes["keel-alias"];
+}
+
+/** Returns the XML ids of the phrases in `node` and its descendants. */
+export function listMarkIds({
+  marks = [],
+  children = [],
+}: Pick<CopiedNode, "marks" | "children">): string[] {
+  return [...marks.flatMap((mark) => getMarkId(mark) ?? []), ...children.flatMap(listMarkIds)];
+}
+
+/** Returns `nodes` without the XML ids `usedIds`, which other phrases have; by default without any. */
+export function omitMarkIds(
+  nodes: CopiedNode[],
+  usedIds = new Set(nodes.flatMap(listMarkIds)),
+): CopiedNode[] {
+  return nodes.map((node) => ({
+    ...node,
+    marks: node.marks?.map((mark) =>
+      usedIds.has(getMarkId(mark) ?? "") ? { ...mark, attributes: omitIds(mark.attributes) } : mark,
+    ),
+    children: node.children && omitMarkIds(node.children, usedIds),
+  }));
 }
 
 export function getCopiedRole({ type, attributes = {}, sectionDepth }: CopiedNode): Role {

@@ -9,6 +9,8 @@ const INLINED_PROPERTIES = [
   "font-style",
   "text-decoration-line",
   "display",
+  "flex-direction",
+  "column-gap",
   "vertical-align",
   "position",
   "top",
@@ -81,9 +83,12 @@ function removeHiddenCells(body: HTMLElement): void {
 /** Elements stay, so that a struck-out cell keeps its slot. */
 function normalizeText(element: HTMLElement, inheritedFont: string, inheritsRemoval = false): void {
   const font = element.style.fontFamily || element.getAttribute("face") || inheritedFont;
-  const isLaidOut = /flex|grid/.test(element.parentElement?.style.display ?? "");
+  const isLaidOut = /^(flex|grid)/.test(element.parentElement?.style.display ?? "");
   if (isLaidOut || /^(block|flex|grid|list-item|table)/.test(element.style.display)) {
     element.dataset.block = "";
+  }
+  if (hasSeparatedItems(element)) {
+    for (const child of [...element.childNodes].slice(1)) child.before(" ");
   }
   const isRemoved =
     inheritsRemoval ||
@@ -95,6 +100,24 @@ function normalizeText(element: HTMLElement, inheritedFont: string, inheritsRemo
     if (child instanceof HTMLElement) normalizeText(child, font, isRemoved);
     if (child instanceof Text) child.data = isRemoved ? "" : decodeFont(child.data, font);
   }
+}
+
+/** Whether `element` is an inline container that shows its children stacked, or with space between. */
+function hasSeparatedItems({ style, children }: HTMLElement): boolean {
+  if (style.display !== "inline-flex") return style.display === "inline-grid";
+  const spacings = [...children]
+    .filter((child) => child instanceof HTMLElement)
+    .flatMap(({ style: item }) => [
+      item.marginLeft,
+      item.marginRight,
+      item.paddingLeft,
+      item.paddingRight,
+    ]);
+  return (
+    style.flexDirection.startsWith("column") ||
+    style.justifyContent.startsWith("space") ||
+    [style.columnGap, ...spacings].some((length) => parseFloat(length) > 0)
+  );
 }
 
 function decodeFont(text: string, font: string): string {

@@ -1,12 +1,12 @@
 /** Connects the browser's clipboard to the commands, and remembers the latest cut. */
 import { createRandomKey } from "../../api/client";
 import type { EditEvent, NodeId } from "../../api/types";
-import { isOnPage, type PageModel, type PageNode } from "../model/page-model";
+import { isOnPage, listPath, type PageModel, type PageNode } from "../model/page-model";
 import { embedPictures } from "../pictures/element";
 import type { PagePictures } from "../pictures/page-pictures";
 import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
 import type { Editor } from "../view/editor";
-import { countFiles, createContent, omitMarkIds, type CopiedNode } from "./content";
+import { countFiles, createContent, listMarkIds, omitMarkIds, type CopiedNode } from "./content";
 import { copySelection, copySubtree, cutSelection } from "./copy";
 import { hasRemovedText, parseHtml } from "./html-parser";
 import { pasteContent } from "./paste";
@@ -20,6 +20,8 @@ interface Cut {
   key: string;
   nodes: CopiedNode[];
   deleted: PageNode[];
+  /** The nodes whose text was cut. A phrase keeps its XML id unless one of them has that id. */
+  origins?: { node: NodeId }[];
 }
 
 export class PageClipboard {
@@ -52,7 +54,8 @@ export class PageClipboard {
   }
 
   /** The undo of a cut that was never sent has no event. */
-  handleWithdrawal(intents: readonly Intent[]): void {
+  handleWithdrawal(model: PageModel, intents: readonly Intent[]): void {
+    this.omitRemainingIds(model);
     const isCutNode = (node: NodeId) => this.cut?.deleted.some(({ id }) => id === node);
     const isCut = (intent: Intent) =>
       intent.kind === "operation" &&
@@ -63,6 +66,7 @@ export class PageClipboard {
 
   /** The event of an undo is lost if the event stream has not yet reconnected. */
   handleRead(model: PageModel, saved: readonly Intent[]): void {
+    if (saved[0]?.kind === "undo") this.omitRemainingIds(model);
     const isRestored = ({ id }: PageNode) => isOnPage(model, id);
     if (saved[0]?.kind === "undo" && this.cut?.deleted.some(isRestored)) this.setCut(null);
   }
@@ -70,9 +74,18 @@ export class PageClipboard {
   applyAliases(aliases: Aliases): void {
     const isUnsaved = ({ id, runs }: PageNode) =>
       isLocalId(id) || runs.some(({ source }) => isLocalId(source));
-    if (!this.cut?.deleted.some(isUnsaved)) return;
+    const hasUnsavedOrigin = this.cut?.origins?.some(({ node }) => isLocalId(node));
+    if (!hasUnsavedOrigin && !this.cut?.deleted.some(isUnsaved)) return;
     applyAliases(this.cut, aliases);
     this.setCut(this.cut);
+  }
+
+  /** A phrase that was cut only in part, or was restored or retyped since, keeps its XML id. */
+  private omitRemainingIds(model: PageModel): void {
+    const { cut } = this;
+    const origins = new Set(cut?.origins?.map(({ node }) => node));
+    const usedIds = collectMarkIds(model, ({ id }) => origins.has(id));
+    if (cut && usedIds.size > 0) this.setCut({ ...cut, nodes: omitMarkIds(cut.nodes, usedIds) });
   }
 
   private handlePaste(event: ClipboardEvent): void {
@@ -80,7 +93,7 @@ export class PageClipboard {
     const data = event.clipboardData!;
     const json = data.getData(NODES_MEDIA_TYPE);
     const html = data.getData("text/html");
-    const nodes = json ? (JSON.parse(json) as CopiedNode[]).map(omitMarkIds) : parseHtml(html);
+    const nodes = json ? omitMarkIds(JSON.parse(json) as CopiedNode[]) : parseHtml(html);
     const [text, cutKey] = [data.getData("text/plain"), data.getData(CUT_MEDIA_TYPE)];
     event.preventDefault();
     event.stopPropagation(); // ProseMirror would parse the HTML once more.
@@ -93,9 +106,15 @@ export class PageClipboard {
     }
     if (!json && this.pastePictures(nodes, html, text, [...data.files])) return;
     this.editor.runCommand((draft) => {
+      this.omitRemainingIds(draft.model);
       const cut = this.cut?.key === cutKey ? this.cut : null;
       const deleted = cut?.deleted.filter(({ id }) => !isOnPage(draft.model, id));
-      pasteContent(draft, createContent(cut?.nodes ?? nodes, text), deleted);
+      // Another DITA topic may have a phrase of its own with the same id.
+      const findSection = ({ id }: PageNode) =>
+        listPath(draft.model, id).find((node) => node.isSection);
+      const isInTarget = (node: PageNode) => findSection(node) === findSection(draft.node);
+      const pasted = cut ? omitMarkIds(cut.nodes, collectMarkIds(draft.model, isInTarget)) : nodes;
+      pasteContent(draft, createContent(pasted, text), deleted);
       if (cut && draft.hasChanges) this.setCut(null);
     });
   }
@@ -138,14 +157,16 @@ export class PageClipboard {
       if (draft.isCollapsed) return false;
       event.preventDefault();
       event.stopPropagation();
-      const { rectangle } = draft.getExtent();
+      const { rectangle, ranges } = draft.getExtent();
       const { dom, text } = rectangle
         ? serializeCells(this.editor, draft.model, rectangle.cells)
         : serializeSelection(this.editor, draft.model);
       const cut = event.type === "cut" ? cutSelection(draft) : undefined;
       const nodes = event.type === "cut" ? cut?.nodes : copySelection(draft);
       if (!nodes) return;
-      this.writeData(data, dom, text, nodes, cut?.deleted ?? []);
+      const origins = cut && ranges.map(({ node }) => ({ node }));
+      this.writeData(data, dom, text, nodes, cut?.deleted ?? [], origins);
+      if (cut) this.omitRemainingIds(draft.model);
     });
   }
 
@@ -155,13 +176,15 @@ export class PageClipboard {
     text: string,
     nodes: CopiedNode[],
     deleted: PageNode[],
+    origins?: Cut["origins"],
   ): void {
     embedPictures(dom, this.pictures.loader);
     data.setData("text/html", dom.getHTML());
     data.setData("text/plain", text);
     data.setData(NODES_MEDIA_TYPE, JSON.stringify(nodes));
-    if (deleted.length === 0) return;
-    this.setCut(structuredClone({ nodes, deleted, key: createRandomKey() }));
+    const movesIds = origins && nodes.flatMap(listMarkIds).length > 0;
+    if (deleted.length === 0 && !movesIds) return;
+    this.setCut(structuredClone({ nodes, deleted, origins, key: createRandomKey() }));
     data.setData(CUT_MEDIA_TYPE, this.cut!.key);
   }
 
@@ -173,4 +196,12 @@ export class PageClipboard {
       localStorage.removeItem(this.storageKey); // The storage is full, so only this tab has the cut.
     }
   }
+}
+
+/** Returns the XML ids of the phrases in the page's live nodes that satisfy `predicate`. */
+function collectMarkIds(model: PageModel, predicate: (node: PageNode) => boolean): Set<string> {
+  const nodes = [...model.nodes.values()].filter(
+    (node) => predicate(node) && isOnPage(model, node.id),
+  );
+  return new Set(nodes.flatMap(({ marks }) => listMarkIds({ marks })));
 }

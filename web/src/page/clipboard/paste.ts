@@ -179,13 +179,11 @@ class BlockPaster {
     );
     const parent = item?.parent ?? (holder ?? path.at(-1)!).id;
     if (parent === node.id) {
-      // A cell cannot be split, and a copy of its text would miss concurrent corrections.
-      const tail =
-        !hasTail || getRole(node) === "entry"
-          ? undefined
-          : isItem(node)
-            ? draft.splitText(from)
-            : moveTailToParagraph(draft);
+      const tail = !hasTail
+        ? undefined
+        : isItem(node)
+          ? draft.splitText(from)
+          : moveTailToParagraph(draft);
       return { gap: { parent, after: null }, tail };
     }
     const block = path.find((other) => other.parent === parent)!;

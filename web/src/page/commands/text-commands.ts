@@ -32,8 +32,8 @@ export function insertText(draft: Draft, text: string, marks: readonly Mark[] = 
 }
 
 /**
- * Makes the text after the caret the first paragraph of its warning, and returns that. The
- * characters keep their identities, so concurrent changes of them still apply.
+ * Makes the text after the caret the first paragraph of its warning or cell, and returns that.
+ * The characters keep their identities, so concurrent changes of them still apply.
  */
 export function moveTailToParagraph(draft: Draft): NodeId {
   const { node, from } = draft;

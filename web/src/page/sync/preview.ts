@@ -236,6 +236,16 @@ function addToGrid(model: PageModel, node: PageNode): void {
   }
 }
 
+/** Takes an entry out of the cells of its row, unless that row is `newParent`. */
+function removeFromGrid(model: PageModel, id: NodeId, newParent: NodeId): void {
+  const row = model.nodes.get(model.nodes.get(id)?.parent ?? "");
+  if (!row?.cells || row.id === newParent) return;
+  const cells = row.cells
+    .map((cell) => ({ ...cell, entries: cell.entries.filter((entry) => entry !== id) }))
+    .filter(({ entries }) => entries.length > 0);
+  updateNode(model, row.id, { cells });
+}
+
 function isInColumn(entry: PageNode, column: Column): boolean {
   return JSON.stringify(entry.attributes) === JSON.stringify(column.entryAttributes);
 }
@@ -248,6 +258,7 @@ function applyOperation(model: PageModel, operation: NodeOperation): void {
   for (let id: NodeId | null | undefined = operation.parent; id; id = model.nodes.get(id)?.parent) {
     if (id === operation.node) return;
   }
+  removeFromGrid(model, operation.node, operation.parent);
   detachNode(model, operation.node);
   attachNode(model, operation.node, operation.parent, operation.after);
 }

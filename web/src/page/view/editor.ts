@@ -180,7 +180,13 @@ export class Editor {
 
   applyAliases(aliases: Aliases): void {
     applyAliases(
-      [this.selection, this.chosenFields, this.caretRun?.run, ...this.heldSelections],
+      [
+        this.selection,
+        this.chosenFields,
+        this.caretRun?.run,
+        this.editedValue,
+        ...this.heldSelections,
+      ],
       aliases,
     );
     this.history.applyAliases(aliases);
