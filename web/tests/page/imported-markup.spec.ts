@@ -93,6 +93,100 @@ test("each reuse shows all of a phrase or warning that is edited or copied", asy
   await expectPrinted(section, "Reuse 320 Note Hot. Isolate.");
 });
 
+const formatQuantity = (value: number, unit: string) =>
+  `<quantity><quantityGroup quantityUnitOfMeasure="${unit}"><quantityValue>${value}</quantityValue></quantityGroup></quantity>`;
+
+const createModule = (...paragraphs: string[]) => ({
+  "module.xml":
+    "<dmodule><identAndStatusSection/><content><description><levelledPara><title>Cover</title><para>Top</para>" +
+    paragraphs.map((content) => `<para>${content}</para>`).join("") +
+    "</levelledPara></description></content></dmodule>",
+});
+
+test("the unit of an edited or erased quantity stays in its paragraph", async ({ openImport }) => {
+  const section = await openImport(
+    createModule(formatQuantity(20, "bar"), formatQuantity(25, "N.m")),
+  );
+  await section.selectText("2|5", "25|");
+  await pressKeys(section.page, "0");
+  await section.selectText("20|");
+  await pressKeys(section.page, "0");
+  await expectPrinted(section, "200 bar 20 N.m");
+  await section.selectText("|20", "20|");
+  await pressKeys(section.page, "Backspace");
+  await section.selectText("Top|");
+  await section.page.keyboard.type("\n4 bolts");
+  await expectPrinted(section, "Top 4 bolts");
+});
+
+test("a pasted quantity keeps its unit", async ({ openImport }) => {
+  const section = await openImport(
+    createModule(`Use ${formatQuantity(30, "bar")}`, `Set ${formatQuantity(25, "psi")} now`),
+  );
+  const copy = await copyText(section, "Use |30", "Use 30|");
+  await section.selectText("Set |25 now", "Set 25| now");
+  await sendClipboardEvent(section.page, "paste", copy);
+  await expectPrinted(section, "Set 30 bar now");
+});
+
+const REUSED_GAP = '<p>Gap <ph id="gap">120</ph> mm</p><p>Reuse <ph conref="#a/gap"/>.</p>';
+
+test("digits that are typed before a reused value join it, but words do not", async ({
+  openImport,
+}) => {
+  const section = await openImport(createDita(REUSED_GAP));
+  await section.selectText("Gap |120 mm");
+  await section.page.keyboard.type("42");
+  await expectPrinted(section, "Reuse 42120.");
+  await section.page.keyboard.type(" of 5 is 3");
+  await expectPrinted(section, "Gap 42 of 5 is 3120 mm Reuse 3120.");
+});
+
+for (const isUndone of [false, true]) {
+  test(`the paste of a cut ${isUndone ? "that was undone copies" : "moves"} a reused phrase`, async ({
+    openImport,
+  }) => {
+    const section = await openImport(createDita(REUSED_GAP));
+    await section.selectText("Gap| 120 mm", "Gap 120 mm|");
+    const cut = await sendClipboardEvent(section.page, "cut", {});
+    await waitUntilSaved(section.page);
+    if (isUndone) await section.undoStep();
+    await pasteAt(section, "Top|", cut);
+    await section.selectText("Top 1|20 mm", "Top 12|0 mm");
+    await pressKeys(section.page, "9");
+    await pasteAt(section, "Top| 190 mm", cut);
+    await expectPrinted(section, "Top 120 mm 190 mm");
+    await expectPrinted(section, isUndone ? "Reuse 120." : "Reuse 190.");
+  });
+}
+
+const formatRow = (row: string, cell: string, attributes = "") =>
+  `<${row}><${cell}${attributes}>Stop. Open.</${cell}><${cell}>Weekly</${cell}></${row}>`;
+
+for (const [kind, files] of Object.entries({
+  merged: createDocBook(
+    formatTable(2, `${formatRow("row", "entry", ' morerows="1"')}<row><entry>Daily</entry></row>`),
+  ),
+  HTML: createDocBook(`<informaltable>${formatRow("tr", "td")}</informaltable>`),
+  simple: createDita(`<simpletable>${formatRow("strow", "stentry")}</simpletable>`),
+})) {
+  test(`paragraphs that are pasted inside ${kind} table cells keep the order and the columns`, async ({
+    openImport,
+  }) => {
+    const section = await openImport(files);
+    const listCellTexts = async () =>
+      (await section.peer.exportNodes())
+        .filter(({ type }) => /^(entry|td|stentry)$/.test(type))
+        .slice(0, 2)
+        .map(({ text }) => text);
+    await pasteAt(section, "Stop. |Open.", { "text/html": "<p>Close.<p>Vent." });
+    await expectPrinted(section, "Stop. Close. Vent. Open. Weekly");
+    expect(await listCellTexts()).toEqual(["Stop. ", "Weekly"]);
+    await section.undoStep();
+    expect(await listCellTexts()).toEqual(["Stop. Open.", "Weekly"]);
+  });
+}
+
 test("Backspace and Delete keep reused warnings and conditions", async ({ openImport }) => {
   const section = await openImport(
     createDita(
