@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -100,6 +101,7 @@ final class FamilyVersions {
 
   /** An edit of format 1 may have removed any character between its keys. */
   private void addUnrecordedRemovals() {
+    Map<Long, List<FormatOneHead.CodeUnit>> removals = new LinkedHashMap<>();
     RangeIndex<Entry.Tombstone> tombstones =
         new RangeIndex<>(
             family.listTombstones(), Entry.Tombstone::key, Entry.Tombstone::getLastKey, sites);
@@ -117,14 +119,25 @@ final class FamilyVersions {
                   change.last(),
                   new Lifetime(change.id(), Change.COMMON, removal)));
         }
-        for (FormatOneHead.CodeUnit unit :
+        removals.put(
+            removal.id(),
             FormatOneHead.findSharedRemovals(
-                family, change, overlapping, heads.upgradedSites, sites)) {
-          addRemoval(
-              Objects.requireNonNull(unit.tombstone()), unit.index(), unit.index() + 1, removal);
-        }
+                family, change, overlapping, heads.upgradedSites, sites));
       }
     }
+    Predicate<FormatOneHead.CodeUnit> isKept =
+        FormatOneHead.findKeptSeparators(removals.values(), tombstones, sites);
+    removals.forEach(
+        (id, units) ->
+            units.stream()
+                .filter(isKept.negate())
+                .forEach(
+                    unit ->
+                        addRemoval(
+                            Objects.requireNonNull(unit.tombstone()),
+                            unit.index(),
+                            unit.index() + 1,
+                            getChange(id))));
   }
 
   List<Piece> listPieces(long member) {

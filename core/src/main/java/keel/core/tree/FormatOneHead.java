@@ -5,11 +5,15 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.Edit;
@@ -21,6 +25,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.RangeIndex;
 import keel.core.text.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -111,14 +116,40 @@ final class FormatOneHead {
             && !fusesWords(
                 family.text, tombstone.toRun().getKey(unit.index), upgradedSites, sites)) {
           removals.add(unit);
-        } else if (tombstone.characters().substring(0, unit.index).equals(change.word())
-            && !isRemoved
-            && unit.index > 0) {
+        } else if (!isRemoved
+            && unit.index > 0
+            && tombstone.characters().substring(0, unit.index).equals(change.word())) {
           removals.remove(unit);
         }
       }
     }
     return List.copyOf(removals);
+  }
+
+  /**
+   * Returns a test for the separators that a merge has removed apart from their word, which none of
+   * {@code removals} has.
+   */
+  static Predicate<CodeUnit> findKeptSeparators(
+      Collection<List<CodeUnit>> removals,
+      RangeIndex<Entry.Tombstone> tombstones,
+      SiteTable sites) {
+    Set<int[]> removedKeys = new TreeSet<>((left, right) -> OrderKeys.compare(left, right, sites));
+    removals.forEach(units -> units.forEach(unit -> removedKeys.add(getKey(unit))));
+    return unit -> {
+      int[] previous = OrderKeys.addOffset(getKey(unit), -OrderKeys.OFFSET_STEP);
+      return Objects.requireNonNull(unit.tombstone).characters().isBlank()
+          && !removedKeys.contains(previous)
+          && tombstones.listOverlapping(previous, previous).stream()
+              .flatMap(tombstone -> listUnits(tombstone).stream())
+              .anyMatch(
+                  other ->
+                      !Words.isSeparator(other.value) && Arrays.equals(getKey(other), previous));
+    };
+  }
+
+  private static int[] getKey(CodeUnit unit) {
+    return Objects.requireNonNull(unit.tombstone).toRun().getKey(unit.index);
   }
 
   /** A removed last word also took the separator that was typed after it. */

@@ -22,6 +22,7 @@ import keel.core.text.Words;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges and reverts edits that release 0.1.0 made; see testkit/fixtures/WriteEdits.java. */
 class FormatOneEditsTest {
@@ -110,6 +111,36 @@ class FormatOneEditsTest {
         .flatExtracting(Conflict::sides)
         .extracting(Conflict.Side::value)
         .containsExactly("", "oxnow[…]");
+  }
+
+  @Test
+  void hiddenWordOfFormatOneReturnsWithItsSpace() {
+    List<Edit> edits = readEdits("retyped number");
+    Peer peer = createPeer(1);
+    peer.receiveEdits(edits.subList(0, 1));
+    peer.spliceText("p", 0, 0, "First ");
+    Peer later = createPeer(2);
+    later.typeText("p", 14, "61 68 ");
+    peer.receiveEdits(later.log);
+    peer.spliceText("p", 0, 0, "Stop. ");
+    peer.receiveEdits(edits);
+
+    assertThat(peer.getText("p") + listSides(peer)).contains("46 now").doesNotContain("46now");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the next edit removes the only record of the deletion",
+      withExceptions = AssertionError.class)
+  void deletionOfFormatOneFusesNoWordAfterAnotherEdit() {
+    List<Peer> peers = List.of(createPeer(1), createPeer(2));
+    peers.getFirst().receiveEdits(readEdits("deletion"));
+    peers.getFirst().spliceText("p", 0, 0, "First ");
+    peers.getLast().replaceText("p", "ar", "ox");
+    Peer.synchronize(peers);
+
+    assertThat(Words.split(peers.getLast().getText("p")))
+        .isSubsetOf(Words.split("First box " + TEXT));
   }
 
   @Test
