@@ -16,6 +16,13 @@ public record RangeReplacement(int from, int to, String insert) {
   private static final int MAX_PART_COUNT = 100;
 
   /**
+   * Decides whether the old text from {@code start} to {@code end} can stay at {@code insertStart}.
+   */
+  private interface RunFilter {
+    boolean acceptsRun(int start, int end, int insertStart);
+  }
+
+  /**
    * Adds the operations. Earlier ones may have changed the text of {@code node} after the range.
    */
   public void planOperations(NodeView node, List<Operation> operations) {
@@ -30,12 +37,57 @@ public record RangeReplacement(int from, int to, String insert) {
       return List.of(this);
     }
     List<RangeReplacement> parts = new ArrayList<>();
-    addDifferences(from, splitTokens(text.substring(from, to)), splitTokens(insert), parts);
+    List<Mark> exponents = marks.stream().filter(mark -> isExponent(mark, text)).toList();
+    addDifferences(
+        from,
+        splitTokens(text.substring(from, to)),
+        0,
+        splitTokens(insert),
+        (start, end, insertStart) ->
+            exponents.stream().allMatch(mark -> keepsExponent(mark, text, start, end, insertStart)),
+        parts);
     return List.copyOf(parts);
   }
 
   private boolean isInside(int offset) {
     return from < offset && offset < to;
+  }
+
+  /** Returns whether {@code mark} covers a number that continues a word, as in m³, CO₂ or 10⁶. */
+  private boolean isExponent(Mark mark, String text) {
+    if (!isInside(mark.from()) || !Character.isLetterOrDigit(text.codePointBefore(mark.from()))) {
+      return false;
+    }
+    String marked = text.substring(mark.from(), mark.to());
+    return marked.codePoints().anyMatch(Character::isDigit)
+        && marked.codePoints().noneMatch(Character::isLetter);
+  }
+
+  /** Without its base, an exponent matches only the whole exponent of a base of the same kind. */
+  private boolean keepsExponent(Mark mark, String text, int start, int end, int insertStart) {
+    if (start < mark.from() || mark.to() <= start) {
+      return true;
+    }
+    if (start > mark.from() || insertStart == 0) {
+      return false;
+    }
+    int base = insert.codePointBefore(insertStart);
+    int insertEnd = insertStart + end - start;
+    return Character.isLetterOrDigit(base)
+        && Character.isDigit(base) == Character.isDigit(text.codePointBefore(start))
+        && (end != mark.to()
+            || insertEnd == insert.length()
+            || !Character.isDigit(insert.codePointAt(insertEnd)));
+  }
+
+  /** Returns the offset of each of {@code tokens} and of their end. */
+  private static int[] computeOffsets(int start, List<String> tokens) {
+    int[] offsets = new int[tokens.size() + 1];
+    offsets[0] = start;
+    for (int index = 0; index < tokens.size(); index++) {
+      offsets[index + 1] = offsets[index] + tokens.get(index).length();
+    }
+    return offsets;
   }
 
   private static List<String> splitTokens(String text) {
@@ -44,7 +96,14 @@ public record RangeReplacement(int from, int to, String insert) {
 
   /** Keeps the longest common run of tokens, and compares what is on each side of it. */
   private static void addDifferences(
-      int offset, List<String> before, List<String> after, List<RangeReplacement> parts) {
+      int offset,
+      List<String> before,
+      int insertOffset,
+      List<String> after,
+      RunFilter filter,
+      List<RangeReplacement> parts) {
+    int[] offsets = computeOffsets(offset, before);
+    int[] insertOffsets = computeOffsets(insertOffset, after);
     int beforeStart = 0;
     int afterStart = 0;
     int commonCount = 0;
@@ -60,7 +119,11 @@ public record RangeReplacement(int from, int to, String insert) {
             && before.get(beforeIndex + count).equals(after.get(afterIndex + count))) {
           count++;
         }
-        if (count > commonCount) {
+        boolean isSuffix =
+            beforeIndex + count == before.size() && afterIndex + count == after.size();
+        if ((count > commonCount || (count == commonCount && isSuffix && beforeStart > 0))
+            && filter.acceptsRun(
+                offsets[beforeIndex], offsets[beforeIndex + count], insertOffsets[afterIndex])) {
           beforeStart = beforeIndex;
           afterStart = afterIndex;
           commonCount = count;
@@ -68,16 +131,22 @@ public record RangeReplacement(int from, int to, String insert) {
       }
     }
     if (commonCount > 0 && parts.size() < MAX_PART_COUNT) {
-      addDifferences(offset, before.subList(0, beforeStart), after.subList(0, afterStart), parts);
       addDifferences(
-          offset + String.join("", before.subList(0, beforeStart + commonCount)).length(),
+          offset,
+          before.subList(0, beforeStart),
+          insertOffset,
+          after.subList(0, afterStart),
+          filter,
+          parts);
+      addDifferences(
+          offsets[beforeStart + commonCount],
           before.subList(beforeStart + commonCount, before.size()),
+          insertOffsets[afterStart + commonCount],
           after.subList(afterStart + commonCount, after.size()),
+          filter,
           parts);
     } else if (!before.isEmpty() || !after.isEmpty()) {
-      parts.add(
-          new RangeReplacement(
-              offset, offset + String.join("", before).length(), String.join("", after)));
+      parts.add(new RangeReplacement(offset, offsets[before.size()], String.join("", after)));
     }
   }
 

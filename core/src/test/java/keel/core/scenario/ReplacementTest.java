@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.Operation;
 import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacementTest {
   private final Peer peer =
@@ -67,6 +70,33 @@ class ReplacementTest {
     assertThat(peer.getText("p")).isEqualTo("4 x 106, refer to Annex C; 95");
     assertThat(peer.describeMarks("p"))
         .containsExactly("superscript:6", "link:Annex C", "value:95");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1m3, 3, 35ft[3]",
+    "CO2, 2, 25% N[2]",
+    "m2, 2, 2 ft[2]",
+    "m2, 2, A2 ft[2]",
+    "1m3, 3, 35 litres",
+    "CO2, 2, R22",
+    "106, 6, 6 million",
+    "106, 6, 6 x 10[5]",
+    "1012, 12, 52 units",
+    "m-2, -2, 2-3 ft[-2]"
+  })
+  void exponentMarksNoOtherNumber(String find, String exponent, String expected) {
+    peer.insertNode("M", 0, "p'" + find + "'");
+    peer.addMark("p", exponent, "superscript");
+    peer.apply(
+        new Operation.Replace(
+            peer.getId("p"),
+            new Replacement(find, expected.replace("[", "").replace("]", ""), true, false)));
+    StringBuilder actual = new StringBuilder(peer.getText("p"));
+    for (Mark mark : peer.getNode("p").marks().reversed()) {
+      actual.insert(mark.to(), ']').insert(mark.from(), '[');
+    }
+    assertThat(actual.toString()).isEqualTo(expected);
   }
 
   private String applyReplacement(
