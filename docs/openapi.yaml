@@ -1003,7 +1003,7 @@ components:
             version:
               description: >-
                 For inserts, moves and deletes. The `baseVersion` of a reply that has all nodes which they name, and
-                after a comma each, the ids of the client's own later edits.
+                after `,+` each, the ids of the client's own later edits.
               type: string
             texts:
               description: Texts that the client showed, by a name that operations use as their `revision`.

@@ -21,9 +21,8 @@ The others are open, in `KnownTextFaultsTest`. Their causes are from reading the
 | `live_typing` 6007618 | a sentence is partly in a hidden side | A third typist stores a conflict between the other two. |
 | `marks` 6004119 | a mark shows twice | An undo restores both its own copy and that of a merge. |
 
-Three smaller faults have expected failures in `ColleagueTextTest` and `TextMarkTest`:
+Two smaller faults have expected failures in `ColleagueTextTest` and `TextMarkTest`:
 
-- The undo of a conflict's shown side shows the old text and not the other side, which stays listed.
 - Two equal choices of a side with a paragraph break leave an empty paragraph, as any two splits at one offset do.
 - A mark that is added with no change of the text belongs to no version, so 10⁶ against 206 gives 20⁶. Heads of format 2 do not say which marks
   their authors saw, and treating those as unseen would strip marks in an upgrade.

@@ -10,5 +10,4 @@
 - **Test:** `BaseStateTest` compares 96 delayed requests with the same edits made offline; `web/tests/page/seen-state.spec.ts`.
 - **Cost and limits:** Building the edit on a fork of the old state was rejected on paper: after a restart that state needs a
   replay, and history that may not have arrived. A first attempt chose any key in the sibling's former gap, which listed a
-  needless `changed_order`. A page read visits its nodes once more, and a deletion its subtree. A version cannot omit another
-  client's edit on the same peer that precedes a saved edit of the same queue.
+  needless `changed_order`. A page read visits its nodes once more, and a deletion its subtree.

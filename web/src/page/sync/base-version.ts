@@ -36,11 +36,13 @@ export class BaseVersions {
 
   /** Adds the `edits` that were made of earlier intents to the base versions of `queued`. */
   addSavedEdits(queued: readonly Intent[], edits: readonly string[]): void {
+    // The prefix keeps them apart from the page's ids: they cover no other author's edit.
+    const ownIds = edits.map((edit) => `+${edit}`);
     const extended = new Map<string, string>();
     for (const intent of [...queued, ...this.deletions]) {
       const version = intent.baseVersion;
       if (version === undefined) continue;
-      if (!extended.has(version)) extended.set(version, mergeVersions([version, ...edits]));
+      if (!extended.has(version)) extended.set(version, mergeVersions([version, ...ownIds]));
       intent.baseVersion = extended.get(version);
     }
   }
@@ -58,6 +60,7 @@ export function mergeVersions(versions: Iterable<string>): string {
 
 export function containsId(version: string, id: string): boolean {
   return version
+    .replaceAll("+", "")
     .split(",")
     .some((latest) => getSite(latest) === getSite(id) && getCounter(id) <= getCounter(latest));
 }

@@ -19,8 +19,15 @@ public sealed interface Operation {
    * @param version for each site, the latest id that the inserts, moves and deletes have seen; null
    *     for the current version
    * @param texts revisions that the client describes, by the names that the operations use
+   * @param ownEdits the author's edits since {@code version}; they cover no other author's edit on
+   *     this peer
    */
-  record Base(@Nullable List<Id> version, Map<String, SeenText> texts) implements Operation {}
+  record Base(@Nullable List<Id> version, Map<String, SeenText> texts, List<Id> ownEdits)
+      implements Operation {
+    public Base(@Nullable List<Id> version, Map<String, SeenText> texts) {
+      this(version, texts, List.of());
+    }
+  }
 
   /** Moves a subtree to the memory area. */
   record Delete(Id node) implements Operation {}

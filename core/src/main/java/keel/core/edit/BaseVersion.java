@@ -1,8 +1,12 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
@@ -18,6 +22,7 @@ import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
+import keel.core.tree.TreeResolver;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +30,33 @@ import org.jspecify.annotations.Nullable;
  * concurrent with all later edits, so the merge rules decide the race.
  */
 final class BaseVersion {
+  /** The context of a delete marker, and whether it covers all the content of the subtree. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record SeenSubtree(long[] context, boolean isComplete) {}
+
   private record Destination(Id parent, Position position) {}
 
   private final EditContext edit;
   private final long[] context;
 
+  /** Also covers the author's later edits, and so what others did before those on the same site. */
+  private final long[] extendedContext;
+
+  private final Predicate<Id> isByOtherAuthor;
+
   /** The key at which the author of the current operation saw its sibling {@code after}. */
   private int @Nullable [] siblingKey;
 
-  BaseVersion(EditContext edit, List<Id> version) {
+  BaseVersion(
+      EditContext edit, List<Id> version, List<Id> ownEdits, Predicate<Id> isByOtherAuthor) {
     this.edit = edit;
+    this.isByOtherAuthor = isByOtherAuthor;
+    context = createContext(edit, version);
+    extendedContext =
+        createContext(edit, Stream.concat(version.stream(), ownEdits.stream()).toList());
+  }
+
+  private static long[] createContext(EditContext edit, List<Id> version) {
     LongArrayList ids = new LongArrayList();
     for (Id id : version) {
       int siteIndex = edit.sites.findIndex(id.site());
@@ -44,22 +66,41 @@ final class BaseVersion {
         ids.add(PackedIds.pack(siteIndex, counter));
       }
     }
-    context = PackedIds.createContext(ids);
+    return PackedIds.createContext(ids);
   }
 
   boolean containsId(long id) {
-    return edit.isNew(id) || PackedIds.isCovered(id, context);
+    return edit.isNew(id)
+        || PackedIds.isCovered(id, context)
+        || (PackedIds.isCovered(id, extendedContext)
+            && !isByOtherAuthor.test(edit.sites.unpack(id)));
   }
 
-  /** Returns the context of a delete marker for a subtree whose highest ids are {@code ids}. */
-  long[] createDeleteContext(long[] ids) {
-    LongArrayList seen = new LongArrayList(context);
-    for (long id : ids) {
-      if (edit.isNew(id)) {
-        seen.add(id);
-      }
+  /**
+   * A context is a prefix of each site, so it ends before the first unseen id in the subtree of
+   * {@code root}.
+   */
+  SeenSubtree readSeenSubtree(TreeResolver tree, Node root) {
+    Int2LongOpenHashMap firstUnseenIds = new Int2LongOpenHashMap();
+    long[] latestIds =
+        tree.readContext(
+            root,
+            id -> {
+              if (!containsId(id)) {
+                firstUnseenIds.mergeLong(PackedIds.getSiteIndex(id), id, Math::min);
+              }
+            });
+    LongArrayList seen = new LongArrayList(extendedContext);
+    Arrays.stream(latestIds).filter(edit::isNew).forEach(seen::add);
+    for (int index = 0; index < seen.size(); index++) {
+      long id = seen.getLong(index);
+      seen.set(
+          index,
+          Math.min(
+              id, firstUnseenIds.getOrDefault(PackedIds.getSiteIndex(id), Long.MAX_VALUE) - 1));
     }
-    return PackedIds.createContext(seen);
+    seen.removeIf((long id) -> PackedIds.getCounter(id) == 0);
+    return new SeenSubtree(PackedIds.createContext(seen), firstUnseenIds.isEmpty());
   }
 
   /** Restates the destination of an insert or move in the current tree. */

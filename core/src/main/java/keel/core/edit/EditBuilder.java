@@ -108,7 +108,14 @@ public final class EditBuilder {
     BaseVersion baseVersion = null;
     if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
       revisions.seenTexts = base.texts();
-      baseVersion = base.version() == null ? null : new BaseVersion(edit, base.version());
+      baseVersion =
+          base.version() == null
+              ? null
+              : new BaseVersion(
+                  edit,
+                  base.version(),
+                  base.ownEdits(),
+                  id -> workspace.undoHistory().hasOtherAuthor(id, author));
     }
     for (Operation requested : operations) {
       edit.baseVersion =
@@ -127,6 +134,7 @@ public final class EditBuilder {
       }
       applyOperation(author, operation);
     }
+    new UndoneSides(edit, conflicts).showRemainingSides(textReverter.listRevertedSplices());
   }
 
   private void applyOperation(String author, Operation operation) {

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -122,13 +121,11 @@ final class TreeEntries {
     skipRejectedCandidates();
     Extent extent = copies.getSeenExtent(node);
     BaseVersion base = edit.baseVersion;
-    long[] contentIds = base == null ? LongArrays.EMPTY_ARRAY : tree.readContext(node);
-    if (base != null
-        && !(Arrays.stream(contentIds).allMatch(base::containsId)
-            && copies.getExtent(node).contains(extent, edit.sites))) {
-      long[] seenIds = base.createDeleteContext(contentIds);
+    BaseVersion.SeenSubtree seen = base == null ? null : base.readSeenSubtree(tree, node);
+    if (seen != null
+        && !(seen.isComplete() && copies.getExtent(node).contains(extent, edit.sites))) {
       return new Entry.DeleteMarker(
-          edit.createId(), edit.timestamp, seenIds, extent, LongArrays.EMPTY_ARRAY, isWeak);
+          edit.createId(), edit.timestamp, seen.context(), extent, LongArrays.EMPTY_ARRAY, isWeak);
     }
     DeleteContext context = tree.prepareDelete(node);
     return context.createMarker(edit.createId(), edit.timestamp, extent, isWeak);

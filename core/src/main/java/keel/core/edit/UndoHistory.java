@@ -82,6 +82,12 @@ public final class UndoHistory {
     return change == null ? null : change.getValue();
   }
 
+  /** Returns whether {@code id} is known to have another author than {@code author}. */
+  boolean hasOtherAuthor(Id id, String author) {
+    String name = findAuthor(id);
+    return name != null && !name.equals(author);
+  }
+
   /** They are stored with the inverses, so a repeated request gets the same reply. */
   public List<Id> listSkippedNodes(Id id, SiteTable sites) {
     byte[] inverses = findInverses(id);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
@@ -39,6 +40,7 @@ public final class DeleteContext {
 
   private final long root;
   private final boolean isContentOnly;
+  private final LongConsumer idListener;
   private final LongArrayList descendants = new LongArrayList();
   private final LongSet textFamilies = new LongOpenHashSet(2);
   private final Int2IntOpenHashMap counters = new Int2IntOpenHashMap();
@@ -48,6 +50,11 @@ public final class DeleteContext {
 
   /** A context that {@code isContentOnly} lacks the entries that only the merge rules read. */
   DeleteContext(long root, boolean isContentOnly) {
+    this(root, isContentOnly, _ -> {});
+  }
+
+  DeleteContext(long root, boolean isContentOnly, LongConsumer idListener) {
+    this.idListener = idListener;
     this.root = root;
     this.isContentOnly = isContentOnly;
   }
@@ -139,6 +146,7 @@ public final class DeleteContext {
   }
 
   private void addId(long id) {
+    idListener.accept(id);
     if (PackedIds.getSiteIndex(id) != PackedIds.getSiteIndex(latestId)) {
       storeLatestId();
       latestId = id;

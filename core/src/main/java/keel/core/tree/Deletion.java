@@ -1,14 +1,19 @@
 package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
@@ -89,6 +94,46 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
             });
       }
     }
+  }
+
+  /**
+   * Removes from {@code ids} the copies in {@code text} of characters that the deleters still saw.
+   */
+  void excludeUndoneRemovals(Node family, Text text, LongArrayList ids) {
+    for (Run run : text.getRuns()) {
+      if (run.isRestored() && !ids.isEmpty()) {
+        List<Entry.Tombstone> tombstones =
+            family.listTombstones().stream()
+                .filter(each -> each.toRun().countSharedCharacters(run) > 0)
+                .toList();
+        if (IntStream.range(0, run.length())
+            .allMatch(index -> wasShown(run.slice(index, index + 1), tombstones))) {
+          run.forEachId(ids::rem);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the deleters saw a copy of {@code character}, and no removal of that copy. */
+  private boolean wasShown(Run character, List<Entry.Tombstone> tombstones) {
+    LongSet seenCopies = new LongOpenHashSet(2);
+    LongSet removedCopies = new LongOpenHashSet(2);
+    for (Entry.Tombstone tombstone : tombstones) {
+      Run removed = tombstone.toRun();
+      if (removed.countSharedCharacters(character) > 0) {
+        long insertionId =
+            tombstone.copy() == Run.ORIGINAL ? character.getNewestId() : tombstone.copy();
+        if (PackedIds.getSiteIndex(insertionId) == SiteTable.INITIAL_SITE || covers(insertionId)) {
+          seenCopies.add(tombstone.copy());
+        }
+        if (covers(
+            tombstone.getRemovalId(
+                (character.getOffset() - removed.getOffset()) / OrderKeys.OFFSET_STEP))) {
+          removedCopies.add(tombstone.copy());
+        }
+      }
+    }
+    return !removedCopies.containsAll(seenCopies);
   }
 
   /** Returns whether no deleter saw {@code deleted}, nor the node from which it was split. */

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -173,7 +174,12 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
       node.getList(EntryKind.MARK).forEach(mark -> ids.rem(mark.id()));
       return ids;
     }
-    LongArrayList ids = deletion.findLateEdits(node, text.segments().getFirst().slice().getText());
+    Text ownText = text.segments().getFirst().slice().getText();
+    LongArrayList ids = deletion.findLateEdits(node, ownText);
+    // The context of a marker need not cover the tombstones of a family outside its subtree.
+    if (nodes.getRules() != MergeRules.FORMAT_2 && node.textFamily == node.id) {
+      deletion.excludeUndoneRemovals(node, ownText, ids);
+    }
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       deletion.addLateText(segment.slice().getText(), ids);
     }

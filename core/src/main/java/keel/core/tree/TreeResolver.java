@@ -2,6 +2,7 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import keel.core.MalformedDataException;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -91,7 +92,12 @@ public final class TreeResolver {
 
   /** Returns the highest id of each site in the content and positions of a subtree. */
   public long[] readContext(Node root) {
-    return uncached.readContext(root);
+    return readContext(root, _ -> {});
+  }
+
+  /** As {@link #readContext(Node)}, and passes every id of the content to {@code idListener}. */
+  public long[] readContext(Node root, LongConsumer idListener) {
+    return uncached.readContext(root, idListener);
   }
 
   public void resolve() {

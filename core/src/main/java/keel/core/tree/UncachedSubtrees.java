@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import keel.core.NodeState;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
@@ -66,8 +67,8 @@ final class UncachedSubtrees {
   }
 
   /** See {@link TreeResolver#readContext}. */
-  long[] readContext(Node root) {
-    DeleteContext context = new DeleteContext(root.id, true);
+  long[] readContext(Node root, LongConsumer idListener) {
+    DeleteContext context = new DeleteContext(root.id, true, idListener);
     for (LongArrayList ids = LongArrayList.of(root.id); !ids.isEmpty(); ) {
       long id = ids.popLong();
       if (nodes.readOutline(id, outline, Detail.CONTENT) && outline.isPlain) {

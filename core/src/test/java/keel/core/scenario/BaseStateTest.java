@@ -12,6 +12,7 @@ import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeContent;
+import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.SeenText;
@@ -19,6 +20,9 @@ import keel.core.document.CachingView;
 import keel.core.document.TextComposition;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that names the state that its author saw merges as a concurrent edit does. */
 class BaseStateTest {
@@ -83,6 +87,41 @@ class BaseStateTest {
       }
     }
     softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C, 1", "E, 0"})
+  void ownEditCoversNoMoveOfAnotherAuthorOnThePeer(String destination, int conflictCount) {
+    Peer peer = deleteAfterLocalMove(destination, _ -> {});
+    assertThat(peer.getNode("x").state()).isEqualTo(NodeState.LIVE);
+    assertThat(peer.getNode("y").state()).isEqualTo(NodeState.DELETED);
+    assertThat(peer.document.listConflicts()).hasSize(conflictCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the authors of ids are kept on the heap",
+      withExceptions = AssertionError.class)
+  void ownEditCoversNoMoveOfAnotherAuthorAfterARestart() {
+    assertThat(deleteAfterLocalMove("C", Peer::restartWithoutUndoHistory).getNode("x").state())
+        .isEqualTo(NodeState.LIVE);
+  }
+
+  /** Deletes C and y, after moving y and without seeing that x was moved to {@code destination}. */
+  private static Peer deleteAfterLocalMove(String destination, Consumer<Peer> beforeDeletion) {
+    Peer peer = Scenario.createPeers(TREE, 2).getLast();
+    List<Id> version = new ArrayList<>();
+    peer.document.getVersion().forEachSite((site, counter) -> version.add(new Id(site, counter)));
+    peer.commitEdit(
+        "Ben",
+        List.of(new Operation.Move(peer.getId("x"), peer.getId(destination), Position.LAST)));
+    Id ownEdit = peer.moveNode("y", "D", 0);
+    beforeDeletion.accept(peer);
+    peer.apply(
+        new Operation.Delete(peer.getId("C")),
+        new Operation.Delete(peer.getId("y")),
+        new Operation.Base(version, Map.of(), List.of(ownEdit)));
+    return peer;
   }
 
   @Test

@@ -284,7 +284,6 @@ class ColleagueTextTest {
   }
 
   @Test
-  @ExpectedToFail
   void undoOfShownSideShowsTheOtherSide() {
     createPeers("to 50 Nm");
     first.replaceText("t", "50", "55");

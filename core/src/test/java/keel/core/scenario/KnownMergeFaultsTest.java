@@ -20,7 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownMergeFaultsTest {
   @Test
   @ExpectedToFail(
-      value = "an id in a base version covers all earlier edits of its site",
+      value = "clients of one peer are distinguished only by their author names",
       withExceptions = AssertionError.class)
   void delayedDeletionKeepsWhatAnotherClientOfItsPeerMovedIn() {
     Peer peer = Scenario.createPeers("P(C(a) D(x))", 1).getFirst();
@@ -29,7 +29,7 @@ class KnownMergeFaultsTest {
     Id ownEdit = peer.relabelNode("D", "E");
     peer.apply(
         new Operation.Delete(peer.getId("C")),
-        new Operation.Base(List.of(seenEdit, ownEdit), Map.of()));
+        new Operation.Base(List.of(seenEdit), Map.of(), List.of(ownEdit)));
     assertThat(peer.getNode("x").state()).isEqualTo(NodeState.LIVE);
   }
 

@@ -56,11 +56,15 @@ final class Peer {
    * Writes a checkpoint and reopens it, with the same device id and undo history and a new site id.
    */
   void restart() {
+    UndoHistory undoHistory = document.getUndoHistory();
+    restartWithoutUndoHistory();
+    document.getUndoHistory().addAll(undoHistory);
+  }
+
+  void restartWithoutUndoHistory() {
     DocumentSnapshot snapshot = document.createSnapshot();
     store = store.withChanges(snapshot.encodeHeader(), snapshot.encodeChangedRecords());
-    UndoHistory undoHistory = document.getUndoHistory();
     document = openDocument();
-    document.getUndoHistory().addAll(undoHistory);
   }
 
   static void synchronize(List<Peer> peers) {
@@ -78,7 +82,11 @@ final class Peer {
   }
 
   PendingEdit commitEdit(List<Operation> operations) {
-    PendingEdit pending = document.prepareEdit("peer" + rank, operations, 1000);
+    return commitEdit("peer" + rank, operations);
+  }
+
+  PendingEdit commitEdit(String author, List<Operation> operations) {
+    PendingEdit pending = document.prepareEdit(author, operations, 1000);
     pending.commit();
     log.add(pending.getEdit());
     heldEdits.add(pending.getEdit().getId());

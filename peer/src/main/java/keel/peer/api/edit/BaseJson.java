@@ -3,8 +3,10 @@ package keel.peer.api.edit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import keel.core.Id;
 import keel.core.Operation;
@@ -33,10 +35,11 @@ public final class BaseJson {
   static Operation.Base readBase(JsonReader reader) throws IOException {
     reader.expectObject();
     List<Id> version = null;
+    List<Id> ownEdits = new ArrayList<>();
     Map<String, SeenText> texts = new HashMap<>();
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       switch (name) {
-        case "version" -> version = readVersion(reader);
+        case "version" -> version = readVersion(reader, ownEdits);
         case "texts" -> {
           reader.expectObject();
           for (String key = reader.nextField(); key != null; key = reader.nextField()) {
@@ -46,17 +49,20 @@ public final class BaseJson {
         default -> throw reader.createUnknownFieldError("version, texts");
       }
     }
-    return new Operation.Base(version, texts);
+    return new Operation.Base(version, texts, ownEdits);
   }
 
-  private static List<Id> readVersion(JsonReader reader) throws IOException {
+  /** An id that starts with "+", or repeats a site, goes to {@code ownEdits}. */
+  private static List<Id> readVersion(JsonReader reader, List<Id> ownEdits) throws IOException {
+    Set<Long> sites = new HashSet<>();
     List<Id> ids = new ArrayList<>();
     for (String text : reader.readString().split(",", -1)) {
-      Id id = Id.parse(text);
+      boolean isOwn = text.startsWith("+");
+      Id id = Id.parse(isOwn ? text.substring(1) : text);
       if (id == null) {
         throw reader.createError("has " + JsonReader.quoteValue(text) + ", expected an edit id");
       }
-      ids.add(id);
+      (isOwn || !sites.add(id.site()) ? ownEdits : ids).add(id);
     }
     return ids;
   }

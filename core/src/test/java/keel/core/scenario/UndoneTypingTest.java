@@ -1,0 +1,109 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Typing that its author has undone yields to a concurrent edit. */
+class UndoneTypingTest {
+  private final List<Peer> peers = Scenario.createPeers("R(S(t'Set 50 Nm'))", 2);
+  private final Peer colleague = peers.getFirst();
+  private final Peer author = peers.getLast();
+
+  @Test
+  void undoOfLiveKeysShowsTheOtherValueAndRedoReopensTheConflict() {
+    Id firstKey = typeKey(4, 2, "7");
+    colleague.replaceText("t", "50", "60");
+    Peer.synchronize(peers);
+    Id secondKey = typeKey(5, 0, "5");
+    assertMerge("Set 75 Nm", 1);
+    Id undo = author.apply(new Operation.Undo(secondKey), new Operation.Undo(firstKey));
+    assertMerge("Set 60 Nm", 0);
+    Id redo = author.undoEdit(undo);
+    assertMerge("Set 75 Nm", 1);
+    author.undoEdit(redo);
+    assertMerge("Set 60 Nm", 0);
+  }
+
+  @Test
+  void partlyUndoneSideStaysShown() {
+    colleague.replaceText("t", "50", "60");
+    Id deletion = author.spliceText("t", 5, 1, "");
+    Id insertion = author.spliceText("t", 5, 0, "8");
+    assertMerge("Set 58 Nm", 1);
+    author.undoEdit(insertion);
+    assertMerge("Set 5 Nm", 1);
+    author.undoEdit(deletion);
+    assertMerge("Set 60 Nm", 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"S", "t"})
+  void undoneReplacementIsNoEditOfADeletedNode(String deleted) {
+    colleague.deleteNode(deleted);
+    author.undoEdit(author.replaceText("t", "50", "65"));
+    author.undoEdit(author.replaceText("t", "50 Nm", ""));
+    assertMerge("Set 50 Nm", 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoOfARemovalThatTheDeleterSawIsAConflict(boolean restarts) {
+    Id edit = author.replaceText("t", "50 ", "");
+    Peer.synchronize(peers);
+    if (restarts) {
+      colleague.restart();
+    }
+    colleague.deleteNode("S");
+    author.undoEdit(edit);
+    assertMerge("Set 50 Nm", 1);
+    assertThat(author.document.listConflicts().getFirst().kind())
+        .isEqualTo(Conflict.Kind.EDITED_WHILE_DELETED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a marker omits the tombstones of a part's family",
+      withExceptions = AssertionError.class)
+  void undoneReplacementIsNoEditOfADeletedPart() {
+    colleague.splitText("t", "Nm", "u");
+    Peer.synchronize(peers);
+    colleague.deleteNode("u");
+    author.undoEdit(author.replaceText("u", "Nm", "bar"));
+    assertMerge("Set 50 ", 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a conflict of two sides is resolved",
+      withExceptions = AssertionError.class)
+  void undoOfOneOfThreeSidesShowsAnother() {
+    List<Peer> authors = Scenario.createPeers("R(t'50')", 3);
+    authors.get(0).replaceText("t", "50", "60");
+    authors.get(1).replaceText("t", "50", "70");
+    Id edit = authors.get(2).replaceText("t", "50", "80");
+    Peer.synchronize(authors);
+    authors.get(2).undoEdit(edit);
+    assertThat(authors.get(2).getText("t")).isIn("60", "70");
+  }
+
+  private Id typeKey(int offset, int deleteCount, String key) {
+    return author.apply(
+        new Operation.Splice(
+            author.getId("t"), offset, deleteCount, key, author.getRevision("t"), "cursor"));
+  }
+
+  private void assertMerge(String expectedText, int conflictCount) {
+    Peer.synchronize(peers);
+    assertThat(author.describeState()).isEqualTo(colleague.describeState());
+    assertThat(author.getText("t")).isEqualTo(expectedText);
+    assertThat(author.document.listConflicts()).hasSize(conflictCount);
+  }
+}
