@@ -830,7 +830,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: For a day, a retry with the same key on the same peer returns the first reply.
+      description: For two days, a retry with the same key on the same peer returns the first reply.
       schema: { type: string, minLength: 1, maxLength: 255 }
   responses:
     Error:
