@@ -7,8 +7,12 @@ import java.util.regex.Pattern;
 
 /** Replaces the text from {@code from} to {@code to} by {@code insert}, and keeps its marks. */
 public record RangeReplacement(int from, int to, String insert) {
-  /** A mark can cover single digits, as in an exponent. */
-  private static final Pattern TOKEN = Pattern.compile("[\\p{L}\\p{M}]+|.", Pattern.DOTALL);
+  /** Coarsest first: a number is a signed range or fraction, a decimal, or a single digit. */
+  private static final List<Pattern> TOKEN_PATTERNS =
+      List.of(
+          compileTokenPattern("(?:(?<![\\p{L}\\p{N}])[-+−.])?\\p{N}(?:[-–/.,\\p{N}]*\\p{N})?"),
+          compileTokenPattern("\\p{N}(?:[.,\\p{N}]*\\p{N})?"),
+          compileTokenPattern("\\p{N}"));
 
   /** Bounds the search for unchanged text between two differences. */
   private static final int MAX_SKIPPED_TOKEN_COUNT = 32;
@@ -33,16 +37,22 @@ public record RangeReplacement(int from, int to, String insert) {
 
   /** Returns this or, if a mark starts or ends inside the range, the parts of it that differ. */
   public List<RangeReplacement> listParts(String text, List<Mark> marks) {
-    if (marks.stream().noneMatch(mark -> isInside(mark.from()) || isInside(mark.to()))) {
+    if (!containsMarkEdge(marks)) {
       return List.of(this);
     }
     List<RangeReplacement> parts = new ArrayList<>();
     List<Mark> exponents = marks.stream().filter(mark -> isExponent(mark, text)).toList();
+    String replaced = text.substring(from, to);
+    Pattern tokenPattern =
+        TOKEN_PATTERNS.stream()
+            .filter(pattern -> !hasMarkEdgeInNumber(pattern, replaced, marks))
+            .findFirst()
+            .orElse(TOKEN_PATTERNS.getLast());
     addDifferences(
         from,
-        splitTokens(text.substring(from, to)),
+        splitTokens(tokenPattern, replaced),
         0,
-        splitTokens(insert),
+        splitTokens(tokenPattern, insert),
         (start, end, insertStart) ->
             exponents.stream().allMatch(mark -> keepsExponent(mark, text, start, end, insertStart)),
         parts);
@@ -90,8 +100,25 @@ public record RangeReplacement(int from, int to, String insert) {
     return offsets;
   }
 
-  private static List<String> splitTokens(String text) {
-    return TOKEN.matcher(text).results().map(MatchResult::group).toList();
+  private static Pattern compileTokenPattern(String numberRegex) {
+    return Pattern.compile("(" + numberRegex + ")|[\\p{L}\\p{M}]+|.", Pattern.DOTALL);
+  }
+
+  private boolean hasMarkEdgeInNumber(Pattern tokenPattern, String replaced, List<Mark> marks) {
+    return tokenPattern
+        .matcher(replaced)
+        .results()
+        .filter(token -> token.group(1) != null)
+        .map(token -> new RangeReplacement(from + token.start(), from + token.end(), ""))
+        .anyMatch(number -> number.containsMarkEdge(marks));
+  }
+
+  private boolean containsMarkEdge(List<Mark> marks) {
+    return marks.stream().anyMatch(mark -> isInside(mark.from()) || isInside(mark.to()));
+  }
+
+  private static List<String> splitTokens(Pattern tokenPattern, String text) {
+    return tokenPattern.matcher(text).results().map(MatchResult::group).toList();
   }
 
   /** Keeps the longest common run of tokens, and compares what is on each side of it. */

@@ -86,8 +86,29 @@ class ReplacementTest {
     "m-2, -2, 2-3 ft[-2]"
   })
   void exponentMarksNoOtherNumber(String find, String exponent, String expected) {
+    assertMarkedReplacement(find, exponent, "superscript", expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "to 12, 12, to [24]",
+    "to 50, 50, to [45]",
+    "to 70, 70, to [700]",
+    "to 5, 5, to [-5]",
+    "to 1, 1, to [1/2]",
+    "to 50, 50, to [50-60]",
+    "10-12, 12, 10-[24]",
+    "12 Nm, 12, [24] Nm",
+    "50 Nm, 50, [50.5] Nm"
+  })
+  void markCoversTheWholeNewNumber(String find, String value, String expected) {
+    assertMarkedReplacement(find, value, "value", expected);
+  }
+
+  private void assertMarkedReplacement(
+      String find, String marked, String markType, String expected) {
     peer.insertNode("M", 0, "p'" + find + "'");
-    peer.addMark("p", exponent, "superscript");
+    peer.addMark("p", marked, markType);
     peer.apply(
         new Operation.Replace(
             peer.getId("p"),
