@@ -142,6 +142,25 @@ test("digits that are typed before a reused value join it, but words do not", as
   await expectPrinted(section, "Gap 42 of 5 is 3120 mm Reuse 3120.");
 });
 
+test("a digit before a reused value joins it after a typo is erased", async ({ openImport }) => {
+  const section = await openImport(createDita(REUSED_GAP));
+  await section.selectText("Gap |120 mm");
+  await pressKeys(section.page, "4", "q", "w", "Backspace", "Backspace", "2");
+  await expectPrinted(section, "Gap 42120 mm Reuse 42120.");
+});
+
+test("a paste after an undone paste moves a reused phrase", async ({ openImport }) => {
+  const section = await openImport(createDita(REUSED_GAP));
+  await section.selectText("Gap| 120 mm", "Gap 120 mm|");
+  const cut = await sendClipboardEvent(section.page, "cut", {});
+  await waitUntilSaved(section.page);
+  await pasteAt(section, "Gap|", cut);
+  await waitUntilSaved(section.page);
+  await section.undoStep();
+  await pasteAt(section, "Top|", cut);
+  await expectPrinted(section, "Top 120 mm Gap Reuse 120.");
+});
+
 for (const isUndone of [false, true]) {
   test(`the paste of a cut ${isUndone ? "that was undone copies" : "moves"} a reused phrase`, async ({
     openImport,

@@ -112,10 +112,15 @@ function hasSeparatedItems({ style, children }: HTMLElement): boolean {
       item.marginRight,
       item.paddingLeft,
       item.paddingRight,
+      item.width,
+      item.minWidth,
+      item.flexBasis,
+      item.flexGrow,
     ]);
   return (
     style.flexDirection.startsWith("column") ||
     style.justifyContent.startsWith("space") ||
+    (style.flexWrap.startsWith("wrap") && parseFloat(style.width || style.maxWidth) > 0) ||
     [style.columnGap, ...spacings].some((length) => parseFloat(length) > 0)
   );
 }

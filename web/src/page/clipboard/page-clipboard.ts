@@ -26,6 +26,8 @@ interface Cut {
 
 export class PageClipboard {
   private cut: Cut | null = null;
+  /** The latest cut that this tab pasted. Its `origins` include the target of each paste. */
+  private pastedCut: Cut | null = null;
 
   /** All tabs share the cut, under `storageKey`. */
   constructor(
@@ -72,6 +74,7 @@ export class PageClipboard {
   }
 
   applyAliases(aliases: Aliases): void {
+    if (this.pastedCut) applyAliases(this.pastedCut.origins, aliases);
     const isUnsaved = ({ id, runs }: PageNode) =>
       isLocalId(id) || runs.some(({ source }) => isLocalId(source));
     const hasUnsavedOrigin = this.cut?.origins?.some(({ node }) => isLocalId(node));
@@ -113,10 +116,24 @@ export class PageClipboard {
       const findSection = ({ id }: PageNode) =>
         listPath(draft.model, id).find((node) => node.isSection);
       const isInTarget = (node: PageNode) => findSection(node) === findSection(draft.node);
-      const pasted = cut ? omitMarkIds(cut.nodes, collectMarkIds(draft.model, isInTarget)) : nodes;
+      const source = cut ?? this.findPastedCut(draft.model, cutKey);
+      const pasted = source
+        ? omitMarkIds(
+            source.nodes,
+            collectMarkIds(draft.model, (node) => !cut || isInTarget(node)),
+          )
+        : nodes;
+      const origins = source?.origins && [...source.origins, { node: draft.node.id }];
       pasteContent(draft, createContent(pasted, text), deleted);
+      if (source && draft.hasChanges) this.pastedCut = { ...source, deleted: [], origins };
       if (cut && draft.hasChanges) this.setCut(null);
     });
+  }
+
+  /** An undone paste frees its XML ids. `model` can show that only if it has all `origins`. */
+  private findPastedCut(model: PageModel, key: string): Cut | null {
+    const cut = this.pastedCut;
+    return cut?.key === key && cut.origins?.every(({ node }) => isOnPage(model, node)) ? cut : null;
   }
 
   /** Returns false if another program's content has no picture that can be stored. */

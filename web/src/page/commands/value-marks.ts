@@ -17,6 +17,8 @@ export interface EditedValue {
   marks: Mark[];
   /** All of the value before `offset` was typed in front of an existing value. */
   isPrefix: boolean;
+  /** The state before `excludePrefix`, which is restored if the text typed since is deleted. */
+  beforeExclusion?: EditedValue;
 }
 
 const NUMBER_PART = /^[-+−0-9.,/]+$/;
@@ -36,10 +38,29 @@ export function replaceWithinValue(
   const edited = findEditedValue(draft, range);
   if (edited?.isPrefix && isInsertion && text !== "" && !NUMBER_PART.test(text)) {
     excludePrefix(draft, edited);
-    return draft.replaceText(range, text, insertedMarks);
+    const end = draft.replaceText(range, text, insertedMarks);
+    draft.editedValue = {
+      ...edited,
+      text: draft.getText(end),
+      offset: end.offset,
+      marks: [],
+      beforeExclusion: edited,
+    };
+    return end;
   }
+  const beforeExclusion = draft.editedValue?.beforeExclusion;
   const marks = listKeptMarks(listValueMarks(draft, range, text), insertedMarks, text);
   const end = draft.replaceText(range, text);
+  if (
+    text === "" &&
+    beforeExclusion?.node === end.node &&
+    beforeExclusion.offset === end.offset &&
+    beforeExclusion.text === draft.getText(end)
+  ) {
+    replaceMarks(draft, end.node, beforeExclusion.marks, beforeExclusion.marks);
+    draft.editedValue = beforeExclusion;
+    return end;
+  }
   const shift = text.length - (range.to - range.from);
   const shifted = marks.map((mark) => ({ ...mark, to: mark.to + shift }));
   draft.editedValue = {
@@ -48,6 +69,7 @@ export function replaceWithinValue(
     offset: end.offset,
     marks: shifted,
     isPrefix: edited?.isPrefix ?? (isInsertion && marks.at(-1)?.from === range.from),
+    beforeExclusion,
   };
   if (text !== "" && marks.some(({ from, to }) => range.from <= from || to <= range.to)) {
     replaceMarks(draft, end.node, shifted, shifted);
@@ -71,7 +93,6 @@ function excludePrefix(draft: Draft, { node, offset, marks }: EditedValue): void
   const start = marks.at(-1)!.from;
   const clipped = marks.map((mark) => (mark.from === start ? { ...mark, from: offset } : mark));
   if (start < offset) replaceMarks(draft, node, marks, clipped);
-  draft.editedValue = undefined;
 }
 
 /** `added` has the outermost mark first, because that order decides how equal ranges nest. */
