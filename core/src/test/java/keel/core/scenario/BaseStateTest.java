@@ -107,6 +107,22 @@ class BaseStateTest {
         .isEqualTo(NodeState.LIVE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a delete marker's context ends before the first unseen id of a site",
+      withExceptions = AssertionError.class)
+  void deletionCoversOwnMoveAfterAnotherAuthorTypedOnThePeer() {
+    Peer peer = Scenario.createPeers("R(S(a'Stop.' b'Drain.' c'Open.'))", 1).getFirst();
+    List<Id> version = new ArrayList<>();
+    peer.document.getVersion().forEachSite((site, counter) -> version.add(new Id(site, counter)));
+    peer.commitEdit("Ben", List.of(new Operation.Splice(peer.getId("a"), 0, 0, "First: ", null)));
+    Id ownEdit = peer.moveNode("c", "S", 1);
+    peer.apply(
+        new Operation.Delete(peer.getId("S")),
+        new Operation.Base(version, Map.of(), List.of(ownEdit)));
+    assertThat(peer.getNode("c").state()).isEqualTo(NodeState.DELETED);
+  }
+
   /** Deletes C and y, after moving y and without seeing that x was moved to {@code destination}. */
   private static Peer deleteAfterLocalMove(String destination, Consumer<Peer> beforeDeletion) {
     Peer peer = Scenario.createPeers(TREE, 2).getLast();

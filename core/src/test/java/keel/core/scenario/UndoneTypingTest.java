@@ -94,6 +94,21 @@ class UndoneTypingTest {
     assertThat(authors.get(2).getText("t")).isIn("60", "70");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the undo of a hidden side is skipped",
+      withExceptions = AssertionError.class)
+  void undoOfBothSidesShowsTheOriginalValue() {
+    Id hiddenEdit = colleague.replaceText("t", "50", "60");
+    Id shownEdit = author.replaceText("t", "50", "75");
+    Peer.synchronize(peers);
+    colleague.undoEdit(hiddenEdit);
+    Peer.synchronize(peers);
+    author.undoEdit(shownEdit);
+    Peer.synchronize(peers);
+    assertThat(author.getText("t")).isEqualTo("Set 50 Nm");
+  }
+
   private Id typeKey(int offset, int deleteCount, String key) {
     return author.apply(
         new Operation.Splice(
