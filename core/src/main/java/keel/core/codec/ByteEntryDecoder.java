@@ -56,7 +56,7 @@ abstract class ByteEntryDecoder extends EntryDecoder {
   }
 
   @Override
-  long readId() {
+  long readId(int minCounter) {
     long code = input.readVarint();
     if (code == 0) {
       return PackedIds.NONE;
@@ -64,7 +64,7 @@ abstract class ByteEntryDecoder extends EntryDecoder {
     int siteIndex = code == 1 ? readSite() : PackedIds.getSiteIndex(previousId);
     long counter =
         code == 1 ? input.readVarint() : PackedIds.getCounter(previousId) + decodeZigzag(code - 2);
-    previousId = packId(siteIndex, counter);
+    previousId = packId(siteIndex, counter, minCounter);
     return previousId;
   }
 

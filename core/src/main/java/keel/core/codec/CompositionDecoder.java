@@ -100,7 +100,7 @@ public final class CompositionDecoder extends EntryDecoder {
       int distance = readInt(Edit.MAX_COUNTER);
       long node =
           checkSeenId(
-              checkId(distance == 0 ? readId() : bases[RecentIds.EXISTING_NODE] + distance));
+              checkId(distance == 0 ? readId() : bases[RecentIds.EXISTING_NODE] + distance, 1));
       bases[RecentIds.EXISTING_NODE] = node;
       bases[RecentIds.NODE] = node;
       return new NodeDelta(node);
@@ -196,8 +196,8 @@ public final class CompositionDecoder extends EntryDecoder {
     return id;
   }
 
-  private static long checkId(long id) {
-    return packId(PackedIds.getSiteIndex(id), PackedIds.getCounter(id));
+  private static long checkId(long id, int minCounter) {
+    return packId(PackedIds.getSiteIndex(id), PackedIds.getCounter(id), minCounter);
   }
 
   private static int checkNumber(long value, int maximum) {
@@ -239,9 +239,9 @@ public final class CompositionDecoder extends EntryDecoder {
   }
 
   @Override
-  long readId() {
+  long readId(int minCounter) {
     long id = readId(Field.ID_BASE, Field.ID_DISTANCE);
-    return id == PackedIds.NONE ? id : checkId(id);
+    return id == PackedIds.NONE ? id : checkId(id, minCounter);
   }
 
   /** The counter of a key's segment may be outside the range of ids. */

@@ -41,7 +41,12 @@ abstract class EntryDecoder {
 
   abstract long readLong();
 
-  abstract long readId();
+  /** Reads {@link PackedIds#NONE}, or an id whose counter is at least {@code minCounter}. */
+  abstract long readId(int minCounter);
+
+  final long readId() {
+    return readId(1);
+  }
 
   abstract void readSegment(int[] key, int at);
 
@@ -56,8 +61,8 @@ abstract class EntryDecoder {
     previousKey = NO_KEY;
   }
 
-  static long packId(int siteIndex, long counter) {
-    if (siteIndex == SiteTable.INITIAL_SITE || counter <= 0 || counter > Edit.MAX_COUNTER) {
+  static long packId(int siteIndex, long counter, int minCounter) {
+    if (siteIndex == SiteTable.INITIAL_SITE || counter < minCounter || counter > Edit.MAX_COUNTER) {
       throw new MalformedDataException(
           "id with site index " + siteIndex + " and counter " + counter);
     }
@@ -248,8 +253,17 @@ abstract class EntryDecoder {
     return new Entry.TextMerge(id, firstId, generation, tombstones);
   }
 
+  /**
+   * Reads the id that names a text side. In a site's first edit, format 2 could write the counter
+   * 0. It is read as 1, the first counter of that edit.
+   */
+  private long readChangeId() {
+    long id = readId(0);
+    return id != PackedIds.NONE && PackedIds.getCounter(id) == 0 ? id + 1 : id;
+  }
+
   private Entry readTextSides(long id) {
-    long winner = readId();
+    long winner = readChangeId();
     int[] lower = readKey();
     long upperFamily = readId();
     int[] upper = readKey();
@@ -262,7 +276,7 @@ abstract class EntryDecoder {
   }
 
   private HiddenSide readHiddenSide() {
-    long author = readId();
+    long author = readChangeId();
     String text = readContent();
     List<Mark> marks = new ArrayList<>(0);
     for (int count = readCount(); count > 0; count--) {

@@ -267,13 +267,13 @@ public final class NodeDecoder extends ByteEntryDecoder {
   }
 
   @Override
-  long readId() {
+  long readId(int minCounter) {
     long code = input.readVarint();
     if (code == 0) {
       return PackedIds.NONE;
     }
     long id = decodeId(code);
-    return packId(PackedIds.getSiteIndex(id), PackedIds.getCounter(id));
+    return packId(PackedIds.getSiteIndex(id), PackedIds.getCounter(id), minCounter);
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -128,6 +129,41 @@ class FormatTwoUpgradeTest {
   void paragraphThatFormatTwoWronglyDeletedReturns() throws Exception {
     PeerClient client = workspace.startPeer(copyFixture("diverged")).createClient();
     assertThat(client.getExport("manual")).contains("Never open it under pressure.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stale-logged, 0", "stale-checkpointed, 0", "stale-restarted, 1"})
+  void textSideWithCounterZeroIsReplayedAndDelivered(String name, int recordedRepairCount)
+      throws Exception {
+    Path data = copyFixture(name);
+    PeerProcess process = workspace.startPeer(data);
+    PeerClient deleter = process.createClient();
+    String export = deleter.getExport("all");
+    JsonNode conflicts = deleter.getJson("/conflicts").get("items");
+    assertThat(export).contains("Torque to 15 Nm.", "Later work");
+    assertThat(conflicts.findValuesAsText("value")).containsExactly("15", "120");
+
+    Path colleagueData = copyFixture(name + "-colleague");
+    Path joinerData = directory.resolve("joiner");
+    List<PeerClient> clients =
+        List.of(
+            deleter,
+            workspace
+                .startPeer(colleagueData, "--peer", process.awaitEndpoint().listen())
+                .createClient(),
+            workspace
+                .startPeer(joinerData, "--join", queryPeer("invite", data).strip())
+                .createClient());
+    PeerClient.awaitSameVersion(clients);
+    for (PeerClient client : clients) {
+      Polling.waitUntil("the history", () -> client.getStatus().get("hasHistory").asBoolean());
+      assertThat(client.getExport("all")).isEqualTo(export);
+      assertThat(client.getJson("/conflicts").get("items")).isEqualTo(conflicts);
+    }
+    assertThat(deleter.getStatus().get("repairs")).hasSize(recordedRepairCount);
+    for (Path peerData : List.of(data, colleagueData, joinerData)) {
+      assertThat(queryPeer("verify", peerData)).contains("is valid");
+    }
   }
 
   private Path copyFixture(String name) throws IOException {
