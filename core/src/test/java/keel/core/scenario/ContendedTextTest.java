@@ -7,7 +7,11 @@ import java.util.List;
 import keel.core.Edit;
 import keel.core.TreeChange;
 import keel.core.document.ChangeListener;
+import keel.core.document.DocumentNodes;
+import keel.core.state.EntryKind;
+import keel.core.state.NodeSource;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work that concurrent edits of one paragraph cause on the thread that saves. */
 class ContendedTextTest {
@@ -48,6 +52,29 @@ class ContendedTextTest {
     assertThat(listener.events).hasSizeBetween(25, 150);
     assertThat(listener.overflows).hasSize(2).endsWith(sender.log.getLast());
     assertThat(receiver.getText("t")).isEqualTo(sender.getText("t") + "now");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unresolved sides stay in the paragraph's record, and each merge reads all of them",
+      withExceptions = AssertionError.class)
+  void entryCountOfAContendedParagraphIsBounded() {
+    assertThat(countSideEntries(200)).isLessThan(2 * countSideEntries(50));
+  }
+
+  /** Counts the entries of text sides after {@code roundCount} concurrent changes of one number. */
+  private static int countSideEntries(int roundCount) {
+    List<Peer> peers = Scenario.createPeers("R(t'Set 1000 Nm')", 3);
+    int value = 1000;
+    for (int round = 0; round < roundCount; round++) {
+      for (Peer peer : peers) {
+        peer.spliceText("t", 4, 4, Integer.toString(++value));
+      }
+      Peer.synchronize(peers);
+    }
+    Peer peer = peers.getFirst();
+    NodeSource nodes = DocumentNodes.of(peer.document);
+    return nodes.getNode(nodes.sites.pack(peer.getId("t"))).getList(EntryKind.TEXT_SIDE).size();
   }
 
   @Test
