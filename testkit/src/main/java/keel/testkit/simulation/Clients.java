@@ -48,7 +48,7 @@ final class Clients {
   Clients(Simulation simulation) {
     this.simulation = simulation;
     this.random = simulation.random.split();
-    this.generator = new OperationGenerator(random);
+    this.generator = OperationGenerator.createWithSurrogatePairs(random);
   }
 
   /** Edits on a random machine. A move is often opposed, at the same instant, on another. */

@@ -16,9 +16,19 @@ import keel.core.document.Document;
 import org.jspecify.annotations.Nullable;
 
 /** Draws valid operations of every kind. The manual is small, so concurrent operations collide. */
-public record OperationGenerator(RandomGenerator random) {
+public record OperationGenerator(RandomGenerator random, List<String> insertions) {
   private static final int BATCH_CHARACTER_COUNT = 20_000;
   private static final int FRAGMENT_CHARACTER_COUNT = 420_000;
+
+  /** Creates a generator whose splices insert only ASCII. */
+  public OperationGenerator(RandomGenerator random) {
+    this(random, List.of("x yz", " yz", "yz", "z", ""));
+  }
+
+  /** Returns a generator that also inserts two surrogate pairs with the same high surrogate. */
+  static OperationGenerator createWithSurrogatePairs(RandomGenerator random) {
+    return new OperationGenerator(random, List.of("x yz", " y😀", "yz", "😁", ""));
+  }
 
   /** Returns a subtree with up to {@code depth} levels below its root. */
   public NodeContent createContent(int depth) {
@@ -118,14 +128,16 @@ public record OperationGenerator(RandomGenerator random) {
       List<Id> children = document.getChildren(id);
       return children.isEmpty() ? null : new Operation.Split(id, pickElement(children), null);
     }
-    return new Operation.SplitText(id, random.nextInt(node.text().length() + 1), null);
+    return new Operation.SplitText(id, pickOffset(node.text()), null);
   }
 
   private @Nullable Operation createContentOperation(
       Document document, NodeView node, List<Id> ownEdits) {
     Id id = node.id();
-    int from = random.nextInt(node.text().length() + 1);
-    int to = from + random.nextInt(Math.min(4, node.text().length() - from + 1));
+    int from = pickOffset(node.text());
+    int to =
+        alignOffset(
+            node.text(), from + random.nextInt(Math.min(4, node.text().length() - from + 1)));
     return switch (random.nextInt(12)) {
       case 0 -> new Operation.Relabel(id, createWord());
       case 1 -> new Operation.SetAttribute(id, "role", random.nextBoolean() ? null : createWord());
@@ -136,9 +148,19 @@ public record OperationGenerator(RandomGenerator random) {
         yield conflicts.isEmpty() ? null : new Operation.Dismiss(pickElement(conflicts).id());
       }
       case 6, 7 -> ownEdits.isEmpty() ? null : new Operation.Undo(pickElement(ownEdits));
-      default ->
-          new Operation.Splice(id, from, to - from, "x yz".substring(random.nextInt(5)), null);
+      default -> new Operation.Splice(id, from, to - from, pickElement(insertions), null);
     };
+  }
+
+  private int pickOffset(String text) {
+    return alignOffset(text, random.nextInt(text.length() + 1));
+  }
+
+  /** Returns {@code offset}, or the end of the surrogate pair of {@code text} that it divides. */
+  private static int alignOffset(String text, int offset) {
+    return offset < text.length() && Character.isLowSurrogate(text.charAt(offset))
+        ? offset + 1
+        : offset;
   }
 
   private Position pickPosition(Document document, Id parent) {

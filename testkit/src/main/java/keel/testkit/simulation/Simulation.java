@@ -241,7 +241,8 @@ public final class Simulation {
     InstantSource clock = InstantSource.fixed(Instant.ofEpochSecond(1_700_000_000));
     DataDirectory directory = new DataDirectory(founder.disk);
     Manifest created =
-        directory.create(new OperationGenerator(random).createContent(3), clock, random);
+        directory.create(
+            OperationGenerator.createWithSurrogatePairs(random).createContent(3), clock, random);
     Replica replica =
         directory.open(
             new StorageEnvironment(Runnable::run, Runnable::run, Runnable::run, clock, random));

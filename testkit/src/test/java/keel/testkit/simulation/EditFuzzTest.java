@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import keel.core.Edit;
+import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.MemoryNodeStore;
 import keel.core.NodeContent;
@@ -17,6 +18,7 @@ import keel.testkit.fuzz.Fuzzer;
 import keel.testkit.fuzz.SampleHistory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EditFuzzTest {
@@ -70,6 +72,35 @@ class EditFuzzTest {
           assertThat(target.getVersion().getDigest()).isZero();
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a remote removal of half a surrogate pair is accepted, and UTF-8 cannot store the rest",
+      withExceptions = AssertionError.class)
+  void mutatedRemovalOfASurrogatePairIsRefusedOrStoredUnchanged() {
+    Document author = openDocument(MemoryNodeStore.EMPTY, 1);
+    Operation insert =
+        new Operation.Insert(null, Position.LAST, NodeContent.of("para", "", "a😀b"));
+    Edit creation = author.prepareEdit("", List.of(insert), 1).getEdit();
+    Id node = Document.listCreatedNodes(creation).getFirst();
+    Document deleter = openDocument(MemoryNodeStore.EMPTY, 2);
+    deleter.integrate(List.of(creation));
+    Edit removal =
+        deleter.prepareEdit("", List.of(new Operation.Splice(node, 1, 2, "", null)), 2).getEdit();
+    for (int offset = removal.authorOffset(); offset < removal.bytes().length; offset++) {
+      byte[] bytes = removal.bytes().clone();
+      bytes[offset] = 1;
+      Document target = openDocument(MemoryNodeStore.EMPTY, 0);
+      target.integrate(List.of(creation));
+      try {
+        target.integrate(List.of(Edit.parse(bytes)));
+      } catch (MalformedDataException e) {
+        continue;
+      }
+      assertSameState(target, openDocument(createStore(MemoryNodeStore.EMPTY, target), 0));
     }
   }
 
