@@ -1,8 +1,8 @@
-# Two undos show a withdrawn value (open)
+# Two undos showed a withdrawn value
 
 - **Found by** an independent tester of recent fixes (a model).
 - **Showed as** 60 with no conflict, after two authors changed 50 to 60 and to 75, and both undid, the author of the hidden 60 first.
-  Before `UndoneSides`, the text was 50 and the conflict stayed open.
-- **Cause.** The undo of a hidden side is reported as skipped and leaves that side open. `UndoneSides` then resolves the conflict to it.
-- **Fix.** None attempted. The undo of a hidden side must withdraw that side on every peer. Removing `UndoneSides` would hide a colleague's value after a single undo.
-- **Test.** `UndoneTypingTest.undoOfBothSidesShowsTheOriginalValue` is expected to fail.
+- **Cause.** The undo of a hidden side is reported as skipped and leaves that side open. `UndoneSides` then resolved the conflict to it.
+- **Fix.** `UndoneSides` is removed, so the text is 50 and the conflict stays listed. A silently wrong value is worse than a listed conflict.
+- **Test.** `UndoneTypingTest.undoOfBothSidesShowsTheOriginalValue`.
+- **Cost.** [The fault that it fixed](bug-undo-hides-colleague-value.md) is open again.

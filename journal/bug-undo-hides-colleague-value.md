@@ -1,9 +1,9 @@
-# The undo of a conflict's shown side showed the old value
+# The undo of a conflict's shown side shows the old value (open)
 
 - **Found by** an independent tester of merges (a model).
-- **Showed as** 50 on every peer, with a colleague's 60 hidden, after the undo of 75.
-- **Cause.** The undo stored the merge and then reverted its splices, so the old text became the shown side.
-- **Fix.** `UndoneSides` chooses the hidden side once the tombstones show that only its author's changes separate the two. A redo reopens the conflict.
-- **Failed attempt.** The first rule also fired on a third author's undo (`traced_words` 422), and on a side that was only partly undone.
-- **Test.** `UndoneTypingTest` and `ColleagueTextTest.undoOfShownSideShowsTheOtherSide`.
-- **Limits.** A conflict of three sides, or across paragraphs, still shows the old text and stays listed. The first has an expected failure.
+- **Showed as** 50 on every peer, with a colleague's 60 only in the listed conflict, after the undo of 75.
+- **Cause.** The undo stores the merge and then reverts its splices, so the old text becomes the shown side.
+- **Failed attempts.** The undo chose the hidden side once only its author's changes separated the two. The first rule also fired on a third author's
+  undo (`traced_words` 422), and on a partly undone side. The second [chose a withdrawn value](bug-two-undos-show-withdrawn-value.md), and was reverted.
+  A fix first needs the undo of a hidden side to withdraw that side on every peer, also when the two undos are concurrent.
+- **Test.** `ColleagueTextTest.undoOfShownSideShowsTheOtherSide` and three cases in `UndoneTypingTest` are expected to fail.

@@ -134,7 +134,6 @@ public final class EditBuilder {
       }
       applyOperation(author, operation);
     }
-    new UndoneSides(edit, conflicts).showRemainingSides(textReverter.listRevertedSplices());
   }
 
   private void applyOperation(String author, Operation operation) {

@@ -62,10 +62,6 @@ final class TextReverter {
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
   }
 
-  List<Inverse.RevertSplice> listRevertedSplices() {
-    return reverted.stream().map(Reverted::splice).toList();
-  }
-
   void reset() {
     marks.reset();
     reverted.clear();
