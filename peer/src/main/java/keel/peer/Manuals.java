@@ -136,7 +136,9 @@ public final class Manuals {
     VerificationReport report =
         directory.copyTo(
             copy, sideFileNames, () -> new BlobStore(source).copyTo(new BlobStore(target)));
-    if (!copy.openReadOnly().hasHistory()) { // No replay rebuilds a release across a history gap.
+    StoredManual manual = copy.openReadOnly();
+    Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
+    if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
       StateReader.createReadOnly(source).copyReleases(target);
     }
     return report;

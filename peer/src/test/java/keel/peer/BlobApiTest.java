@@ -16,6 +16,7 @@ import keel.formats.ImportedManual;
 import keel.storage.blob.BlobStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobApiTest {
   private static final String UNKNOWN_HASH = "ab".repeat(32);
@@ -177,6 +178,21 @@ class BlobApiTest {
       try (PeerFixture joiner = PeerFixture.startPeer(reused, first.getInvitation())) {
         assertThat(joiner.sendGet("/blobs/" + hash).body()).isEqualTo(formatSvg("private"));
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail
+  void missingPictureOfAReleaseIsCountedAfterItsDeletion() throws Exception {
+    try (PeerFixture peer = PeerFixture.createManual(directory)) {
+      String hash = storeSvg(peer, "pump");
+      String node = insertImage(peer, hash);
+      peer.sendPost("/releases", "{'name':'A'}").getJson();
+      peer.applyEdit("{'op':'delete','node':'%s'}", node);
+      Files.delete(directory.resolve("blobs/" + hash));
+    }
+    try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
+      assertThat(getCount(peer, "missingBlobCount")).isOne();
     }
   }
 

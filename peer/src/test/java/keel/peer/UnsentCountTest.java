@@ -40,6 +40,24 @@ class UnsentCountTest {
     assertThat(readStoppedCount(data)).isZero();
   }
 
+  @Test
+  void restoredBackupCountsOnlyTheUnconfirmedImport() throws Exception {
+    Path data = directory.resolve("laptop");
+    PeerFixture.createManual(data).close();
+    importChapter(data);
+    try (PeerFixture laptop = PeerFixture.startPeer(data, null);
+        PeerFixture _ =
+            PeerFixture.startPeer(directory.resolve("office"), laptop.getInvitation())) {
+      PeerFixture.waitUntil("the confirmation", () -> getCount(laptop) == 0);
+    }
+    importChapter(data);
+    Path restored = directory.resolve("restored");
+    Manuals.copyManual(data, directory.resolve("backup"));
+    Manuals.copyManual(directory.resolve("backup"), restored);
+
+    assertThat(readStoppedCount(restored)).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"peers", ".edits"})
   void damagedFileNeitherEndsTheStartNorHidesAnEdit(String suffix) throws Exception {
@@ -54,6 +72,7 @@ class UnsentCountTest {
       Files.write(file, bytes);
     }
 
+    assertThat(readStoppedCount(directory)).isOne();
     if (suffix.equals(".edits")) {
       assertThatThrownBy(() -> PeerFixture.startPeer(directory, null).peer.awaitTermination())
           .isInstanceOf(RepairNeededException.class);

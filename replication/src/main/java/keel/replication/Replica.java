@@ -67,6 +67,9 @@ public interface Replica {
    */
   long findLocalStartMillis(long site);
 
+  /** Returns whether a salvage file may still fill one of the history gaps. */
+  boolean isSalvagingHistory();
+
   /** Returns the version of the document without the local edits that await their fsync. */
   Version getSendableVersion();
 

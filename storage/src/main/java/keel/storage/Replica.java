@@ -168,6 +168,9 @@ public interface Replica {
 
   RepairStatus getRepairStatus();
 
+  /** Returns whether a salvage file may still fill one of the history gaps. */
+  boolean isSalvagingHistory();
+
   /** Yields the size of each tier. */
   CompletableFuture<StorageSizes> measureSizes();
 

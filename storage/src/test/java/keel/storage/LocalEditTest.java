@@ -23,6 +23,7 @@ import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException.Code;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalEditTest {
   private final TestRuntime runtime = new TestRuntime(1);
@@ -222,6 +223,22 @@ class LocalEditTest {
       runtime.await(reopened.writeCheckpoint());
     }
     assertThat(runtime.await(submitInsert(reopened, "a", "old"))).isEqualTo(receipt);
+  }
+
+  @Test
+  @ExpectedToFail
+  void keepsReplyWithATimestampBeforeThoseOfEarlierReplies() {
+    runtime.nowMillis += 400 * 86_400_000L;
+    runtime.await(submitInsert(replica, "a", "earlier"));
+    runtime.await(replica.writeCheckpoint());
+    runtime.nowMillis -= 358 * 86_400_000L;
+    EditReceipt receipt = runtime.await(submitInsert(replica, "b", "retried"));
+    runtime.nowMillis += 365 * 86_400_000L;
+    runtime.await(replica.writeCheckpoint());
+    runtime.await(submitInsert(replica, "c", "later"));
+    runtime.await(replica.writeCheckpoint());
+
+    assertThat(runtime.await(submitInsert(replica, "b", "retried"))).isEqualTo(receipt);
   }
 
   @Test

@@ -68,6 +68,11 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public boolean isSalvagingHistory() {
+    return getReplica().isSalvagingHistory();
+  }
+
+  @Override
   public long findLocalStartMillis(long site) {
     return findLocalStartMillis(getReplica().getDocument(), getDeviceId(), site);
   }

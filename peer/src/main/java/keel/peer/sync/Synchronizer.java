@@ -1,10 +1,14 @@
 package keel.peer.sync;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.MalformedDataException;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationListener;
@@ -106,23 +110,50 @@ public final class Synchronizer {
     return StoredState.countUnsentEdits(
         AddressFile.readFile(directory, ADDRESS_FILE_NAME),
         manual.document().getVersion(),
-        site ->
-            StorageAdapter.findLocalStartMillis(
-                manual.document(), manual.manifest().deviceId(), site),
-        (range, consumer) -> {
-          if (manual.edits().hasEdits(range.from(), range.to())) {
-            manual.edits().forEachEdit(range.from(), range.to(), consumer);
-          } else {
-            manual
-                .edits()
-                .forEachEditBackward(
-                    null,
-                    edit -> {
-                      consumer.accept(edit);
-                      return true;
-                    });
-          }
-        });
+        createStartMillisLookup(manual, manual.manifest().deviceId()),
+        (range, consumer) -> readIntactEdits(manual, range, consumer));
+  }
+
+  /**
+   * Makes {@code copy}, which holds {@code manual}, count the unsent edits of {@code
+   * sourceDeviceId}.
+   */
+  public static void saveUnconfirmedSites(
+      DataDirectory copy, StoredManual manual, int sourceDeviceId) {
+    byte[] state = AddressFile.readFile(copy, ADDRESS_FILE_NAME);
+    byte[] updatedState =
+        StoredState.addUnconfirmedSites(
+            state,
+            manual.document().getVersion(),
+            createStartMillisLookup(manual, sourceDeviceId),
+            System.currentTimeMillis());
+    if (!Arrays.equals(state, updatedState)) {
+      copy.writeSideFile(ADDRESS_FILE_NAME, updatedState);
+    }
+  }
+
+  private static LongUnaryOperator createStartMillisLookup(StoredManual manual, int deviceId) {
+    return site -> StorageAdapter.findLocalStartMillis(manual.document(), deviceId, site);
+  }
+
+  private static void readIntactEdits(
+      StoredManual manual, EditRange range, Consumer<Edit> consumer) {
+    try {
+      if (manual.edits().hasEdits(range.from(), range.to())) {
+        manual.edits().forEachEdit(range.from(), range.to(), consumer);
+      } else {
+        manual
+            .edits()
+            .forEachEditBackward(
+                null,
+                edit -> {
+                  consumer.accept(edit);
+                  return true;
+                });
+      }
+    } catch (StorageException e) {
+      // Each unread range counts as one edit. The next start repairs the archive.
+    }
   }
 
   public Replicator getReplicator() {

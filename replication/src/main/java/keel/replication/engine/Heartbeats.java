@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
+import keel.core.EditRange;
 import keel.replication.Replica;
 import keel.replication.catchup.HistoryDownload;
 import keel.replication.member.Member;
@@ -148,12 +149,21 @@ final class Heartbeats {
       boolean hasFurtherSites =
           unsentEdits.confirmEdits(
               List.of(EditRanges.readRange(reader), EditRanges.readRange(reader)),
-              history.listGaps());
+              listConfirmableGaps());
       boolean awaitsReply = reader.readInt(1) == 1;
       if ((hasFurtherSites || awaitsReply)
           && connection.getState() == Connection.State.ESTABLISHED) {
         queueHeartbeat(connection, MessageType.HEARTBEAT.startMessage(), hasFurtherSites);
       }
     }
+  }
+
+  /** Returns the history gaps whose edits no local file has. Salvage outdates the cached gaps. */
+  private List<EditRange> listConfirmableGaps() {
+    return unsentEdits.getEditCount() == 0
+            || history.listGaps().isEmpty()
+            || context.replica.isSalvagingHistory()
+        ? List.of()
+        : context.replica.listHistoryGaps();
   }
 }

@@ -80,15 +80,33 @@ public final class StoredState {
       Version version,
       LongUnaryOperator localStartMillis,
       BiConsumer<EditRange, Consumer<Edit>> editReader) {
-    UnconfirmedRanges.Saved saved;
-    try {
-      saved = decodeState(state, new MemberTable());
-    } catch (MalformedDataException e) {
-      saved = UnconfirmedRanges.Saved.createEmpty();
-    }
-    UnconfirmedRanges ranges = new UnconfirmedRanges(saved, version, localStartMillis);
+    UnconfirmedRanges ranges =
+        new UnconfirmedRanges(
+            decodeStateOrEmpty(state, new MemberTable()), version, localStartMillis);
     editReader.accept(ranges.takeUnsplitRange(), ranges::splitRange);
     return ranges.getRangeCount();
+  }
+
+  /**
+   * Returns {@code state} with an entry for each unconfirmed site, so that a copy with another
+   * device id counts its edits. The parameters are those of {@link #countUnsentEdits}.
+   */
+  public static byte[] addUnconfirmedSites(
+      byte[] state, Version version, LongUnaryOperator localStartMillis, long nowMillis) {
+    MemberTable table = new MemberTable();
+    UnconfirmedRanges ranges =
+        new UnconfirmedRanges(decodeStateOrEmpty(state, table), version, localStartMillis);
+    return ranges.getRangeCount() == 0
+        ? state
+        : encodeState(table, ranges.listConfirmedCounters(), nowMillis);
+  }
+
+  private static UnconfirmedRanges.Saved decodeStateOrEmpty(byte[] state, MemberTable table) {
+    try {
+      return decodeState(state, table);
+    } catch (MalformedDataException e) {
+      return UnconfirmedRanges.Saved.createEmpty();
+    }
   }
 
   void saveIfDue() {
@@ -112,13 +130,15 @@ public final class StoredState {
     savedMemberCount = table.countIdentified();
     long nowMillis = context.scheduler.getWallClockMillis();
     Counters confirmed = unsentEdits.listConfirmedCounters();
-    byte[] state =
-        ENVELOPE.encodeState(
-            writer -> {
-              writer.writeVarint(nowMillis);
-              MemberTable.writeMembers(writer, table.listByRecency(), nowMillis);
-              confirmed.writeTo(writer);
-            });
-    unsentEdits.observeSave(store.writeState(state));
+    unsentEdits.observeSave(store.writeState(encodeState(table, confirmed, nowMillis)));
+  }
+
+  private static byte[] encodeState(MemberTable table, Counters confirmed, long nowMillis) {
+    return ENVELOPE.encodeState(
+        writer -> {
+          writer.writeVarint(nowMillis);
+          MemberTable.writeMembers(writer, table.listByRecency(), nowMillis);
+          confirmed.writeTo(writer);
+        });
   }
 }

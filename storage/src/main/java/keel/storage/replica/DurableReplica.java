@@ -453,6 +453,11 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
+  public boolean isSalvagingHistory() {
+    return salvage.mayFillHistoryGap();
+  }
+
+  @Override
   public RepairStatus getRepairStatus() {
     return rebuilder.addNote(salvage.getStatus());
   }

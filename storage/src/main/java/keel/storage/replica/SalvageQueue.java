@@ -118,6 +118,10 @@ final class SalvageQueue {
     return hasMetFullDisk;
   }
 
+  boolean mayFillHistoryGap() {
+    return !fileNames.isEmpty() && (isArchiving || !measureProgress().equals(archivedProgress));
+  }
+
   RepairStatus getStatus() {
     int waitingEditCount = 0;
     for (List<Step> steps : remainingSteps.values()) {

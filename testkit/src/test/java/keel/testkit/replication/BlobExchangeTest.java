@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import keel.core.Blob;
 import keel.core.Id;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobExchangeTest {
   private final Map<String, Blob> contents = new HashMap<>();
@@ -169,6 +171,34 @@ class BlobExchangeTest {
 
     // The link carries 375 blobs in that time.
     assertThat(getBlobs(reader).hashes.size()).isGreaterThan(375 / 2);
+  }
+
+  @Test
+  @ExpectedToFail
+  void urgentBlobComesFromTheNeighborWithoutARateLimit() {
+    for (int unlimitedIndex = 0; unlimitedIndex < 3; unlimitedIndex++) {
+      contents.clear();
+      stores.clear();
+      SimulatedCluster cluster = createCluster(1, 4);
+      SimulatedPeer laptop = cluster.peers.getLast();
+      laptop.replicator.setOnline(false);
+      String hash = getBlobs(cluster.peers.getFirst()).addBlob(2 << 20);
+      cluster.network.runFor(5000);
+      // This delays the background download until the round trips are measured.
+      laptop.accessLink = new AccessLink(1, 0);
+      laptop.replicator.setOnline(true);
+      cluster.network.runFor(400);
+      laptop.accessLink = null;
+      for (int index = 0; index < 3; index++) {
+        cluster.peers.get(index).accessLink =
+            index == unlimitedIndex ? null : new AccessLink(0.256, 0);
+      }
+
+      var result = getBlobs(laptop).exchange.fetchBlob(hash);
+      cluster.network.runFor(20_000);
+
+      assertThat(result).isCompletedWithValueMatching(Optional::isPresent);
+    }
   }
 
   private SimulatedCluster createCluster(long seed, int peerCount) {

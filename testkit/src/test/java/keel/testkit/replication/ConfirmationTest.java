@@ -51,6 +51,32 @@ class ConfirmationTest {
     cluster.network.runUntil(() -> getCount(restarted) == 0, 10_000);
   }
 
+  @Test
+  void stateConfirmsNoEditWhileSalvageMayRestoreItsHistory() {
+    SimulatedPeer source = cluster.peers.getFirst();
+    source.replicator.setOnline(false);
+    SimulatedPeer neighbor = cluster.joinPeer(author);
+    cluster.network.runUntil(() -> neighbor.replica.hasManual, 10_000);
+    neighbor.replica.isHistoryWritable = false;
+    author.replica.isHistoryWritable = false;
+    author.replica.isSalvagingHistory = true;
+    author.replica.localSites.add(7L);
+    author.replicator.setOnline(false);
+    for (int index = 0; index < 2000; index++) {
+      source.replicator.publishLocalEdit(source.replica.createEdit(7, 5, new byte[100]));
+    }
+    source.replicator.setOnline(true);
+    cluster.network.runUntil(() -> neighbor.replica.version.getCounter(7) == 10_000, 30_000);
+    source.replicator.setOnline(false);
+    author.replicator.setOnline(true);
+    cluster.network.runUntil(() -> author.replica.version.getCounter(7) == 10_000, 30_000);
+    cluster.network.runFor(10_000);
+    assertThat(getCount(author)).isPositive();
+
+    author.replica.isSalvagingHistory = false;
+    cluster.network.runUntil(() -> getCount(author) == 0, 10_000);
+  }
+
   private static int getCount(SimulatedPeer peer) {
     return peer.replicator.getStatus().unsentEditCount();
   }

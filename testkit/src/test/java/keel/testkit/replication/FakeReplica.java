@@ -52,6 +52,7 @@ final class FakeReplica implements Replica {
   final Counters version = new Counters();
   SimulatedPeer peer;
   boolean hasManual;
+  boolean isSalvagingHistory;
   boolean isDiskFull;
   boolean servesInvalidCompositions;
   boolean isHistoryWritable = true;
@@ -79,7 +80,7 @@ final class FakeReplica implements Replica {
   private final List<Composition> origins = new ArrayList<>();
 
   private final BitSet unstored = new BitSet();
-  private final Set<Long> localSites = new HashSet<>();
+  final Set<Long> localSites = new HashSet<>();
   private int authoredIndex;
   private long digest;
 
@@ -146,6 +147,11 @@ final class FakeReplica implements Replica {
   @Override
   public Version getRequiredVersion() {
     return new Counters();
+  }
+
+  @Override
+  public boolean isSalvagingHistory() {
+    return isSalvagingHistory;
   }
 
   @Override
