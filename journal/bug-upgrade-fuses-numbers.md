@@ -7,7 +7,8 @@
 - **Fix:** `FormatOneHead` derives one head for all such edits, with a gap for what each may have removed, and the ordinary merge decides. Aligning the recorded word with the tombstones tells which characters both removed; without that, 1,000 pairs were wrong.
 - **The first version failed the upgrade under load.** Format 1 records no white space, so a word that both releases deleted left a space, and the derived head
   was taken for a later version of a hidden side, which was then dropped. A throwaway fuzzer that loads both releases' `core` found 63 failures in 1,000 histories.
-  A later run showed a hidden word that returned without its space (`hiddenWordOfFormatOneReturnsWithItsSpace`).
+  A later run showed a hidden word that returned without its space (`hiddenWordOfFormatOneReturnsWithItsSpace`),
+  and another that removals by code unit divided a surrogate pair (`deletionOfFormatOneDividesNoSurrogatePair`).
 - **Test:** `FormatOneEditsTest.concurrentSplicesLoseNoWordAndShowOnlyAuthoredOnes`.
 - **Cost:** the 0.1.0 author's text is always the shown side. The other has `[…]`, as no state holds what 0.1.0 removed; the node's history has it whole.
 - **Remains:** a later edit that has seen a word change removes it, and with it the gap (`deletionOfFormatOneFusesNoWordAfterAnotherEdit`, expected to fail; storing the gap has not been tried).

@@ -131,13 +131,22 @@ final class FamilyVersions {
         (id, units) ->
             units.stream()
                 .filter(isKept.negate())
-                .forEach(
-                    unit ->
-                        addRemoval(
-                            Objects.requireNonNull(unit.tombstone()),
-                            unit.index(),
-                            unit.index() + 1,
-                            getChange(id))));
+                .forEach(unit -> addCharacterRemoval(unit, getChange(id))));
+  }
+
+  /**
+   * Removes the whole character that starts at {@code unit}, as half a surrogate pair cannot be
+   * stored.
+   */
+  private void addCharacterRemoval(FormatOneHead.CodeUnit unit, Change removal) {
+    Entry.Tombstone tombstone = Objects.requireNonNull(unit.tombstone());
+    if (!Character.isLowSurrogate(unit.value())) {
+      addRemoval(
+          tombstone,
+          unit.index(),
+          tombstone.characters().offsetByCodePoints(unit.index(), 1),
+          removal);
+    }
   }
 
   List<Piece> listPieces(long member) {

@@ -144,6 +144,23 @@ class FormatOneEditsTest {
   }
 
   @Test
+  void deletionOfFormatOneDividesNoSurrogatePair() {
+    List<Edit> edits = readEdits("erased symbol");
+    List<Peer> peers = List.of(createPeer(1), createPeer(2));
+    peers.forEach(peer -> peer.receiveEdits(edits.subList(0, 1)));
+    peers.getFirst().replaceText("p", "3𝜎 ", "");
+    peers.getLast().typeText("p", 18, "61 ");
+    Peer.synchronize(peers);
+    peers.getFirst().receiveEdits(edits);
+    peers.getFirst().spliceText("p", 0, 0, "Stop. ");
+    peers.getLast().typeText("p", 18, "68 72 ");
+    Peer.synchronize(peers);
+
+    assertThat(peers)
+        .allSatisfy(peer -> assertThat(peer.getText("p") + listSides(peer)).doesNotContain("?"));
+  }
+
+  @Test
   void joinInSeveralBlocksKeepsAConcurrentPart() {
     Peer peer = createPeer(1);
     peer.receiveEdits(readEdits("split base"));
