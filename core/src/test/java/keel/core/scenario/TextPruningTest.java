@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import keel.core.Conflict;
+import keel.core.Id;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,6 +27,23 @@ class TextPruningTest {
 
     assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm and then stop");
     assertThat(listSides(pruner)).containsExactly("50", "[…]55");
+  }
+
+  @Test
+  void undoOfShownSideIsAcceptedWhenTheHiddenSideIsIncomplete() {
+    List<Peer> peers = createPeers("Set it to 150 Nm");
+    Peer pruner = peers.getFirst();
+    pruner.replaceText("p", "1", "");
+    pruneTombstones(pruner);
+    Id edit = pruner.spliceText("p", 11, 0, "9");
+    peers.getLast().replaceText("p", "0", "5");
+    Peer.synchronize(peers);
+    assertThat(listSides(pruner)).containsExactly("590", "[…]55");
+
+    pruner.undoEdit(edit);
+
+    assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm");
+    assertThat(listSides(pruner)).hasSize(2);
   }
 
   @Test
