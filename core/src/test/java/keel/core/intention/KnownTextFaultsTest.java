@@ -62,6 +62,34 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.MARKS, 6004119);
   }
 
+  /** See journal/bug-redo-in-hidden-side-removes-marks.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void redoInHiddenSideKeepsVisibleMarks() {
+    assertHistoriesPass(WorkloadType.MARKS, 7001435);
+  }
+
+  /** See journal/bug-conflict-side-duplicates-words.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sideAfterStaleSplicesDuplicatesNoWord() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 7000512);
+  }
+
+  /** See journal/bug-stale-splice-after-crossed-joins.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void staleSpliceAfterCrossedJoinsDuplicatesNoText() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7000584);
+  }
+
+  /** See journal/bug-conflict-side-ends-at-undone-join.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoneJoinTruncatesNoWordInSide() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7003088);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();

@@ -62,6 +62,34 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.NESTING, 22491, 35660);
   }
 
+  /** See journal/bug-second-copy-of-merged-cell-throws.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void commandOnAnEditedCellCopySucceeds() {
+    checkSeeds(WorkloadType.SPANS, 7001745);
+  }
+
+  /** See journal/bug-undone-cell-value-stays-in-tree.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoRemovesValueFromConcurrentCellCopy() {
+    checkSeeds(WorkloadType.SPANS, 7002298);
+  }
+
+  /** See journal/bug-row-deletion-drops-empty-column.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rowDeletionKeepsEmptyLastColumn() {
+    checkSeeds(WorkloadType.TABLES, 7002436);
+  }
+
+  /** See journal/bug-undo-of-restore-keeps-split.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfRestoreRemovesRestoredSplit() {
+    checkSeeds(WorkloadType.STRUCTURE, 7000885);
+  }
+
   private static void checkSeeds(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();

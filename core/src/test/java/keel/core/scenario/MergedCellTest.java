@@ -151,6 +151,20 @@ class MergedCellTest {
         .forEachOutcome(peers -> assertThat(peers.getFirst().renderTree()).doesNotContain("50"));
   }
 
+  /** See journal/bug-second-copy-of-merged-cell-throws.md. */
+  @Test
+  @ExpectedToFail(withExceptions = IllegalStateException.class)
+  void editedCopySurvivesDeletionOfItsFirstColumn() {
+    Peer peer = new Peer(Map.of(), 0);
+    insertRoot(
+        peer, createNode("table", Map.of(), createRow("50", "", "x"), createRow("", "", "y")));
+    applyPlan(peer, planner -> planner.planSetSpans(0, 0, 2, 2));
+    deleteRow(0).accept(peer);
+    typeInCell(peer, 0, 0, "55");
+    applyPlan(peer, planner -> planner.planDeleteColumn(0));
+    assertThat(renderGrid(peer)).isEqualTo("55 y");
+  }
+
   @Test
   void wrongColumnCountAddsFewColumns() {
     Peer peer = createPeer();

@@ -1,0 +1,10 @@
+# An undone value of a merged cell stays in the tree
+
+- **Found by:** the intention checker (`spans` 7002298).
+- **Symptom:** A changes 100 to 511 and undoes it. C sees only the change. Both delete the first column of the cell. The grid
+  correctly shows 100, but a second live entry holds 511.
+- **Cause:** Product, confirmed by listing the live entries. Each deleter copies the cell, and only the grid omits the outdated
+  copy. `MergedCellTest.replacedValueOfACopiedCellLeavesTheTree` has the same cause. `TableRules.isReplacedInOtherCopy` exempts
+  typed replacements only, and was not extended to undos.
+- **Fix:** Open. None was tried, for lack of time.
+- **Test:** `KnownTreeFaultsTest.undoRemovesValueFromConcurrentCellCopy`, expected to fail.
