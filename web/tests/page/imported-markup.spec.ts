@@ -149,6 +149,14 @@ test("a digit before a reused value joins it after a typo is erased", async ({ o
   await expectPrinted(section, "Gap 42120 mm Reuse 42120.");
 });
 
+test("a digit before a reused value joins it after a typo is overtyped", async ({ openImport }) => {
+  const section = await openImport(createDita(REUSED_GAP));
+  await section.selectText("Gap |120 mm");
+  await pressKeys(section.page, "4", "q", "Shift+ArrowLeft", "2");
+  test.fail(true, "replaceWithinValue restores beforeExclusion only if text is empty");
+  await expectPrinted(section, "Gap 42120 mm Reuse 42120.");
+});
+
 test("a paste after an undone paste moves a reused phrase", async ({ openImport }) => {
   const section = await openImport(createDita(REUSED_GAP));
   await section.selectText("Gap| 120 mm", "Gap 120 mm|");

@@ -7,10 +7,20 @@ import java.util.regex.Pattern;
 
 /** Replaces the text from {@code from} to {@code to} by {@code insert}, and keeps its marks. */
 public record RangeReplacement(int from, int to, String insert) {
-  /** Coarsest first: a number is a signed range or fraction, a decimal, or a single digit. */
+  private static final String SIGN_REGEX = "(?:(?<![\\p{L}\\p{N}])[-+−.])?";
+  private static final String RANGE_REGEX = "\\p{N}(?:[-–/.,\\p{N}]*\\p{N})?";
+
+  /** Matches the separator in 1 500, 1'500 or 1 1/2, but not in M8 500 or 2 50. */
+  private static final String GROUP_SEPARATOR_REGEX =
+      "(?<=(?<![\\p{L}\\p{N}])\\p{N}{1,3})[\\p{Zs}'’]"
+          + "(?=\\p{N}{3}(?!\\p{N})|\\p{N}+/\\p{N}|[¼-¾⅐-⅞])";
+
+  /** Coarsest first: a grouped number, a signed range or fraction, a decimal, a single digit. */
   private static final List<Pattern> TOKEN_PATTERNS =
       List.of(
-          compileTokenPattern("(?:(?<![\\p{L}\\p{N}])[-+−.])?\\p{N}(?:[-–/.,\\p{N}]*\\p{N})?"),
+          compileTokenPattern(
+              SIGN_REGEX + RANGE_REGEX + "(?:" + GROUP_SEPARATOR_REGEX + RANGE_REGEX + "){0,16}"),
+          compileTokenPattern(SIGN_REGEX + RANGE_REGEX),
           compileTokenPattern("\\p{N}(?:[.,\\p{N}]*\\p{N})?"),
           compileTokenPattern("\\p{N}"));
 

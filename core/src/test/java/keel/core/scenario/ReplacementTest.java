@@ -11,6 +11,7 @@ import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplacementTest {
   private final Peer peer =
@@ -97,12 +98,37 @@ class ReplacementTest {
     "to 5, 5, to [-5]",
     "to 1, 1, to [1/2]",
     "to 50, 50, to [50-60]",
+    "to 500, 500, to [1 500]",
+    "to 500, 500, to [1\u202f500]",
+    "to 500, 500, to [1'500]",
+    "to 500, 500, to [500 000]",
+    "to 1/2, 1/2, to [1 1/2]",
+    "to 500, 500, to M8 [500]",
+    "to 50, 50, to 2 [50]",
+    "2 500, 500, 3 [600]",
     "10-12, 12, 10-[24]",
     "12 Nm, 12, [24] Nm",
     "50 Nm, 50, [50.5] Nm"
   })
   void markCoversTheWholeNewNumber(String find, String value, String expected) {
     assertMarkedReplacement(find, value, "value", expected);
+  }
+
+  @Test
+  @ExpectedToFail("new text gets the marks of the first old character")
+  void keepsValueMarkWhenPrecedingWordIsRemoved() {
+    assertMarkedReplacement("about 50", "50", "value", "[60]");
+  }
+
+  @Test
+  @ExpectedToFail("one token pattern applies to the whole range")
+  void marksNewSignBeforeRangeWithMarkedBounds() {
+    peer.insertNode("M", 0, "p'5 C, 10-20 bar'");
+    List.of("5", "10", "20").forEach(value -> peer.addMark("p", value, "value"));
+    peer.apply(
+        new Operation.Replace(
+            peer.getId("p"), new Replacement("5 C, 10-20 bar", "-5 C, 10-20 bar", true, false)));
+    assertThat(peer.describeMarks("p")).containsExactly("value:-5", "value:10", "value:20");
   }
 
   private void assertMarkedReplacement(
