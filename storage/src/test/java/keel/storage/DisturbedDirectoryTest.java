@@ -18,6 +18,7 @@ import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.FileNames;
+import keel.storage.file.RepairRequest;
 import keel.storage.repair.Repair;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,6 +63,26 @@ class DisturbedDirectoryTest {
         StorageException.Code.FAILED,
         "start the peer on the new location",
         () -> editRandomly(replica));
+  }
+
+  @Test
+  void unreadableLogDuringASyncRequestsARepair() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    Replica replica = createAndOpen(runtime, disk);
+    for (int index = 0; index < 100; index++) {
+      String text = "edit " + index;
+      acknowledged.put(text, runtime.await(submitInsert(replica, text, null)));
+    }
+    MemoryDisk copy = disk.copyAfterKill();
+    var save = submitInsert(replica, "second", null);
+    String logName = FileNames.listNumbered(disk, FileNames.Kind.LOG).getLast().toString();
+    disk.makeUnreadable(logName, 0);
+    disk.copyFileFrom(copy, logName);
+
+    assertFails(StorageException.Code.CORRUPT, "is unreadable", () -> runtime.await(save));
+
+    assertThat(RepairRequest.exists(disk)).isTrue();
+    assertKeepsAcknowledgedEdits(disk.copyAfterKill());
   }
 
   @Test

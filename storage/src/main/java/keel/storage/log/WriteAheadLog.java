@@ -11,9 +11,12 @@ import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
+import keel.storage.disk.UnreadableDataException;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Encodings;
+import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
+import keel.storage.file.MonitoredDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -349,6 +352,9 @@ public final class WriteAheadLog {
   private StorageException createFailure(String operation, Exception cause) {
     if (cause instanceof StorageException failure) {
       return failure;
+    }
+    if (cause instanceof UnreadableDataException) {
+      return MonitoredDisk.reportDamage(disk, Failures.translate(cause));
     }
     return new StorageException(
         StorageException.Code.FAILED,
