@@ -42,7 +42,7 @@ record DirectoryOverwrite(Simulation simulation, Machine machine) {
                 && !machine.isMirrored(name, record.offset(), record.content());
       }
     }
-    // Such a record follows the last acknowledged edit, so only its history may be lost.
-    disk.mayHaveOverwrittenHistory |= disk.mayLackMirroredRecords && isRecordDestroyed;
+    // Such a record follows the last acknowledged edit, so it excuses only a repair note.
+    disk.hasOverwrittenUnmirroredRecord |= disk.mayLackMirroredRecords && isRecordDestroyed;
   }
 }

@@ -44,9 +44,10 @@ final class DiskRecord {
    */
   boolean lacksRedundancy;
 
-  /**
-   * Whether a copy has diverged, or has overwritten a record that a fault had kept from the mirror.
-   */
+  /** Whether a copy has overwritten a record that a fault had kept from the mirror. */
+  boolean hasOverwrittenUnmirroredRecord;
+
+  /** Whether a diverged copy has been copied over this directory. */
   boolean mayHaveOverwrittenHistory;
 
   void addPromise(EditRecord record) {
@@ -72,6 +73,7 @@ final class DiskRecord {
     copy.hasMixedCopies = hasMixedCopies;
     copy.lacksRedundancy = lacksRedundancy;
     copy.mayHaveOverwrittenHistory = mayHaveOverwrittenHistory;
+    copy.hasOverwrittenUnmirroredRecord = hasOverwrittenUnmirroredRecord;
     return copy;
   }
 }

@@ -128,7 +128,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       simulation.countBranch(
           opened == null ? Branch.REJOINED_AFTER_DAMAGE : Branch.REPAIRED_LOCALLY);
       if (disk.flippedBitCount == 0
-          && !(disk.mayHaveOverwrittenHistory
+          && !((disk.mayHaveOverwrittenHistory || disk.hasOverwrittenUnmirroredRecord)
               && note.matches(
                   "\\d+-0\\.(wal|\\w+\\.mirror) .*|a file of the edit archive is missing.*"))) {
         throw new Violation("storage", "repair of an undamaged disk: " + note);
