@@ -1,12 +1,8 @@
-# Deleting the first column of an edited merged cell throws
+# Deleting the first column of an edited copy of a merged cell failed
 
-- **Found by:** the intention checker (`spans` 7001745).
-- **Symptom:** One author deletes the first row of a 2x2 merged cell, changes its value and deletes its first column. The last
-  command throws `IllegalStateException` in `Document.prepareEdit`, before that edit is committed. No concurrency is needed. 4 of
-  5,000 histories threw this exception type.
-- **Cause:** Product, confirmed by the stack trace. The command inserts a second copy and deletes the first. For that deletion,
-  `ImpliedChanges.listChanges` compares the copies. Their hashes differ, so `EntryCopies.hasCurrentSource` reads the children of
-  the deleted original. That needs the record index, which `TransactionView.forEachIndexed` refuses during an edit.
-- **Fix:** Open. None was tried, for lack of time.
-- **Test:** `MergedCellTest.editedCopySurvivesDeletionOfItsFirstColumn` and
-  `KnownTreeFaultsTest.commandOnAnEditedCellCopySucceeds`, expected to fail.
+- **Found by** the intention checker's `spans` workload, in 4 of 5,000 histories; a model diagnosed it.
+- **Showed:** one user deletes a merged cell's first row, changes its value, and deletes its first column. The edit failed with an `IllegalStateException`.
+- **Cause:** `EntryCopies.hasCurrentSource` listed all children of the deleted original. That needs the record index, which an edit cannot read.
+- **Fix:** for a deleted node it reads the children that a restore would bring back.
+- **Test:** `MergedCellTest.editedCopySurvivesDeletionOfItsFirstColumn`.
+- **Cost:** none known.

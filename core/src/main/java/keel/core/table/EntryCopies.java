@@ -126,10 +126,13 @@ record EntryCopies(DocumentView document, NodeView table) {
   /** Returns the subtree of {@code node}, with {@code attributes} on its root. */
   private NodeContent readContent(NodeView node, Map<String, String> attributes) {
     List<NodeContent> children =
-        document.getChildren(node.id()).stream()
-            .map(document::getNode)
-            .map(child -> readContent(child, child.attributes()))
-            .toList();
+        (node.state().isVisible()
+                ? document.getChildren(node.id())
+                : document.getRestorableChildren(node.id()))
+            .stream()
+                .map(document::getNode)
+                .map(child -> readContent(child, child.attributes()))
+                .toList();
     return new NodeContent(
         node.type(), node.label(), node.text(), attributes, node.marks(), children);
   }

@@ -64,7 +64,6 @@ class KnownTreeFaultsTest {
 
   /** See journal/bug-second-copy-of-merged-cell-throws.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void commandOnAnEditedCellCopySucceeds() {
     checkSeeds(WorkloadType.SPANS, 7001745);
   }

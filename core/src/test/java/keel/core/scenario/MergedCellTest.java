@@ -151,9 +151,7 @@ class MergedCellTest {
         .forEachOutcome(peers -> assertThat(peers.getFirst().renderTree()).doesNotContain("50"));
   }
 
-  /** See journal/bug-second-copy-of-merged-cell-throws.md. */
   @Test
-  @ExpectedToFail(withExceptions = IllegalStateException.class)
   void editedCopySurvivesDeletionOfItsFirstColumn() {
     Peer peer = new Peer(Map.of(), 0);
     insertRoot(
