@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -146,7 +147,7 @@ final class AccessState {
 
   /** Layout: set of field(signed revocation), set of field(secret). */
   byte[] encode() {
-    return encodeWithSecrets(secretsByHash.values());
+    return encodeWithSecrets(new TreeMap<>(secretsByHash).values());
   }
 
   /**
