@@ -1,5 +1,6 @@
 package keel.core;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     that was also split or joined has all its paragraphs, separated by U+2029
  * @param source the former parent, the node that it was split from, or the one that it was joined
  *     to
+ * @param beforeMarks with {@code afterMarks}, the marks of the two texts of a {@link Kind#TEXT}
  */
 public record Change(
     Id node,
@@ -17,7 +19,24 @@ public record Change(
     @Nullable String attribute,
     String before,
     String after,
-    @Nullable Id source) {
+    @Nullable Id source,
+    List<Mark> beforeMarks,
+    List<Mark> afterMarks) {
+  public Change(
+      Id node,
+      Kind kind,
+      @Nullable String attribute,
+      String before,
+      String after,
+      @Nullable Id source) {
+    this(node, kind, attribute, before, after, source, List.of(), List.of());
+  }
+
+  public static Change createTextChange(
+      Id node, String before, List<Mark> beforeMarks, String after, List<Mark> afterMarks) {
+    return new Change(node, Kind.TEXT, null, before, after, null, beforeMarks, afterMarks);
+  }
+
   /** The lower-case name is the name in the HTTP interface. */
   public enum Kind {
     INSERTED,

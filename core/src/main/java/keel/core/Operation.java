@@ -54,7 +54,13 @@ public sealed interface Operation {
   record Split(Id node, Id at, @Nullable String label) implements Operation {}
 
   /** Gives the text from {@code offset} on to a new next sibling. The children stay. */
-  record SplitText(Id node, int offset, @Nullable String revision) implements Operation {}
+  record SplitText(Id node, int offset, @Nullable String revision) implements Operation {
+    /**
+     * Set on the sibling if the node or one of its marks has an {@code id}, so that a content
+     * reference can find the rest of its target. The value is the node's {@code id}, or empty.
+     */
+    public static final String ORIGIN_ATTRIBUTE = "keel-split-from";
+  }
 
   /**
    * Appends the text and the children of {@code node} to {@code target}, which is its previous
@@ -81,8 +87,13 @@ public sealed interface Operation {
     }
   }
 
-  /** Sets an attribute; a null value removes it. */
-  record SetAttribute(Id node, String name, @Nullable String value) implements Operation {}
+  /** Sets an attribute; a null value removes it. {@code previous} is as in {@link Relabel}. */
+  record SetAttribute(Id node, String name, @Nullable String value, @Nullable String previous)
+      implements Operation {
+    public SetAttribute(Id node, String name, @Nullable String value) {
+      this(node, name, value, null);
+    }
+  }
 
   /** Adds inline markup. */
   record AddMark(Id node, Mark mark, @Nullable String revision) implements Operation {}

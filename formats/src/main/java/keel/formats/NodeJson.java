@@ -57,7 +57,12 @@ public final class NodeJson {
 
   /** Writes the field {@code marks}. */
   public static void writeMarks(JsonGenerator json, List<Mark> marks) throws IOException {
-    json.writeArrayFieldStart("marks");
+    writeMarks(json, "marks", marks);
+  }
+
+  public static void writeMarks(JsonGenerator json, String fieldName, List<Mark> marks)
+      throws IOException {
+    json.writeArrayFieldStart(fieldName);
     for (Mark mark : marks) {
       json.writeStartObject();
       json.writeNumberField("from", mark.from());

@@ -165,7 +165,8 @@ public final class EditBuilder {
           values.setAttribute(
               getActiveNode(set.node()),
               Arguments.checkName("name", set.name()),
-              set.value() == null ? null : Arguments.checkText("value", set.value()));
+              set.value() == null ? null : Arguments.checkText("value", set.value()),
+              set.previous());
       case Operation.Split split ->
           splits.splitChildren(edit.getNode(split.node()), edit.getNode(split.at()), split.label());
       case Operation.SplitText split ->

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
+import keel.core.Operation;
 import keel.core.Position;
 import keel.core.history.FormatOneSplits;
 import keel.core.state.Boundaries;
@@ -261,6 +262,13 @@ final class SplitOperations {
         dividesChildren ? id : family.id,
         "");
     Map<String, String> attributes = new TreeMap<>(NodeViews.getAttributes(source));
+    if (!dividesChildren && attributes.containsKey("id")) {
+      attributes.put(Operation.SplitText.ORIGIN_ATTRIBUTE, attributes.get("id"));
+    } else if (!dividesChildren
+        && NodeText.of(nodes, source).getMarks(edit.sites).stream()
+            .anyMatch(mark -> mark.attributes().containsKey("id"))) {
+      attributes.putIfAbsent(Operation.SplitText.ORIGIN_ATTRIBUTE, "");
+    }
     attributes.keySet().removeAll(IDENTIFYING_ATTRIBUTES);
     edit.insertInitialValues(id, label, attributes);
     if (source.getFirstPlacement().kind() == EntryKind.TARGET || source.hasKind(EntryKind.UNDO)) {

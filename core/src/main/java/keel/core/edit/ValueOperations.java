@@ -25,22 +25,26 @@ final class ValueOperations {
 
   /** Replaces only the label {@code seen}, unless that is null. */
   void setLabel(Node node, String label, @Nullable String seen) {
-    List<Entry.Value> values = new ArrayList<>(listValues(node, EntryKind.LABEL, ""));
-    values.removeIf(entry -> seen == null || seen.equals(entry.value()));
-    values.add(new Entry.Value(PackedIds.NONE, EntryKind.LABEL, edit.timestamp, "", label));
-    replaceValues(node, EntryKind.LABEL, "", values);
+    setValue(node, EntryKind.LABEL, "", label, seen);
   }
 
-  /** A null {@code value} removes the attribute. */
   void setAttribute(Node node, String name, @Nullable String value) {
-    EntryKind kind = EntryKind.ATTRIBUTE;
-    replaceValues(
-        node,
-        kind,
-        name,
-        value == null
-            ? List.of()
-            : List.of(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value)));
+    setAttribute(node, name, value, null);
+  }
+
+  /** A null {@code value} removes the attribute. {@code seen} is as in {@link #setLabel}. */
+  void setAttribute(Node node, String name, @Nullable String value, @Nullable String seen) {
+    setValue(node, EntryKind.ATTRIBUTE, name, value, seen);
+  }
+
+  private void setValue(
+      Node node, EntryKind kind, String name, @Nullable String value, @Nullable String seen) {
+    List<Entry.Value> values = new ArrayList<>(listValues(node, kind, name));
+    values.removeIf(entry -> seen == null || seen.equals(entry.value()));
+    if (value != null) {
+      values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
+    }
+    replaceValues(node, kind, name, values);
   }
 
   /**

@@ -251,7 +251,13 @@ public final class ChangeFinder {
     String oldText = concatenateTexts(before, oldPieces);
     String text = concatenateTexts(after, pieces);
     if (!oldText.replace(BREAK, "").equals(text.replace(BREAK, ""))) {
-      addIfDifferent(id, Change.Kind.TEXT, null, oldText, text);
+      changes.add(
+          Change.createTextChange(
+              id,
+              oldText,
+              concatenateMarks(before, oldPieces),
+              text,
+              concatenateMarks(after, pieces)));
     } else if (!mapMarkedOffsets(before, oldPieces).equals(mapMarkedOffsets(after, pieces))) {
       addChange(id, Change.Kind.FORMATTED, null);
     }
@@ -291,17 +297,25 @@ public final class ChangeFinder {
   /** Returns, by type and attributes, the marked offsets in the concatenation of {@code pieces}. */
   private static Map<Mark, BitSet> mapMarkedOffsets(ComparedState state, List<Node> pieces) {
     Map<Mark, BitSet> offsets = new HashMap<>();
+    for (Mark mark : concatenateMarks(state, pieces)) {
+      offsets
+          .computeIfAbsent(new Mark(0, 0, mark.type(), mark.attributes()), _ -> new BitSet())
+          .set(mark.from(), mark.to());
+    }
+    return offsets;
+  }
+
+  private static List<Mark> concatenateMarks(ComparedState state, List<Node> pieces) {
+    List<Mark> marks = new ArrayList<>();
     int start = 0;
     for (Node piece : pieces) {
       NodeText text = NodeText.of(state.nodes(), piece);
       for (Mark mark : text.getMarks(state.nodes().sites)) {
-        offsets
-            .computeIfAbsent(new Mark(0, 0, mark.type(), mark.attributes()), _ -> new BitSet())
-            .set(start + mark.from(), start + mark.to());
+        marks.add(mark.shift(start));
       }
       start += text.getCharacters().length();
     }
-    return offsets;
+    return List.copyOf(marks);
   }
 
   private void addChange(Id id, Change.Kind kind, @Nullable Id source) {

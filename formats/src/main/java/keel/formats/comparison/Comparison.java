@@ -194,7 +194,7 @@ public final class Comparison {
                           : change.kind() == Change.Kind.TEXT && id.equals(change.node()));
       return isNamed || former.text().equals(node.text())
           ? null
-          : new Change(id, Change.Kind.TEXT, null, former.text(), node.text(), null);
+          : Change.createTextChange(id, former.text(), former.marks(), node.text(), node.marks());
     }
     Id parent = node == null || id.equals(root) ? null : node.parent();
     boolean isInNewSubtree =

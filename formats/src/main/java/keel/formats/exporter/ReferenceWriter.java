@@ -121,12 +121,17 @@ final class ReferenceWriter {
   private boolean rewriteDitaReferences(Markup source, XmlNode element) {
     SourceScope scope = targets.findScope(source);
     boolean isEntry = !element.isInline && tree.isMapEntry(source.holder());
-    if (!isEntry
-        && !source.attributes().containsKey("conaction")
-        && targets.findByUri(source, "conkeyref", "conref") != null
+    Targets.Target reused =
+        isEntry || source.attributes().containsKey("conaction")
+            ? null
+            : targets.findByUri(source, "conkeyref", "conref");
+    if (reused != null
         && !findKeyScope(source.holder()).equals(scope.keyScope())
         && tree.getOrigin(source.holder()).isPrinted()) {
       return false; // The keys of the reused content would be resolved in another key scope.
+    }
+    if (reused != null && !tree.listSplitParts(reused).isEmpty()) {
+      return false; // The id names only the first part.
     }
     for (String name : List.of("keys", "keyref", "conkeyref")) {
       List<String> keys = Whitespace.splitWords(source.attributes().getOrDefault(name, ""));

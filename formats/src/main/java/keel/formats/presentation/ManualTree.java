@@ -14,8 +14,10 @@ import keel.core.ArchiveUnavailableException;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.Operation.SplitText;
 import keel.core.document.CachingView;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
@@ -57,6 +59,7 @@ public final class ManualTree {
   private final Map<Id, NodeView> nodes = createCache();
   private final Map<Id, List<Id>> children = createCache();
   private final Map<Id, Origin> origins = createCache();
+  private final Map<Id, List<NodeView>> splitPartsByParent = createCache();
   private long remainingReadCount;
 
   private ManualTree(
@@ -131,6 +134,36 @@ public final class ManualTree {
       children.put(node.id(), ids);
     }
     return ids;
+  }
+
+  /** Returns the siblings that hold text which was split off {@code target}, in order. */
+  public List<Targets.Target> listSplitParts(Targets.Target target) {
+    Mark mark = target.mark();
+    String xmlId = (mark == null ? target.node().attributes() : mark.attributes()).get("id");
+    NodeView parent = findNode(target.node().parent());
+    if (xmlId == null || parent == null) {
+      return List.of();
+    }
+    List<Targets.Target> parts = new ArrayList<>();
+    for (NodeView part :
+        splitPartsByParent.computeIfAbsent(parent.id(), _ -> readSplitParts(parent))) {
+      if (mark == null && xmlId.equals(part.attributes().get(SplitText.ORIGIN_ATTRIBUTE))) {
+        parts.add(new Targets.Target(part, null));
+      } else if (mark != null && !part.id().equals(target.node().id())) {
+        part.marks().stream()
+            .filter(other -> xmlId.equals(other.attributes().get("id")))
+            .findFirst()
+            .ifPresent(other -> parts.add(new Targets.Target(part, other)));
+      }
+    }
+    return parts;
+  }
+
+  private List<NodeView> readSplitParts(NodeView parent) {
+    return getChildren(parent).stream()
+        .map(this::getNode)
+        .filter(child -> child.attributes().containsKey(SplitText.ORIGIN_ATTRIBUTE))
+        .toList();
   }
 
   public String getType(Id id) {

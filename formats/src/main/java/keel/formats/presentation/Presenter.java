@@ -444,9 +444,23 @@ public final class Presenter {
         && tree.findTopic(node) == null;
   }
 
-  /** Returns the siblings after its reused node that the {@code conrefend} of {@code node} adds. */
+  /**
+   * Returns the siblings after its reused node that the {@code conrefend} of {@code node} adds, and
+   * the parts that were split off the last one.
+   */
   public List<Id> listFurtherReusedNodes(NodeView node) {
-    return Objects.requireNonNullElse(findReusedRange(node), List.of());
+    NodeView first = findReusedNode(node);
+    if (first == null) {
+      return List.of();
+    }
+    List<Id> range = Objects.requireNonNullElse(findReusedRange(node), List.of());
+    NodeView last = range.isEmpty() ? first : tree.getNode(range.getLast());
+    return Stream.concat(
+            range.stream(),
+            tree.listSplitParts(new Targets.Target(last, null)).stream()
+                .map(part -> part.node().id()))
+        .distinct()
+        .toList();
   }
 
   /** Returns the number of the item that is {@code offset} items after {@code item}. */

@@ -131,8 +131,16 @@ final class ReferencePresenter {
     if (target == null) {
       return PresentedText.fromString(describeMissing(reference));
     }
-    Mark mark = target.mark();
     Presenter reusePresenter = presenter.enterReuse(reference);
+    PresentedText text = presentReusedTarget(target, reusePresenter);
+    for (Targets.Target part : tree.listSplitParts(target)) {
+      text = text.appendGenerated(" " + presentReusedTarget(part, reusePresenter).formatPrinted());
+    }
+    return text;
+  }
+
+  private PresentedText presentReusedTarget(Targets.Target target, Presenter reusePresenter) {
+    Mark mark = target.mark();
     return mark == null
         ? PresentedText.fromString(reusePresenter.references.formatContent(target))
         : expandTarget(

@@ -62,14 +62,12 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     if (!isTitleNode(node)) {
       changes.add(
           createTextChange(
-              node, node.text(), replacement.replaceMatches(node.text(), listTextMatches(node))));
+              node, new InlineContent(node.text(), node.marks()), replaceInText(node)));
     }
     for (ObjectChange object : listObjectChanges(node)) {
       changes.add(
           createTextChange(
-              node,
-              readObject(object.before).getContent().text(),
-              readObject(object.after).getContent().text()));
+              node, readObject(object.before).getContent(), readObject(object.after).getContent()));
     }
     changes.removeIf(change -> change.before().equals(change.after()));
     return changes;
@@ -107,8 +105,36 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     return operations;
   }
 
-  private static Change createTextChange(NodeView node, String before, String after) {
-    return new Change(node.id(), Change.Kind.TEXT, null, before, after, null);
+  private static Change createTextChange(NodeView node, InlineContent before, InlineContent after) {
+    return Change.createTextChange(
+        node.id(), before.text(), before.marks(), after.text(), after.marks());
+  }
+
+  private InlineContent replaceInText(NodeView node) {
+    IntList offsets = listTextMatches(node);
+    List<Mark> marks = new ArrayList<>(node.marks());
+    for (int index = offsets.size() - 1; index >= 0; index--) {
+      for (RangeReplacement part :
+          replacement
+              .createRange(offsets.getInt(index))
+              .listParts(node.text(), node.marks())
+              .reversed()) {
+        marks.replaceAll(mark -> mapMark(mark, part));
+      }
+    }
+    marks.removeIf(mark -> mark.from() >= mark.to());
+    return new InlineContent(replacement.replaceMatches(node.text(), offsets), marks);
+  }
+
+  /** The text that {@code part} inserts gets the marks of the first character that it removes. */
+  private static Mark mapMark(Mark mark, RangeReplacement part) {
+    int shift = part.insert().length() - (part.to() - part.from());
+    boolean keepsStart = mark.from() <= part.from() && mark.from() < part.to();
+    return new Mark(
+        keepsStart ? mark.from() : Math.max(mark.from(), part.to()) + shift,
+        mark.to() <= part.from() ? mark.to() : Math.max(mark.to(), part.to()) + shift,
+        mark.type(),
+        mark.attributes());
   }
 
   private static boolean isTitleNode(NodeView node) {

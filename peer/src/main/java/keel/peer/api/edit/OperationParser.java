@@ -135,7 +135,8 @@ final class OperationParser {
     if (name.isEmpty()) {
       throw reader.createError("has an empty attribute name");
     }
-    return new Operation.SetAttribute(takeId("node"), name, takeNullableString("value"));
+    return new Operation.SetAttribute(
+        takeId("node"), name, takeNullableString("value"), takeNullableString("previous"));
   }
 
   private Position takePosition() {

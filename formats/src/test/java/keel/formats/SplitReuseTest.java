@@ -1,0 +1,41 @@
+package keel.formats;
+
+import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.SourceFixture.importSources;
+import static keel.formats.SourceFixture.listIds;
+import static keel.formats.SourceFixture.printText;
+import static keel.formats.XmlFixture.applyEdit;
+import static keel.formats.XmlFixture.exportText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import keel.core.Operation;
+import keel.core.document.Document;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A DITA content reference shows all of a text that was split. */
+class SplitReuseTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<p id='x'>Hot. Stop. Vent.</p><p>Reuse</p><p conref='#a/x'/>",
+        "<p><ph id='x'>Hot. Stop. Vent.</ph> Rest</p><p>Reuse <ph conref='#a/x'/></p>"
+      })
+  void reuseHasEachPartInPrintAndInXml(String body) throws IOException {
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+    applyEdit(document, new Operation.SplitText(listIds(document, "p").get(0), 5, null));
+    applyEdit(document, new Operation.SplitText(listIds(document, "p").get(1), 6, null));
+
+    String xml = exportText(document, ExportFormat.XML);
+
+    assertThat(printText(document)).endsWith("Reuse Hot. Stop. Vent.");
+    assertThat(xml).doesNotContain(Operation.SplitText.ORIGIN_ATTRIBUTE);
+    assertThat(printText(importSources(directory, "a.dita", xml)))
+        .endsWith("Reuse Hot. Stop. Vent.");
+  }
+}
