@@ -5,6 +5,8 @@
 - **Cause:** HTTP starts before the key loads, and that state was a final refusal (409).
 - **Fix:** The request waits up to 15 s for the key, and then gets 503, which a retry does not take as final.
   A retry also lists the devices that the first attempt excluded.
-- **Test:** `RevocationTest.revocationWaitsForTheDeviceKey` and `excludedDeviceIsReportedByARetryAndIsNoSourceForARejoin`.
-- **Cost and limits:** The retry issues a second revocation, which supersedes the first and retires an invitation made between the two.
-  Deriving the secret from the idempotency key was rejected: two different revocations could then share one id.
+  It once replaced the secret again, which retired an invitation made meanwhile. The last 8 bytes of a new secret are now a hash of the
+  other 24 and of the request with its idempotency key, so a peer recognizes a retry, also after a restart.
+- **Test:** `RevocationTest.revocationWaitsForTheDeviceKey`, `retriedRevocationKeepsTheSecret` and `excludedDeviceIsReportedByARetryAndIsNoSourceForARejoin`.
+- **Cost:** Such a secret has 192 random bits, not 256.
+  Deriving the whole secret from the idempotency key was rejected: two different revocations could then share one id.

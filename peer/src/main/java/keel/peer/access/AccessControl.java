@@ -128,12 +128,15 @@ public final class AccessControl {
    */
   public CompletableFuture<RevocationRequest.Outcome> revokeDevices(RevocationRequest request)
       throws AccessException {
+    boolean isRetry = state.hasSecretOf(request);
     RevocationRequest.Outcome outcome =
         request.classifyDevices(
-            listDevices(), Instant.ofEpochMilli(scheduler.getWallClockMillis()));
-    installState(
-        state.revokeDevices(
-            request.key(), collectIds(outcome.revoked()), collectIds(outcome.retained())));
+            listDevices(), Instant.ofEpochMilli(scheduler.getWallClockMillis()), isRetry);
+    if (!isRetry) {
+      installState(
+          state.revokeDevices(
+              request, collectIds(outcome.revoked()), collectIds(outcome.retained())));
+    }
     return CompletableFuture.runAsync(files::writePending, worker).thenApply(_ -> outcome);
   }
 

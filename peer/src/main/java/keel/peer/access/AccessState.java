@@ -1,6 +1,5 @@
 package keel.peer.access;
 
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import keel.peer.link.AccessPolicy;
 import keel.peer.link.DeviceId;
-import keel.storage.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,8 +116,14 @@ final class AccessState {
         manualId, findCurrentSecret(), otherSecrets, retained, listRevokedDevices());
   }
 
+  /** Returns whether {@code request} has created one of the secrets, current or retired. */
+  boolean hasSecretOf(RevocationRequest request) {
+    return secretsByHash.values().stream().anyMatch(request::hasCreatedSecret);
+  }
+
   /** Returns the state after a new revocation, which supersedes all known ones. */
-  AccessState revokeDevices(AdminKey key, Set<DeviceId> revoked, Set<DeviceId> retained)
+  AccessState revokeDevices(
+      RevocationRequest request, Set<DeviceId> revoked, Set<DeviceId> retained)
       throws AccessException {
     Map<UUID, byte[]> secrets = new HashMap<>(secretsByHash);
     if (!hasRevocations()) {
@@ -133,11 +137,11 @@ final class AccessState {
     }
     Set<DeviceId> allRevoked = listRevokedDevices();
     allRevoked.addAll(revoked);
-    byte[] newSecret = new byte[Manifest.SECRET_BYTES];
-    new SecureRandom().nextBytes(newSecret);
+    byte[] newSecret = request.createSecret();
     UUID hash = Encodings.computeHash(newSecret);
     secrets.put(hash, newSecret);
-    Revocation revocation = Revocation.sign(key, hash, retiredHashes, allRevoked, retained);
+    Revocation revocation =
+        Revocation.sign(request.key(), hash, retiredHashes, allRevoked, retained);
     if (!AdminKey.verifyMessage(manualId, revocation.signedMessage())) {
       throw new AccessException(
           "the key is not the administrator key of the manual " + manualId + "; nothing changed");

@@ -1,11 +1,17 @@
 package keel.peer.access;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import keel.peer.link.DeviceId;
+import keel.storage.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the administrator asks for. A device is named by its name or by a prefix of its id.
@@ -14,20 +20,45 @@ import keel.peer.link.DeviceId;
  *     enrolled with the lost device's secret
  * @param keptDevices recent or excluded devices that are to be members
  * @param excludesRecent whether the other recent devices are excluded; if not, any is an error
+ * @param idempotencyKey is equal in a request and its retries
  */
 public record RevocationRequest(
     AdminKey key,
     List<String> lostDevices,
     Instant lostSince,
     List<String> keptDevices,
-    boolean excludesRecent) {
+    boolean excludesRecent,
+    @Nullable String idempotencyKey) {
+  private static final int RANDOM_SECRET_BYTES = Manifest.SECRET_BYTES - Long.BYTES;
   private static final int MIN_ID_PREFIX_LENGTH = 8;
   private static final int MAX_LISTED_DEVICE_COUNT = 20;
 
   /** The decision for each device. {@code excluded} devices can return with a new invitation. */
   public record Outcome(List<Device> revoked, List<Device> retained, List<Device> excluded) {}
 
-  Outcome classifyDevices(List<Device> devices, Instant now) throws AccessException {
+  /** Returns random bytes and a tag by which any peer that has the secret recognizes a retry. */
+  byte[] createSecret() {
+    byte[] secret = new byte[Manifest.SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return ByteBuffer.wrap(secret).putLong(RANDOM_SECRET_BYTES, computeTag(secret)).array();
+  }
+
+  boolean hasCreatedSecret(byte[] secret) {
+    return idempotencyKey != null
+        && ByteBuffer.wrap(secret).getLong(RANDOM_SECRET_BYTES) == computeTag(secret);
+  }
+
+  private long computeTag(byte[] secret) {
+    String randomPart = HexFormat.of().formatHex(secret, 0, RANDOM_SECRET_BYTES);
+    List<?> fields =
+        List.of(randomPart, key.getManualId(), lostDevices, lostSince, keptDevices, excludesRecent);
+    return Encodings.computeHash((fields + " " + idempotencyKey).getBytes(StandardCharsets.UTF_8))
+        .getMostSignificantBits();
+  }
+
+  /** With {@code isRetry}, the revocation exists, so each remaining member counts as retained. */
+  Outcome classifyDevices(List<Device> devices, Instant now, boolean isRetry)
+      throws AccessException {
     if (lostSince.isAfter(now)) {
       throw new AccessException("the time of the loss, " + lostSince + ", is in the future");
     }
@@ -45,7 +76,7 @@ public record RevocationRequest(
         outcome.revoked.add(device);
       } else if (device.status() != Device.Status.REVOKED
           && (isKept || device.status() != Device.Status.EXCLUDED)) {
-        boolean isRetained = isSelf || isKept || device.firstSeen().isBefore(lostSince);
+        boolean isRetained = isRetry || isSelf || isKept || device.firstSeen().isBefore(lostSince);
         (isRetained ? outcome.retained : outcome.excluded).add(device);
       }
     }

@@ -17,7 +17,8 @@ class AccessFilesTest {
     AdminKey key = AdminKey.generate();
     byte[] secret = new byte[32];
     AccessState state =
-        new AccessState(key.getManualId(), secret).revokeDevices(key, Set.of(), Set.of());
+        new AccessState(key.getManualId(), secret)
+            .revokeDevices(AccessStateTest.createRequest(key), Set.of(), Set.of());
     DataDirectory directory = new DataDirectory(path);
     AccessFiles files = new AccessFiles(directory, key.getManualId());
     files.setPendingState(state);

@@ -31,14 +31,15 @@ class AccessStateTest {
     AdminKey otherKey = AdminKey.generate();
     AccessState forged =
         new AccessState(otherKey.getManualId(), SECRET)
-            .revokeDevices(otherKey, Set.of(MEMBER), Set.of(LOST));
+            .revokeDevices(createRequest(otherKey), Set.of(MEMBER), Set.of(LOST));
 
     assertThatThrownBy(() -> merge(INITIAL, forged)).hasMessageContaining("signature");
   }
 
   @Test
   void everyAlteredByteAndEveryTruncationIsRejected() throws Exception {
-    byte[] encoded = INITIAL.revokeDevices(KEY, Set.of(LOST), Set.of(MEMBER)).encode();
+    byte[] encoded =
+        INITIAL.revokeDevices(createRequest(KEY), Set.of(LOST), Set.of(MEMBER)).encode();
     for (int index = 0; index < encoded.length; index++) {
       byte[] altered = encoded.clone();
       altered[index] ^= 2;
@@ -51,8 +52,10 @@ class AccessStateTest {
 
   @Test
   void replayedRevocationChangesNothing() throws Exception {
-    AccessState first = INITIAL.revokeDevices(KEY, Set.of(LOST), Set.of(MEMBER, OTHER_LOST));
-    AccessState second = first.revokeDevices(KEY, Set.of(OTHER_LOST), Set.of(MEMBER));
+    AccessState first =
+        INITIAL.revokeDevices(createRequest(KEY), Set.of(LOST), Set.of(MEMBER, OTHER_LOST));
+    AccessState second =
+        first.revokeDevices(createRequest(KEY), Set.of(OTHER_LOST), Set.of(MEMBER));
 
     assertThat(merge(second, first)).isSameAs(second);
     assertThat(merge(first, second).findCurrentSecret()).isEqualTo(second.findCurrentSecret());
@@ -61,8 +64,10 @@ class AccessStateTest {
 
   @Test
   void concurrentRevocationsAdmitOnlyWhatBothRetain() throws Exception {
-    AccessState left = INITIAL.revokeDevices(KEY, Set.of(LOST), Set.of(MEMBER, OTHER_LOST));
-    AccessState right = INITIAL.revokeDevices(KEY, Set.of(OTHER_LOST), Set.of(MEMBER, LOST, SPARE));
+    AccessState left =
+        INITIAL.revokeDevices(createRequest(KEY), Set.of(LOST), Set.of(MEMBER, OTHER_LOST));
+    AccessState right =
+        INITIAL.revokeDevices(createRequest(KEY), Set.of(OTHER_LOST), Set.of(MEMBER, LOST, SPARE));
 
     assertThat(merge(left, right).computeDigest()).isEqualTo(merge(right, left).computeDigest());
     for (AccessState merged : new AccessState[] {merge(left, right), merge(right, left)}) {
@@ -77,7 +82,8 @@ class AccessStateTest {
   @Test
   void rosterDropsAndRejectsEnrollmentsUnderARetiredSecret() throws Exception {
     AccessPolicy before = INITIAL.createPolicy(null);
-    AccessPolicy after = INITIAL.revokeDevices(KEY, Set.of(LOST), Set.of()).createPolicy(null);
+    AccessPolicy after =
+        INITIAL.revokeDevices(createRequest(KEY), Set.of(LOST), Set.of()).createPolicy(null);
     Enrollment retired = new Enrollment(SPARE, "a\u001b[2J", before.computeEnrollmentTag(SPARE));
     Roster roster = new Roster();
     roster.addDevice(retired, before, 1, 1);
@@ -94,7 +100,8 @@ class AccessStateTest {
   @Test
   void laterRevocationRetainsAnExcludedDeviceOnlyIfItIsKept() throws Exception {
     AccessPolicy before = INITIAL.createPolicy(null);
-    AccessPolicy after = INITIAL.revokeDevices(KEY, Set.of(LOST), Set.of()).createPolicy(null);
+    AccessPolicy after =
+        INITIAL.revokeDevices(createRequest(KEY), Set.of(LOST), Set.of()).createPolicy(null);
     Roster roster = new Roster();
     roster.addDevice(
         new Enrollment(SPARE, "spare", before.computeEnrollmentTag(SPARE)), before, 1, 1);
@@ -103,8 +110,9 @@ class AccessStateTest {
 
     assertThat(devices).extracting(Device::status).containsExactly(Device.Status.EXCLUDED);
     for (List<String> kept : List.of(List.<String>of(), List.of("spare"))) {
-      RevocationRequest request = new RevocationRequest(KEY, List.of(), Instant.MAX, kept, false);
-      assertThat(request.classifyDevices(devices, Instant.MAX).retained())
+      RevocationRequest request =
+          new RevocationRequest(KEY, List.of(), Instant.MAX, kept, false, null);
+      assertThat(request.classifyDevices(devices, Instant.MAX, false).retained())
           .extracting(Device::name)
           .isEqualTo(kept);
     }
@@ -117,7 +125,7 @@ class AccessStateTest {
     while (retained.size() < Roster.MAX_DEVICE_COUNT) {
       retained.add(new DeviceId(random.nextLong(), random.nextLong()));
     }
-    AccessState state = INITIAL.revokeDevices(KEY, Set.of(LOST), retained);
+    AccessState state = INITIAL.revokeDevices(createRequest(KEY), Set.of(LOST), retained);
 
     assertThat(state.encode().length).isLessThan(Link.MAX_FRAME_BYTES / 6);
     AccessPolicy policy = merge(INITIAL, state).createPolicy(null);
@@ -126,5 +134,9 @@ class AccessStateTest {
 
   private static AccessState merge(AccessState target, AccessState source) {
     return target.mergeEncoded(new ByteReader(source.encode()), false);
+  }
+
+  static RevocationRequest createRequest(AdminKey key) {
+    return new RevocationRequest(key, List.of(), Instant.EPOCH, List.of(), false, null);
   }
 }

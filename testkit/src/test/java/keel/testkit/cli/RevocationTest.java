@@ -30,7 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocation of a lost device, on real peer processes. */
 class RevocationTest {
@@ -398,9 +397,6 @@ class RevocationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "POST /revocations ignores the idempotency key",
-      withExceptions = AssertionError.class)
   void retriedRevocationKeepsTheSecret() throws Exception {
     PeerProcess office = startPeer("office");
     startPeer("lost", "--join", createInvitation(office));
@@ -413,6 +409,17 @@ class RevocationTest {
     client.sendRequest("POST", "/revocations", body, "Idempotency-Key", "key").requireSuccess();
 
     assertThat(Invitation.parse(createInvitation(office)).getSecret()).isEqualTo(expected);
+    startPeer("new", "--join", createInvitation(office));
+    awaitDeviceCount(office, 3);
+    client.sendRequest("POST", "/revocations", body, "Idempotency-Key", "key").requireSuccess();
+    assertThat(Invitation.parse(createInvitation(office)).getSecret()).isEqualTo(expected);
+
+    Map<String, Object> otherBody = new HashMap<>(body);
+    otherBody.put("devices", List.of("new"));
+    client
+        .sendRequest("POST", "/revocations", otherBody, "Idempotency-Key", "key")
+        .requireSuccess();
+    assertThat(Invitation.parse(createInvitation(office)).getSecret()).isNotEqualTo(expected);
   }
 
   @Test

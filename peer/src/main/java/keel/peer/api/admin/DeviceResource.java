@@ -109,7 +109,8 @@ public final class DeviceResource {
               reader.requireField("devices", devices),
               reader.requireField("lostSince", lostSince),
               kept,
-              excludesRecent);
+              excludesRecent,
+              exchange.getHeader("idempotency-key"));
       reader.expectEnd();
       return request;
     }
