@@ -1,6 +1,8 @@
 @echo off
 rem Runs Keel with the Java runtime of this archive. KEEL_JAVA_OPTS adds JVM options.
-setlocal
+setlocal EnableDelayedExpansion
+set "KEEL_SHELL_COMMAND=!CMDCMDLINE!"
+setlocal DisableDelayedExpansion
 set "KEEL_APP=%~dp0..\app"
 if not defined KEEL_EDITOR_DIRECTORY set "KEEL_EDITOR_DIRECTORY=%KEEL_APP%\editor"
 set KEEL_ZSTD=

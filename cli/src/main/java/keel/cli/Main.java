@@ -75,6 +75,12 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (WindowsArguments.hasAlteredText(System.getenv().getOrDefault("KEEL_SHELL_COMMAND", ""))) {
+      System.err.println(
+          "keel: an argument has an unquoted ^, &, < or >, which cmd.exe removes; nothing was changed."
+              + " Run the command in cmd.exe, with that argument in double quotes.");
+      System.exit(ExitCode.USAGE);
+    }
     System.exit(executeCommand(WindowsArguments.restoreArguments(arguments)));
   }
 

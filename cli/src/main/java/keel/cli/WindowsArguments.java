@@ -13,6 +13,8 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Reads the arguments from the UTF-16 command line. {@code java.exe} converts them to the ANSI code
@@ -20,7 +22,20 @@ import java.util.List;
  */
 @SuppressWarnings("restricted")
 final class WindowsArguments {
+  /** How Windows starts {@code keel.cmd} for another program, with a command that saves text. */
+  private static final Pattern BATCH_COMMAND =
+      Pattern.compile("(?i).* /c \"\"[^\"]*keel\\.cmd\" +(?:replace|release) (.*)\"");
+
   private WindowsArguments() {}
+
+  /**
+   * Returns whether the {@code cmd.exe} that was started as {@code shellCommand} has taken part of
+   * a text argument for its own syntax. PowerShell quotes an argument only if it has a space.
+   */
+  static boolean hasAlteredText(String shellCommand) {
+    Matcher command = BATCH_COMMAND.matcher(shellCommand);
+    return command.matches() && command.group(1).replaceAll("\"[^\"]*\"", "").matches(".*[&<>^].*");
+  }
 
   /** Returns {@code arguments} as they were typed; on other systems, unchanged. */
   static String[] restoreArguments(String[] arguments) {

@@ -15,6 +15,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Calls stubs in place of kernel32 and shell32. */
 @SuppressWarnings("restricted")
@@ -31,6 +33,23 @@ class WindowsArgumentsTest {
   void keepsExpandedWildcardsIfNoCharacterWasLost() throws Exception {
     assertThat(restoreArguments("import ü*.xml", "import", "ü1.xml", "ü2.xml"))
         .containsExactly("import", "ü1.xml", "ü2.xml");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "replace 1000 10^3, true",
+    "release R&D, true",
+    "replace \"a b\" x>5, true",
+    "replace 5 \"< 6\", false",
+    "export --format html > manual.html, false"
+  })
+  void detectsTextThatTheCommandInterpreterAlters(String arguments, boolean expected) {
+    String shell = "C:\\WINDOWS\\system32\\cmd.exe";
+    assertThat(
+            WindowsArguments.hasAlteredText(
+                shell + " /c \"\"C:\\R&D\\bin\\keel.cmd\" " + arguments + '"'))
+        .isEqualTo(expected);
+    assertThat(WindowsArguments.hasAlteredText(shell)).isFalse();
   }
 
   static MemorySegment splitCommandLine(MemorySegment line, MemorySegment count) {
