@@ -113,7 +113,7 @@ class PageApiTest {
   }
 
   @Test
-  void longColumnIsDeletedInSeveralEditsThatUndoRestores() throws Exception {
+  void longColumnIsDeletedInOneEditThatUndoRestores() throws Exception {
     String rows =
         String.join(
             ",", createSpanningRow(100), repeatRow(COVERED_ROW, 100), repeatRow(FULL_ROW, 500));
@@ -127,7 +127,7 @@ class PageApiTest {
                         .POST(BodyPublishers.ofString(command)))
                 .body());
     assertThat(listCellTexts(table)).hasSize(601).containsOnly("0:b");
-    assertThat(reply.get("edits").size()).isGreaterThan(1);
+    assertThat(reply.get("edits")).containsExactly(reply.get("edit"));
     for (String edit : listStrings(reply.get("edits")).reversed()) {
       peer.applyEdit("{'op':'undo','edit':'%s'}", edit);
     }

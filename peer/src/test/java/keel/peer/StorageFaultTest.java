@@ -29,7 +29,6 @@ import keel.storage.table.TableStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What HTTP clients see of a full disk, a failed fsync and an unfinished join. */
 @Timeout(120)
@@ -65,9 +64,6 @@ class StorageFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a table command is saved as several edits",
-      withExceptions = AssertionError.class)
   void interruptedDeletionOfALongColumnIsAtomic() throws Exception {
     MemoryDisk disk = new MemoryDisk();
     try (PeerFixture peer = createManualOn(disk)) {

@@ -19,7 +19,7 @@ import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A table command of several edits, whose peer loses power after the first. */
+/** A long table command, whose peer loses power while it writes the edit. */
 class InterruptedTableCommandTest extends ProcessFixture {
   private static final String KEY = "interrupted";
 
@@ -32,8 +32,9 @@ class InterruptedTableCommandTest extends ProcessFixture {
     deleteColumn(peer, table);
     List<String> expected = listTexts(peer);
     peer.kill();
-    truncateLogInSecondEdit();
+    truncateLogAtKey();
     peer.restart();
+    assertThat(listTexts(peer)).isEqualTo(original);
     String partialVersion = peer.createClient().getStatus().get("version").asText();
 
     JsonNode edits = deleteColumn(peer, table).get("edits");
@@ -83,12 +84,12 @@ class InterruptedTableCommandTest extends ProcessFixture {
         .toList();
   }
 
-  private void truncateLogInSecondEdit() throws IOException {
+  private void truncateLogAtKey() throws IOException {
     Disk disk = Disk.forDirectory(data);
     FileNames.Numbered log = FileNames.listNumbered(disk, FileNames.Kind.LOG).getLast();
     byte[] bytes = DiskFiles.readFile(disk, log.toString());
-    int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(KEY + "\n1");
-    assertThat(offset).as("the offset of the second edit's key").isPositive();
+    int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(KEY);
+    assertThat(offset).as("the offset of the edit's key").isPositive();
     DiskFiles.writeFile(disk, log.toString(), Arrays.copyOf(bytes, offset));
     LogMirror.deleteFiles(disk, log.number());
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
@@ -26,30 +27,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code POST /tables/{id}/edits}: a row, column or span command. A worker plans it from a
- * snapshot, one slice of rows at a time. The plan is applied as edits of bounded size, each after
- * the previous one is durable, so other saves run between them. The worker plans the next slices
- * meanwhile.
- *
- * <p>The last edit has the request's idempotency key, and each earlier one that key and its index.
- * So a retry finds the edits that were saved, plans only the remainder, and replies with all.
+ * snapshot, one slice of rows at a time. Its pins, which change no grid, are saved as edits of
+ * bounded size while the worker plans the next slices. The command itself is then one atomic edit.
  */
 public final class TableEditResource implements Handler {
   /** About 2 ms of the event loop. */
   private static final int MAX_OPERATION_COUNT = 256;
 
   private final ApiContext context;
+  private final EditSubmissionResource edits;
 
   /** The commands in progress by idempotency key. Owned by the event loop. */
-  private final Map<String, CompletableFuture<List<EditReceipt>>> executions = new HashMap<>();
+  private final Map<String, CompletableFuture<EditReceipt>> executions = new HashMap<>();
 
   public TableEditResource(ApiContext context) {
     this.context = context;
+    edits = new EditSubmissionResource(context);
   }
 
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<List<EditReceipt>> result = key == null ? null : executions.get(key);
+    CompletableFuture<EditReceipt> result = key == null ? null : executions.get(key);
     if (result == null) {
       result = new Execution(exchange, key).start();
       if (key != null) {
@@ -62,27 +61,12 @@ public final class TableEditResource implements Handler {
     exchange.sendJsonWhenDone(result, TableEditResource::createReply);
   }
 
-  private static JsonFields createReply(List<EditReceipt> receipts) {
+  private static JsonFields createReply(EditReceipt receipt) {
     return json -> {
-      json.writeStringField("edit", receipts.getLast().edit().toString());
-      NodeJson.writeIds(json, "created", receipts.getLast().created());
-      NodeJson.writeIds(json, "edits", receipts.stream().map(EditReceipt::edit).toList());
+      json.writeStringField("edit", receipt.edit().toString());
+      NodeJson.writeIds(json, "created", receipt.created());
+      NodeJson.writeIds(json, "edits", List.of(receipt.edit()));
     };
-  }
-
-  /**
-   * An edit of changes ends only after a deletion. A retry plans from the table as it is then, and
-   * would repeat any other change: it would copy a merged cell, or shift a span or a column, a
-   * second time.
-   */
-  private static int findEditEnd(List<Operation> operations, int start, boolean areChanges) {
-    int end = Math.min(operations.size(), start + MAX_OPERATION_COUNT);
-    while (areChanges
-        && end < operations.size()
-        && !(operations.get(end - 1) instanceof Operation.Delete)) {
-      end++;
-    }
-    return end;
   }
 
   /** One command in progress. One step at a time plans, on a worker, and one saves edits. */
@@ -91,7 +75,6 @@ public final class TableEditResource implements Handler {
     private final @Nullable String key;
     private final DocumentView snapshot = context.replica().getDocument().createSnapshot();
     private final TableCommand command;
-    private final List<EditReceipt> receipts = new ArrayList<>();
 
     /** A set, because each slice's plan marks a deleted column. */
     private final Set<Operation> changes = new LinkedHashSet<>();
@@ -105,30 +88,15 @@ public final class TableEditResource implements Handler {
       }
     }
 
-    /** Collects the receipts of earlier attempts, and then executes what they have left. */
-    CompletableFuture<List<EditReceipt>> start() {
-      CompletableFuture<EditReceipt> part = findReceipt(getNextPartKey());
-      if (part != null) {
-        return part.thenAccept(receipts::add).thenComposeAsync(_ -> start(), eventLoop);
-      }
-      CompletableFuture<EditReceipt> last = findReceipt(key);
-      CompletableFuture<Void> done =
-          last != null
-              ? last.thenAccept(receipts::add)
-              : CompletableFuture.supplyAsync(
-                      () -> command.iterateSlices(snapshot), context.requestWorker())
-                  .thenComposeAsync(
-                      slices -> savePins(planPins(slices), slices), context.requestWorker());
-      return done.thenApply(_ -> receipts);
-    }
-
-    private @Nullable CompletableFuture<EditReceipt> findReceipt(@Nullable String editKey) {
-      return editKey == null ? null : context.replica().findReceipt(editKey);
-    }
-
-    /** No header can hold a line feed, so no client's key equals the result. */
-    private @Nullable String getNextPartKey() {
-      return key == null ? null : key + '\n' + receipts.size();
+    CompletableFuture<EditReceipt> start() {
+      CompletableFuture<EditReceipt> first =
+          key == null ? null : context.replica().findReceipt(key);
+      return first != null
+          ? first
+          : CompletableFuture.supplyAsync(
+                  () -> command.iterateSlices(snapshot), context.requestWorker())
+              .thenComposeAsync(
+                  slices -> savePins(planPins(slices), slices), context.requestWorker());
     }
 
     /** Plans slices until their pins fill an edit. An empty result means that all are planned. */
@@ -145,46 +113,33 @@ public final class TableEditResource implements Handler {
     }
 
     /** Runs on a worker. All pins precede all changes, so that the changes stay undoable. */
-    private CompletableFuture<Void> savePins(List<Operation> pins, Iterator<DocumentView> slices) {
+    private CompletableFuture<EditReceipt> savePins(
+        List<Operation> pins, Iterator<DocumentView> slices) {
       if (pins.isEmpty()) {
-        if (changes.isEmpty() && receipts.isEmpty()) {
+        if (changes.isEmpty()) {
           throw command.createMissingColumnError();
         }
-        return saveOperations(List.copyOf(changes), /* isUndoable= */ true);
+        return CompletableFuture.completedFuture(List.copyOf(changes))
+            .thenComposeAsync(this::saveChanges, eventLoop);
       }
-      CompletableFuture<Void> saved = saveOperations(pins, /* isUndoable= */ false);
+      CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
+      for (List<Operation> part :
+          pins.stream().gather(Gatherers.windowFixed(MAX_OPERATION_COUNT)).toList()) {
+        saved = saved.thenComposeAsync(_ -> saveEdit(part, null), eventLoop);
+      }
       List<Operation> nextPins = planPins(slices);
       return saved.thenComposeAsync(_ -> savePins(nextPins, slices), context.requestWorker());
     }
 
-    private CompletableFuture<Void> saveOperations(List<Operation> operations, boolean isUndoable) {
-      CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
-      for (int start = 0, end; start < operations.size(); start = end) {
-        end = findEditEnd(operations, start, isUndoable);
-        boolean isLast = end == operations.size();
-        EditRequest request = new EditRequest(command.getAuthor(), operations.subList(start, end));
-        saved =
-            saved.thenComposeAsync(
-                _ ->
-                    isUndoable
-                        ? saveEdit(addBaseVersion(request), isLast ? key : getNextPartKey())
-                            .thenAccept(receipts::add)
-                        : saveEdit(request, null).thenAccept(_ -> {}),
-                eventLoop);
-      }
-      return saved;
-    }
-
     /** A value that was saved after the snapshot is concurrent with its deletion. */
-    private EditRequest addBaseVersion(EditRequest request) {
-      return new EditRequest(
-          request.author(),
-          TablePlan.addBaseVersion(
-              request.operations(), snapshot, context.replica().getDocument()));
+    private CompletableFuture<EditReceipt> saveChanges(List<Operation> operations) {
+      return saveEdit(
+          TablePlan.addBaseVersion(operations, snapshot, context.replica().getDocument()), key);
     }
 
-    private CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String editKey) {
-      return new EditSubmissionResource(context).saveEdit(request, editKey);
+    private CompletableFuture<EditReceipt> saveEdit(
+        List<Operation> operations, @Nullable String editKey) {
+      return edits.saveEdit(new EditRequest(command.getAuthor(), operations), editKey);
     }
   }
 }
