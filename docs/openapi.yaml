@@ -356,7 +356,7 @@ paths:
       summary: The changes since a release or a time, in document order
       description: >-
         All pages show the state of the first. The peer retains that for 10 minutes; if it has changed after that, a
-        cursor is 409 `stale_cursor`. A split or join at the end of a page may be on the next one too.
+        cursor is 409 `stale_cursor`.
       parameters:
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
@@ -589,6 +589,8 @@ paths:
       summary: Revoke lost devices and replace the manual's secret
       description: >-
         The fields are the options of `keel revoke`. A refusal is 409 `access_refused`.
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/RevocationRequest" } } }
@@ -639,10 +641,8 @@ paths:
         and a cell that spans from it moves to the next row. `deleteColumn` takes `column`. `setSpans` takes `row`,
         `column`, `rowSpan` and `columnSpan`, and the cells that it comes to cover must be empty.
 
-        A command is saved as edits of at most 256 operations, between which other saves run. To undo it, undo the
-        reply's `edits` in reverse order. A retry with the same key completes the command if necessary, and replies with
-        all its edits. If the peer stops during a `deleteColumn`, the column stays, marked as retained, until the
-        command is repeated.
+        A command is one atomic edit, which is also the only item of the reply's `edits`. Edits that make entries name
+        the columns that they are in may precede it; they change no grid.
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/IdempotencyKey" }

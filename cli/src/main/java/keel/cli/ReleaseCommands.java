@@ -13,6 +13,7 @@ import keel.peer.http.JsonFields;
 import keel.peer.past.SelectedState;
 import keel.peer.past.StateReader;
 import keel.peer.past.StateSelector;
+import keel.peer.release.ComparisonListing;
 import keel.peer.release.ComparisonPage;
 import keel.peer.release.ReleaseJson;
 import keel.storage.StoredManual;
@@ -108,11 +109,13 @@ final class ReleaseCommands {
               + PeerQuery.formatParameter("node", node)
               + states.formatParameters(),
           (json, reader, history) ->
-              new ComparisonPage(node, cursor, limit)
+              new ComparisonPage(cursor, limit)
                   .writeFields(
                       json,
-                      reader.openState(baseline, history),
-                      reader.openState(states.parseState(), history),
+                      new ComparisonListing(
+                          reader.openState(baseline, history),
+                          reader.openState(states.parseState(), history),
+                          node),
                       Compare::createPresenter));
     }
 

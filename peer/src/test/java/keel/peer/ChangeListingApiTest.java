@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Comparisons, unread changes and reverts, in subtrees and in pages. */
 class ChangeListingApiTest {
@@ -108,9 +107,6 @@ class ChangeListingApiTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both parts report the split, and a page does not know the items of the previous one",
-      withExceptions = AssertionError.class)
   void pagesOfAComparisonListASplitOnce() throws Exception {
     submitEdit("{'op':'splitText','node':'%s','offset':7}".formatted(fuel.get(1)));
     List<String> kinds = new ArrayList<>();

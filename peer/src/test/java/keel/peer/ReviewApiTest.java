@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replacements, reverts and the lists of edits, changes and conflicts, on two peers. */
 class ReviewApiTest {
@@ -228,9 +227,6 @@ class ReviewApiTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "members of the second group move up into the first, which precedes the cursor",
-      withExceptions = AssertionError.class)
   void groupCursorSkipsNoMemberOfALargeCause() throws Exception {
     List<String> ids = insertChapter("Hull", 1001);
     first.waitUntilIdentical(second);

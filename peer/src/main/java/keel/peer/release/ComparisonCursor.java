@@ -3,16 +3,15 @@ package keel.peer.release;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import keel.core.Id;
 import keel.peer.api.context.Paging;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a comparison continues: after {@code skipCount} changes of the walk from {@code start}, in
- * the state with {@code versionDigest}.
+ * Where a comparison continues: after {@code skipCount} changes, in the state with {@code
+ * versionDigest}.
  */
-record ComparisonCursor(long versionDigest, Id start, int skipCount) {
-  private static final Pattern FORMAT = Pattern.compile("(\\p{XDigit}{16})\\.([^.]+)\\.(\\d{1,9})");
+record ComparisonCursor(long versionDigest, int skipCount) {
+  private static final Pattern FORMAT = Pattern.compile("(\\p{XDigit}{16})\\.(\\d{1,9})");
 
   /** Returns null if {@code text} is empty. */
   static @Nullable ComparisonCursor parse(String text) {
@@ -20,16 +19,15 @@ record ComparisonCursor(long versionDigest, Id start, int skipCount) {
       return null;
     }
     Matcher fields = FORMAT.matcher(text);
-    Id start = fields.matches() ? Id.parse(fields.group(2)) : null;
-    if (start == null) {
+    if (!fields.matches()) {
       throw Paging.createCursorError(text);
     }
     return new ComparisonCursor(
-        HexFormat.fromHexDigitsToLong(fields.group(1)), start, Integer.parseInt(fields.group(3)));
+        HexFormat.fromHexDigitsToLong(fields.group(1)), Integer.parseInt(fields.group(2)));
   }
 
   @Override
   public String toString() {
-    return HexFormat.of().toHexDigits(versionDigest) + "." + start + "." + skipCount;
+    return HexFormat.of().toHexDigits(versionDigest) + "." + skipCount;
   }
 }

@@ -22,9 +22,15 @@ final class ComparisonResource implements Handler {
   /** By version digest, the states that cursors name. Each is used under its own lock. */
   private final ListingCache<Long, SelectedState> pagedStates;
 
+  /** Each is used under the lock of its state. */
+  private final ListingCache<ListingKey, ComparisonListing> pagedListings;
+
+  private record ListingKey(StateSelector baseline, long versionDigest, String node) {}
+
   ComparisonResource(ApiContext context, PresentationQueries queries) {
     this.context = context;
     this.queries = queries;
+    pagedListings = new ListingCache<>(context.network());
     pagedStates = new ListingCache<>(context.network());
   }
 
@@ -35,9 +41,9 @@ final class ComparisonResource implements Handler {
     if (baseline == null) {
       throw HttpException.createBadRequest("expected the parameter sinceRelease or sinceTime");
     }
+    String node = Objects.requireNonNullElse(exchange.getQueryParameter("node"), "root");
     ComparisonPage page =
         new ComparisonPage(
-            Objects.requireNonNullElse(exchange.getQueryParameter("node"), "root"),
             Objects.requireNonNullElse(exchange.getQueryParameter("cursor"), ""),
             Paging.getPageSize(exchange));
     PastStates states = context.pastStates();
@@ -48,17 +54,29 @@ final class ComparisonResource implements Handler {
           SelectedState retained =
               cursor == null ? null : pagedStates.findValue(cursor.versionDigest());
           SelectedState compared = retained != null ? retained : states.openState(state, history);
-          SelectedState earlier = states.openState(baseline, history);
-          exchange.sendJson(json -> writePage(json, page, earlier, compared));
+          ListingKey key =
+              new ListingKey(baseline, compared.snapshot().getVersion().getDigest(), node);
+          ComparisonListing started = pagedListings.findValue(key);
+          ComparisonListing listing =
+              cursor != null && started != null
+                  ? started
+                  : new ComparisonListing(states.openState(baseline, history), compared, node);
+          int index = cursor == null ? 0 : cursor.skipCount();
+          exchange.sendJson(json -> writePage(json, page, index, key, listing));
         });
   }
 
   private void writePage(
-      JsonGenerator json, ComparisonPage page, SelectedState baseline, SelectedState state)
+      JsonGenerator json, ComparisonPage page, int index, ListingKey key, ComparisonListing started)
       throws IOException {
-    synchronized (state) {
-      if (page.writeFields(json, baseline, state, queries::createPresenter)) {
-        pagedStates.putValue(state.snapshot().getVersion().getDigest(), state);
+    synchronized (started.state) {
+      ComparisonListing listing =
+          started.canReadFrom(index)
+              ? started
+              : new ComparisonListing(started.baseline, started.state, key.node);
+      if (page.writeFields(json, listing, queries::createPresenter)) {
+        pagedStates.putValue(key.versionDigest, listing.state);
+        pagedListings.putValue(key, listing);
       }
     }
   }

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
@@ -55,6 +57,36 @@ final class ConflictResource {
     }
   }
 
+  /**
+   * The position after a group: the first conflict of its cause, and its own last one. The groups
+   * of one cause are adjacent.
+   */
+  private record GroupEnd(GroupCursor cause, GroupCursor last) {
+    static GroupEnd parse(String text) {
+      String[] parts = text.split("~", -1);
+      if (parts.length != 2) {
+        throw Paging.createCursorError(text);
+      }
+      return new GroupEnd(GroupCursor.parse(parts[0]), GroupCursor.parse(parts[1]));
+    }
+
+    /** Returns those of one cause's {@code conflicts} that follow this position. */
+    List<RankedConflict> selectRemaining(List<RankedConflict> conflicts) {
+      int order = GroupCursor.ORDER.compare(GroupCursor.of(conflicts.getFirst()), cause);
+      return conflicts.stream()
+          .filter(
+              each ->
+                  order > 0
+                      || (order == 0 && GroupCursor.ORDER.compare(GroupCursor.of(each), last) > 0))
+          .toList();
+    }
+
+    @Override
+    public String toString() {
+      return cause + "~" + last;
+    }
+  }
+
   private final ApiContext context;
   private final PresentationQueries queries;
   private final ConflictRanker ranker;
@@ -85,7 +117,7 @@ final class ConflictResource {
   /** {@code GET /conflicts/groups}: one item for each cause, the most urgent first. */
   void listGroups(Exchange exchange) {
     String text = exchange.getQueryParameter("cursor");
-    GroupCursor cursor = text == null || text.isEmpty() ? null : GroupCursor.parse(text);
+    GroupEnd cursor = text == null || text.isEmpty() ? null : GroupEnd.parse(text);
     int limit = Paging.getPageSize(exchange);
     Query query = new Query(exchange);
     sendFromWorker(
@@ -100,7 +132,8 @@ final class ConflictResource {
           List<RankedConflict> selected = inSubtree.stream().filter(query::selects).toList();
           json.writeNumberField("conflictCount", selected.size());
           List<List<RankedConflict>> groups = groupByCause(selected);
-          json.writeNumberField("totalCount", groups.size());
+          json.writeNumberField(
+              "totalCount", groups.stream().mapToInt(cause -> splitCause(cause).size()).sum());
           json.writeBooleanField("complete", query.isExact);
           writeGroupPage(json, groups, cursor, limit);
         });
@@ -142,27 +175,32 @@ final class ConflictResource {
   }
 
   private static void writeGroupPage(
-      JsonGenerator json,
-      List<List<RankedConflict>> groups,
-      @Nullable GroupCursor cursor,
-      int limit)
+      JsonGenerator json, List<List<RankedConflict>> causes, @Nullable GroupEnd cursor, int limit)
       throws IOException {
-    List<List<RankedConflict>> remaining =
-        groups.stream()
-            .filter(
-                group ->
-                    cursor == null
-                        || GroupCursor.ORDER.compare(GroupCursor.of(group.getFirst()), cursor) > 0)
-            .toList();
-    Json.writeNullableField(
-        json,
-        "next",
-        remaining.size() > limit ? GroupCursor.of(remaining.get(limit - 1).getFirst()) : null);
+    List<List<RankedConflict>> remaining = new ArrayList<>();
+    GroupEnd end = null;
+    for (List<RankedConflict> cause : causes) {
+      for (List<RankedConflict> group :
+          splitCause(cursor == null ? cause : cursor.selectRemaining(cause))) {
+        remaining.add(group);
+        if (remaining.size() == limit) {
+          end = new GroupEnd(GroupCursor.of(cause.getFirst()), GroupCursor.of(group.getLast()));
+        }
+      }
+    }
+    Json.writeNullableField(json, "next", remaining.size() > limit ? end : null);
     json.writeArrayFieldStart("items");
     for (List<RankedConflict> group : remaining.subList(0, Math.min(limit, remaining.size()))) {
       writeGroup(json, group);
     }
     json.writeEndArray();
+  }
+
+  private static List<List<RankedConflict>> splitCause(List<RankedConflict> conflicts) {
+    return IntStream.iterate(0, start -> start < conflicts.size(), start -> start + MAX_GROUP_SIZE)
+        .mapToObj(
+            start -> conflicts.subList(start, Math.min(conflicts.size(), start + MAX_GROUP_SIZE)))
+        .toList();
   }
 
   private static Paging.Cursor getCursor(Conflict conflict) {
@@ -182,21 +220,13 @@ final class ConflictResource {
 
   /** Within a group, too, the most urgent conflict is the first. */
   private static List<List<RankedConflict>> groupByCause(List<RankedConflict> conflicts) {
-    Map<Object, List<RankedConflict>> openGroups = new HashMap<>();
-    List<List<RankedConflict>> groups = new ArrayList<>();
-    for (RankedConflict conflict :
+    return List.copyOf(
         conflicts.stream()
             .sorted(Comparator.comparing(GroupCursor::of, GroupCursor.ORDER))
-            .toList()) {
-      List<RankedConflict> group = openGroups.get(conflict.cause());
-      if (group == null || group.size() == MAX_GROUP_SIZE) {
-        group = new ArrayList<>(1);
-        openGroups.put(conflict.cause(), group);
-        groups.add(group);
-      }
-      group.add(conflict);
-    }
-    return groups;
+            .collect(
+                Collectors.groupingBy(
+                    RankedConflict::cause, LinkedHashMap::new, Collectors.toList()))
+            .values());
   }
 
   private static void writeGroup(JsonGenerator json, List<RankedConflict> group)
