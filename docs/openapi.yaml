@@ -944,6 +944,7 @@ components:
         node: { type: string }
         name: { type: string }
         value: { type: [string, "null"] }
+        previous: { type: [string, "null"], description: The value that the client saw; any other stays as a conflict }
     AddMarkOperation:
       type: object
       required: [op, node, from, to, type]
@@ -1326,6 +1327,8 @@ components:
         attribute: { type: string }
         before: { type: string }
         after: { type: string }
+        beforeMarks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: "With `afterMarks`, present if either text has marks" }
+        afterMarks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
         location: { $ref: "#/components/schemas/Location" }
         source: { $ref: "#/components/schemas/Location" }
     EditPage:
@@ -1493,6 +1496,7 @@ components:
         action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup] }
         entry: { type: string }
         value: { type: [string, "null"] }
+        marks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: Those of a text that the node does not show }
         target: { type: [string, "null"] }
     Device:
       type: object

@@ -1,5 +1,5 @@
 /** The JSON of the review requests. docs/openapi.yaml defines each field. */
-import type { Conflict, ConflictKind, ItemPage, NodeId, NodeLocation } from "./types";
+import type { Conflict, ConflictKind, ItemPage, Mark, NodeId, NodeLocation } from "./types";
 
 export type ChangeKind =
   | "inserted"
@@ -20,6 +20,8 @@ export interface Change {
   attribute?: string;
   before?: string;
   after?: string;
+  beforeMarks?: Mark[];
+  afterMarks?: Mark[];
   location?: NodeLocation;
   /** The former parent, the node that it was split from, or the one that it was joined to. */
   source?: NodeLocation;

@@ -63,7 +63,7 @@ export type Operation =
       revision?: string;
       cursor?: string;
     }
-  | { op: "setAttribute"; node: NodeId; name: string; value: string | null }
+  | { op: "setAttribute"; node: NodeId; name: string; value: string | null; previous?: string }
   | ({ op: "addMark"; attributes?: Attributes } & TextRange)
   | ({ op: "removeMark" } & TextRange)
   | { op: "undo"; edit: string }
@@ -162,6 +162,8 @@ export interface ConflictSide {
   action: "move" | "delete" | "split" | "edit" | "join" | "insert" | "crossing_move" | "regroup";
   entry: string;
   value: string | null;
+  /** Those of a hidden text `value`. */
+  marks?: Mark[];
   target: NodeId | null;
   /** Of a move, from its origin: the sibling that the node follows. */
   after?: NodeId | null;

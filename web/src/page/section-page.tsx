@@ -91,6 +91,7 @@ export class SectionPage implements Page {
     this.clipboard = new PageClipboard(
       sheet,
       this.editor,
+      this.session,
       this.pictures,
       `keel.${host.device.manualId}.cut`,
     );

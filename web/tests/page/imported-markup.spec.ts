@@ -153,7 +153,6 @@ test("a digit before a reused value joins it after a typo is overtyped", async (
   const section = await openImport(createDita(REUSED_GAP));
   await section.selectText("Gap |120 mm");
   await pressKeys(section.page, "4", "q", "Shift+ArrowLeft", "2");
-  test.fail(true, "replaceWithinValue restores beforeExclusion only if text is empty");
   await expectPrinted(section, "Gap 42120 mm Reuse 42120.");
 });
 
@@ -387,7 +386,6 @@ test("Enter in a reused paragraph does not shorten its reuses", async ({ openImp
   await pressKeys(section.page, "Enter");
   await waitUntilSaved(section.page);
   const html = await section.peer.exportText("html");
-  test.fail(true, "only the first part of a split paragraph has its id");
   expect(html.slice(html.lastIndexOf("Reuse"))).toContain("Isolate.");
 });
 
@@ -406,6 +404,27 @@ test("an indent returns an outdented DITA section to its topic", async ({ openIm
   const outerParent = await getParent();
   await pressKeys(page, "Alt+Shift+ArrowRight");
   await expect.poll(getParent).not.toBe(outerParent);
-  test.fail(true, "the section becomes a child of the map entry");
   expect(await getParent()).toBe(body);
 });
+
+for (const { files, stored, expected } of [
+  { files: createDita("<p>At 10<sup>4</sup></p>"), stored: "At 104", expected: "At 10⁴" },
+  { files: QUANTITY_MODULE, stored: "Use 202 now", expected: "Use 20 ±2 now" },
+]) {
+  test(`the panels quote an imported "${expected}" without fusing its numbers`, async ({
+    openImport,
+  }) => {
+    const section = await openImport(files);
+    const { page, peer } = section;
+    const node = await peer.findNodeId(stored);
+    await section.selectText(`${stored}|`);
+    await peer.submitEdit("Bo", { op: "text", node, offset: 0, insert: "Oil. " });
+    for (const name of ["History", "Edits", "Changes"]) {
+      await expect(await openPanel(page, name)).toContainText(`Oil. ${expected}`);
+    }
+    const panel = await openPanel(page, "Replace");
+    await panel.getByLabel("Find").fill("Oil");
+    await panel.getByLabel("Replace with").fill("Grease");
+    await expect(panel).toContainText(`Grease. ${expected}`);
+  });
+}

@@ -387,6 +387,5 @@ test("a delayed replacement of a picture conflicts with a colleague's", async ({
   await expectPictures(page, [300]);
   await waitUntilSaved(page);
   const { conflicts } = (await peer.exportNodes()).find(({ id }) => id === node)!;
-  test.fail(true, "setAttribute does not name the value that its author saw");
   expect(conflicts ?? []).toHaveLength(1);
 });

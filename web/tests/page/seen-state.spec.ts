@@ -228,6 +228,5 @@ test("a queued paste of a step that was cut before a reload keeps its position",
   const operation = { op: "move", node: getId("Close"), parent: getId("Stop") } as const;
   await raceQueue(section, () => sendClipboardEvent(page, "paste", clipboard), operation);
   const exported = (await peer.exportNodes()).filter(({ type }) => type === "step");
-  test.fail(true, "the paste of another session's cut has no base version");
   expect(exported.map(({ text }) => text)).toEqual(["Stop", "Close", "Vent", "Open"]);
 });

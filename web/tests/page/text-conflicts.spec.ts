@@ -148,28 +148,31 @@ test("two people who type in one title at once both keep their text", async ({ p
   }
 });
 
-test("two words typed at one offset stay whole, although their keys cross", async ({ pair }) => {
-  const node = (await pair.ann.locator("[data-text]").last().getAttribute("data-text"))!;
-  for (const page of [pair.ann, pair.bo]) {
-    // However long the peers take to reconnect, the typists make no pause.
-    await page.clock.setFixedTime(Date.now());
-    await placeCaret(page, node, 0);
-  }
-  for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
-    await pair.editApart(async () => {
-      await pair.ann.keyboard.type(annKey!);
-      await waitUntilSaved(pair.ann);
-      await pair.bo.keyboard.type(boKey!);
-      await waitUntilSaved(pair.bo);
-    });
-  }
-  for (const page of [pair.ann, pair.bo]) {
-    await expect
-      .poll(async () => (await readTexts(page))[0])
-      .toMatch(/^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/);
-    await expect(page.locator(".page-conflict")).toHaveCount(0);
-  }
-});
+for (const hasPauses of [false, true]) {
+  test(`two words typed at one offset stay whole, although their keys cross${hasPauses ? " with pauses" : ""}`, async ({
+    pair,
+  }) => {
+    const node = (await pair.ann.locator("[data-text]").last().getAttribute("data-text"))!;
+    for (const page of [pair.ann, pair.bo]) await placeCaret(page, node, 0);
+    for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
+      await pair.editApart(async () => {
+        await pair.ann.keyboard.type(annKey!);
+        await waitUntilSaved(pair.ann);
+        await pair.bo.keyboard.type(boKey!);
+        await waitUntilSaved(pair.bo);
+      });
+      for (const page of hasPauses ? [pair.ann, pair.bo] : []) {
+        await page.clock.setSystemTime((await page.evaluate(() => Date.now())) + 5000);
+      }
+    }
+    for (const page of [pair.ann, pair.bo]) {
+      await expect
+        .poll(async () => (await readTexts(page))[0])
+        .toMatch(/^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/);
+      await expect(page.locator(".page-conflict")).toHaveCount(0);
+    }
+  });
+}
 
 for (const [target, text] of [
   ["50", "60"],

@@ -2,11 +2,17 @@
 import type { NodeId } from "../../src/api/types";
 import { FORMATS } from "../../src/page/model/vocabulary";
 import { test } from "../page/open-section";
-import { createParagraph, createTable, sendClipboardEvent } from "../page/support";
+import { createManual, createParagraph, createTable, sendClipboardEvent } from "../page/support";
 import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
-import { createSection, indexNodes, openPanel, pressKeys } from "../support/shell";
+import {
+  createSection,
+  editConcurrently,
+  indexNodes,
+  openPanel,
+  pressKeys,
+} from "../support/shell";
 
 /** Replaces the first two characters of `node` twice. */
 async function createConflict(peer: TestPeer, node: NodeId): Promise<void> {
@@ -182,7 +188,22 @@ for (const name of ["History", "Edits", "Memory area"] as const) {
     if (name === "Memory area") await peer.submitEdit("Bo", { op: "delete", node });
     const panel = await openPanel(page, name);
     await expect(panel).toContainText(/At 10. Pa/);
-    test.fail(name === "Edits", "a change has no marks");
     expect(await panel.innerText()).not.toContain("At 104");
   });
 }
+
+test("a conflict card quotes the exponent of each side", async ({ startPeers, openEditor }) => {
+  const marks = [{ from: 5, to: 6, ...FORMATS.superscript }];
+  const [first, second] = await startPeers(
+    createManual({ ...createParagraph("At 104 Pa"), marks }),
+  );
+  const node = await first.findNodeId("At 104 Pa");
+  await editConcurrently(first, second, async () => {
+    await first.submitEdit("Ann", { op: "text", node, offset: 3, delete: 1, insert: "2" });
+    await second.submitEdit("Bo", { op: "text", node, offset: 3, delete: 1, insert: "3" });
+  });
+  const panel = await openPanel(await openEditor(first, "Ann", node), "Conflicts 1");
+  await expect(panel.locator("q")).toHaveCount(2);
+  expect((await panel.locator("q").allTextContents()).sort()).toEqual(["20⁴", "30⁴"]);
+  await expect(panel).toContainText(/At [23]0⁴ Pa/);
+});

@@ -4,7 +4,9 @@ import type { EditEvent, NodeId } from "../../api/types";
 import { isOnPage, listPath, type PageModel, type PageNode } from "../model/page-model";
 import { embedPictures } from "../pictures/element";
 import type { PagePictures } from "../pictures/page-pictures";
+import { mergeVersions } from "../sync/base-version";
 import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
+import type { PageSession } from "../sync/session";
 import type { Editor } from "../view/editor";
 import { countFiles, createContent, listMarkIds, omitMarkIds, type CopiedNode } from "./content";
 import { copySelection, copySubtree, cutSelection } from "./copy";
@@ -22,6 +24,8 @@ interface Cut {
   deleted: PageNode[];
   /** The nodes whose text was cut. A phrase keeps its XML id unless one of them has that id. */
   origins?: { node: NodeId }[];
+  /** Covers `deleted`, which no later page does, and its deletion once that is saved. */
+  baseVersion?: string;
 }
 
 export class PageClipboard {
@@ -33,6 +37,7 @@ export class PageClipboard {
   constructor(
     sheet: HTMLElement,
     private readonly editor: Editor,
+    private readonly session: PageSession,
     private readonly pictures: PagePictures,
     private readonly storageKey: string,
   ) {
@@ -71,6 +76,9 @@ export class PageClipboard {
     if (saved[0]?.kind === "undo") this.omitRemainingIds(model);
     const isRestored = ({ id }: PageNode) => isOnPage(model, id);
     if (saved[0]?.kind === "undo" && this.cut?.deleted.some(isRestored)) this.setCut(null);
+    const { cut } = this;
+    const version = cut?.baseVersion && findDeletionVersion(cut.deleted, saved);
+    if (version) this.setCut({ ...cut, baseVersion: mergeVersions([cut.baseVersion!, version]) });
   }
 
   applyAliases(aliases: Aliases): void {
@@ -124,6 +132,7 @@ export class PageClipboard {
           )
         : nodes;
       const origins = source?.origins && [...source.origins, { node: draft.node.id }];
+      if (deleted?.length) this.session.baseVersions.addVersion(cut!.baseVersion);
       pasteContent(draft, createContent(pasted, text), deleted);
       if (source && draft.hasChanges) this.pastedCut = { ...source, deleted: [], origins };
       if (cut && draft.hasChanges) this.setCut(null);
@@ -201,7 +210,8 @@ export class PageClipboard {
     data.setData(NODES_MEDIA_TYPE, JSON.stringify(nodes));
     const movesIds = origins && nodes.flatMap(listMarkIds).length > 0;
     if (deleted.length === 0 && !movesIds) return;
-    this.setCut(structuredClone({ nodes, deleted, origins, key: createRandomKey() }));
+    const baseVersion = findDeletionVersion(deleted, this.session.queue.intents);
+    this.setCut(structuredClone({ nodes, deleted, origins, baseVersion, key: createRandomKey() }));
     data.setData(CUT_MEDIA_TYPE, this.cut!.key);
   }
 
@@ -213,6 +223,20 @@ export class PageClipboard {
       localStorage.removeItem(this.storageKey); // The storage is full, so only this tab has the cut.
     }
   }
+}
+
+/** Returns the base version of the `intents` that delete any of `nodes`, if each has one. */
+function findDeletionVersion(nodes: PageNode[], intents: readonly Intent[]): string | undefined {
+  const ids = new Set(nodes.map(({ id }) => id));
+  const versions = intents
+    .filter(
+      (intent) =>
+        intent.kind === "operation" &&
+        intent.operation.op === "delete" &&
+        ids.has(intent.operation.node),
+    )
+    .map(({ baseVersion = "" }) => baseVersion);
+  return versions.length === 0 || versions.includes("") ? undefined : mergeVersions(versions);
 }
 
 /** Returns the XML ids of the phrases in the page's live nodes that satisfy `predicate`. */

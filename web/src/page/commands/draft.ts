@@ -12,7 +12,13 @@ import type { Change, Intent, LocalNode, NodeOperation, SeenText } from "../sync
 import type { PageSession } from "../sync/session";
 import type { EditedValue } from "./value-marks";
 
-import { findContestedOrigin, isAtPosition, type TypingRun } from "./typing-run";
+import {
+  continueRun,
+  findContestedOrigin,
+  isAtPosition,
+  resumeRun,
+  type TypingRun,
+} from "./typing-run";
 
 /** Returns false if it does not apply, so that the key keeps its default meaning. */
 export type Command = (draft: Draft) => boolean | void;
@@ -218,13 +224,14 @@ export class Draft {
 
   /** A change inside text that is still unsent rewrites it, so a composition is one insertion. */
   private spliceText(node: NodeId, from: number, to: number, text: string): void {
-    const { runs } = this.getNode(node);
+    const { runs, text: old } = this.getNode(node);
     const last = this.getLastUnsentIntent();
-    const run = (isAtPosition(this.runEnd ?? this.to, node, to) && this.run) || {
+    const previous = isAtPosition(this.runEnd ?? this.to, node, to) ? this.run : undefined;
+    const run = (previous && resumeRun(previous, this.getNode(node), from, to)) ?? {
       cursor: createLocalId(),
     };
     const { cursor } = run;
-    this.run = { cursor, changeMillis: Date.now() };
+    this.run = continueRun(cursor, text, old.slice(0, from) + text + old.slice(to));
     this.runEnd = createTextPosition(node, from + text.length);
     if (last?.kind === "splice") {
       const [own] = findRanges(runs, [{ source: last.source, start: 0, length: last.text.length }]);

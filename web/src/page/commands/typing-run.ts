@@ -4,6 +4,7 @@
  */
 import { createRandomKey } from "../../api/client";
 import type { Anchor, Position } from "../model/anchors";
+import type { PageNode } from "../model/page-model";
 import { hasSameCharacters, sliceRuns } from "../model/runs";
 import type { SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
@@ -14,6 +15,8 @@ export interface TypingRun {
   changeMillis?: number;
   /** Until the first splice: the caret and its text before that typing. */
   origin?: { anchor: Anchor; seen: SeenText; revision?: string };
+  /** The latest splice's cursor and resulting text, if it ended in a word. It outlasts a pause. */
+  unfinishedWord?: { cursor: string; text: string };
 }
 
 /** After this time, the user has seen what a colleague typed at the caret. */
@@ -22,7 +25,34 @@ const REACTION_MILLIS = 1000;
 /** After a longer pause, the user types in the text that the page shows. */
 const MAX_PAUSE_MILLIS = 3000;
 
-export function isExpired({ changeMillis, origin }: TypingRun): boolean {
+/** Returns the run after a splice of `cursor` that inserted `inserted` and gave `text`. */
+export function continueRun(cursor: string, inserted: string, text: string): TypingRun {
+  // After a pause, a digit must not extend a number that the page hides.
+  const unfinishedWord = /[^\s\p{N}]$/u.test(inserted) ? { cursor, text } : undefined;
+  return { cursor, changeMillis: Date.now(), unfinishedWord };
+}
+
+/**
+ * Returns the run that a splice of `node` from `from` to `to` belongs to, or undefined for a new
+ * one. In a disputed word, the rest of the user's word must not go into the colleague's side.
+ */
+export function resumeRun(
+  run: TypingRun,
+  node: PageNode,
+  from: number,
+  to: number,
+): TypingRun | undefined {
+  const isDisputed = node.conflicts?.some(
+    (conflict) => conflict.kind === "concurrent_text" && conflict.from <= to && to <= conflict.to,
+  );
+  const word = run.unfinishedWord;
+  // While the page shows no change, the peer may already have a conflict.
+  if (word && from === to && (isDisputed || node.text === word.text))
+    return { cursor: word.cursor };
+  return isExpired(run) ? undefined : run;
+}
+
+function isExpired({ changeMillis, origin }: TypingRun): boolean {
   return (
     changeMillis !== undefined &&
     Date.now() - changeMillis > (origin ? REACTION_MILLIS : MAX_PAUSE_MILLIS)
@@ -31,12 +61,13 @@ export function isExpired({ changeMillis, origin }: TypingRun): boolean {
 
 /** Returns what `run` becomes when the page has changed, and its caret is `anchor`. */
 export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): TypingRun {
-  if (isExpired(run)) return startRun(session, anchor);
+  const restartRun = () => ({ ...startRun(session, anchor), unfinishedWord: run.unfinishedWord });
+  if (isExpired(run)) return restartRun();
   if (!run.origin) return run;
   const text = session.model.nodes.get(anchor.node)?.text ?? "";
   return findContestedOrigin(run, anchor, text)
     ? { changeMillis: Date.now(), ...run }
-    : startRun(session, anchor);
+    : restartRun();
 }
 
 export function startRun(session: PageSession, anchor: Anchor): TypingRun {

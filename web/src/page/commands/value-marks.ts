@@ -35,6 +35,15 @@ export function replaceWithinValue(
 ): Position {
   if (range.field !== "text") return draft.replaceText(range, text);
   const isInsertion = range.from === range.to;
+  const beforeExclusion = draft.editedValue?.beforeExclusion;
+  if (beforeExclusion && !isInsertion && restoresValue(draft, range, beforeExclusion)) {
+    const start = draft.replaceText(range, "");
+    replaceMarks(draft, start.node, beforeExclusion.marks, beforeExclusion.marks);
+    draft.editedValue = beforeExclusion;
+    return text === ""
+      ? start
+      : replaceWithinValue(draft, { ...range, to: range.from }, text, insertedMarks);
+  }
   const edited = findEditedValue(draft, range);
   if (edited?.isPrefix && isInsertion && text !== "" && !NUMBER_PART.test(text)) {
     excludePrefix(draft, edited);
@@ -48,19 +57,8 @@ export function replaceWithinValue(
     };
     return end;
   }
-  const beforeExclusion = draft.editedValue?.beforeExclusion;
   const marks = listKeptMarks(listValueMarks(draft, range, text), insertedMarks, text);
   const end = draft.replaceText(range, text);
-  if (
-    text === "" &&
-    beforeExclusion?.node === end.node &&
-    beforeExclusion.offset === end.offset &&
-    beforeExclusion.text === draft.getText(end)
-  ) {
-    replaceMarks(draft, end.node, beforeExclusion.marks, beforeExclusion.marks);
-    draft.editedValue = beforeExclusion;
-    return end;
-  }
   const shift = text.length - (range.to - range.from);
   const shifted = marks.map((mark) => ({ ...mark, to: mark.to + shift }));
   draft.editedValue = {
@@ -79,6 +77,16 @@ export function replaceWithinValue(
     draft.addMark(end.node, range.from + mark.from, range.from + mark.to, mark);
   }
   return end;
+}
+
+/** Whether deleting `range` gives the text and the caret of `value`. */
+function restoresValue(draft: Draft, range: FieldRange, value: EditedValue): boolean {
+  const text = draft.getText(range);
+  return (
+    value.node === range.node &&
+    value.offset === range.from &&
+    value.text === text.slice(0, range.from) + text.slice(range.to)
+  );
 }
 
 /** Returns the value that the previous input changed, if `range` ends at that input's caret. */

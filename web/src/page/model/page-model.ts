@@ -116,7 +116,9 @@ export function createEmptyNode(
 /** Returns the attributes for a copy of a node. An XML id names one element. */
 export function omitIds(attributes: Attributes): Attributes {
   return Object.fromEntries(
-    Object.entries(attributes).filter(([name]) => !/^((xml:)?id|keel-alias)$/.test(name)),
+    Object.entries(attributes).filter(
+      ([name]) => !/^((xml:)?id|keel-alias|keel-split-from)$/.test(name),
+    ),
   );
 }
 

@@ -106,10 +106,10 @@ export class PagePictures {
     );
   }
 
-  private async replacePicture(node: NodeId, file: File): Promise<void> {
+  private async replacePicture(node: NodeId, previous: string, file: File): Promise<void> {
     const value = await this.host.trackCommand(this.storeFile(file));
     if (!value) return;
-    const operation = { op: "setAttribute", node, name: "blob", value } as const;
+    const operation = { op: "setAttribute", node, name: "blob", value, previous } as const;
     this.session.addIntent({ kind: "operation", operation, group: this.editor.beginStep() });
     this.editor.view.focus();
     await this.session.commitIntents();
@@ -144,7 +144,8 @@ export class PagePictures {
     if (id === undefined) return;
     if (target.dataset.command === "delete") this.deletePicture(this.findBlock(id)!);
     if (target.dataset.command === "replace") {
-      chooseFiles(false, ([file]) => file && void this.replacePicture(id, file));
+      const previous = this.session.model.nodes.get(id)?.attributes.blob ?? "";
+      chooseFiles(false, ([file]) => file && void this.replacePicture(id, previous, file));
     }
   }
 }

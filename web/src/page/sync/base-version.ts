@@ -9,8 +9,6 @@ const getCounter = (id: string) => parseInt(id.split("-")[1]!, 36);
 /** Gives the inserts, moves and deletes of a session their base versions. */
 export class BaseVersions {
   private pageVersion: string | undefined;
-  /** The deletions of the latest step that had any. A paste may move their nodes. */
-  private deletions: Intent[] = [];
 
   /** `queued` may show pasted nodes that the page's `version` does not cover. */
   setPageVersion(version: string, queued: readonly Intent[]): void {
@@ -21,17 +19,9 @@ export class BaseVersions {
   /** `intent` gets no version, and so acts on the current state, if none covers all that it names. */
   assignVersion(model: PageModel, intent: Intent): void {
     const operation = intent.kind === "operation" ? intent.operation : undefined;
-    if ("subtree" in intent) {
-      const cut = this.deletions.find(
-        (other) => "operation" in other && other.operation.node === operation!.node,
-      );
-      this.addVersion(cut?.baseVersion);
-    }
     if (intent.kind === "insert" || operation?.op === "move") intent.baseVersion = this.pageVersion;
     if (operation?.op !== "delete") return;
     if (isLoaded(model, operation.node)) intent.baseVersion = this.pageVersion;
-    if (this.deletions[0]?.group !== intent.group) this.deletions = [];
-    this.deletions.push(intent);
   }
 
   /** Adds the `edits` that were made of earlier intents to the base versions of `queued`. */
@@ -39,7 +29,7 @@ export class BaseVersions {
     // The prefix keeps them apart from the page's ids: they cover no other author's edit.
     const ownIds = edits.map((edit) => `+${edit}`);
     const extended = new Map<string, string>();
-    for (const intent of [...queued, ...this.deletions]) {
+    for (const intent of queued) {
       const version = intent.baseVersion;
       if (version === undefined) continue;
       if (!extended.has(version)) extended.set(version, mergeVersions([version, ...ownIds]));
@@ -47,7 +37,8 @@ export class BaseVersions {
     }
   }
 
-  private addVersion(version: string | undefined): void {
+  /** Adds the `version` of nodes that a paste brings back to the page, until the next read. */
+  addVersion(version: string | undefined): void {
     this.pageVersion = this.pageVersion && version && mergeVersions([this.pageVersion, version]);
   }
 }

@@ -252,6 +252,12 @@ function isInColumn(entry: PageNode, column: Column): boolean {
 
 function applyOperation(model: PageModel, operation: NodeOperation): void {
   if (operation.op === "relabel") updateNode(model, operation.node, { label: operation.label });
+  if (operation.op === "setAttribute" && operation.value !== null) {
+    const { node, name, value } = operation;
+    updateNode(model, node, {
+      attributes: { ...model.nodes.get(node)?.attributes, [name]: value },
+    });
+  }
   if (operation.op === "delete") detachNode(model, operation.node);
   if (operation.op !== "move") return;
   // After others' moves, the target may be inside the moved node; the peer refuses that.

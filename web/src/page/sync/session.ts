@@ -59,11 +59,11 @@ export class PageSession {
   /** The section that the next read asks for. */
   requestedSection: NodeId = "root";
   readonly savedEdits = new SavedEdits();
+  readonly baseVersions = new BaseVersions();
 
   /** Whether a section has been requested. Events count from then on, not from the first reply. */
   private isOpen = false;
   private confirmed = this.model;
-  private readonly baseVersions = new BaseVersions();
   private revealedNode: NodeId | undefined;
   private readonly windowStarts = new Map<NodeId, number>();
   private readonly movedWindows = new Set<NodeId>();
@@ -303,7 +303,7 @@ export class PageSession {
     if (isPostponed) this.setStallReason(outcome.message);
     else this.queue.batch = null;
     if (reply) {
-      this.baseVersions.addSavedEdits(intents, reply.edits ?? [reply.edit]);
+      this.baseVersions.addSavedEdits([...finished, ...intents], reply.edits ?? [reply.edit]);
       addTextAlias(aliases, finished[0]!, page);
       applyAliases(intents, aliases);
     }

@@ -14,7 +14,7 @@ import { Draft, type Command } from "../commands/draft";
 import { listFormats, setFormats, toggleFormat } from "../commands/format-commands";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
-import { isExpired, renewRun, startRun, type TypingRun } from "../commands/typing-run";
+import { renewRun, startRun, type TypingRun } from "../commands/typing-run";
 import { createAnchor, isSameField, resolveAnchor } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
@@ -449,7 +449,6 @@ export class Editor {
     });
     if (
       this.caretRun?.selection === this.selection &&
-      !isExpired(this.caretRun.run) &&
       draft.isCollapsed &&
       this.caret?.offset === draft.to.offset
     )

@@ -4,6 +4,7 @@ import { measureDeletion } from "../../deletion-size";
 import { LOST_UNDO_MESSAGE, SKIPPED_UNDO_NOTICE } from "../../page-contract";
 import { retryUntilAnswered } from "../../scheduling";
 import { formatTitle } from "../wording";
+import { findDestination } from "./destination";
 import type { OutlineModel } from "./model";
 import { TitleField, type Naming } from "./title-field";
 
@@ -150,7 +151,7 @@ export class OutlineEditor {
   async indentNode(row: OutlineRow): Promise<void> {
     const { children } = await this.readParent(row);
     const target = await this.findNeighbour(children, row, -1);
-    if (target?.isSection) return this.moveNode(row, target.id);
+    if (target?.isSection) return this.moveInto(row, target);
     const message = "There is no section directly above this one to move it into.";
     this.model.workspace.feedback.showNotice({ message, key: "outline-indent" });
   }
@@ -169,7 +170,7 @@ export class OutlineEditor {
     const title = `Move “${formatTitle(row)}” into`;
     const seen = this.readNode(row.id);
     const target = await this.model.workspace.feedback.pickNode(title, true);
-    if (target && (await this.confirmContent(row, await seen))) await this.moveNode(row, target.id);
+    if (target && (await this.confirmContent(row, await seen))) await this.moveInto(row, target);
   }
 
   /** `seen` is the node of `row` at the start of the drag. */
@@ -180,7 +181,7 @@ export class OutlineEditor {
     position: DropPosition,
   ): Promise<void> {
     if (!(await this.confirmContent(row, await seen))) return;
-    if (position === "inside") return this.moveNode(row, target.id);
+    if (position === "inside") return this.moveInto(row, target);
     const { id, children } = await this.readParent(target);
     const others = children.filter((child) => child !== row.id);
     const after = position === "after" ? target.id : others[others.indexOf(target.id) - 1];
@@ -221,6 +222,11 @@ export class OutlineEditor {
       message: `Someone has just split “${formatTitle(row)}”, or moved its last part out. That part would stay where it is.`,
       confirmLabel: "Move the rest",
     });
+  }
+
+  private async moveInto(row: NodeSummary, target: NodeSummary): Promise<void> {
+    const { api } = this.model.workspace;
+    await this.moveNode(row, await retryUntilAnswered(() => findDestination(api, row, target)));
   }
 
   private async moveNode(row: NodeSummary, parent: NodeId, after?: NodeId | null): Promise<void> {

@@ -2,6 +2,7 @@ import { h, type ComponentChildren } from "preact";
 import type { Change } from "../../api/review-types";
 import type { NodeId } from "../../api/types";
 import { formatSide } from "../../page-contract";
+import { flattenScripts } from "../../page/clipboard/scripts";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { diffWords } from "../../word-diff";
 import { formatPath } from "../search";
@@ -92,7 +93,10 @@ export function ChangeList<Item extends Change>(props: ChangeListProps<Item>) {
               {change.attribute === "blob" ? (
                 h(PICTURE_TAG, { "data-blob": after })
               ) : hasDiff ? (
-                <TextDiff before={before} after={after} />
+                <TextDiff
+                  before={flattenScripts({ text: before, marks: change.beforeMarks })}
+                  after={flattenScripts({ text: after, marks: change.afterMarks })}
+                />
               ) : (
                 location && formatTitle(location)
               )}

@@ -1,7 +1,9 @@
 import { h } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import type { ConflictGroup } from "../../api/review-types";
-import type { Conflict, EditOrigin, NodeLocation, Operation } from "../../api/types";
+import type { Conflict, EditOrigin, NodeContent, NodeLocation, Operation } from "../../api/types";
+import { flattenScripts } from "../../page/clipboard/scripts";
+import { sliceMarks } from "../../page/sync/preview";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { formatPath, HighlightedText } from "../search";
 import { useQuery } from "../use-query";
@@ -64,23 +66,26 @@ async function loadDetails({ api }: Workspace, conflict: Conflict) {
   return {
     sides,
     locations: new Map(ids.map((id, index) => [id, locations[index] ?? null])),
-    text: node?.text,
+    content: node ?? undefined,
   };
 }
 
-function Subject(props: { conflict: Conflict; location: NodeLocation; text: string | undefined }) {
+function Subject(props: { conflict: Conflict; location: NodeLocation; content?: NodeContent }) {
   const {
-    text,
+    content,
     conflict: { from = 0, to = 0 },
   } = props;
-  if (text === undefined) return <>{formatTitle(props.location)}</>;
+  if (!content) return <>{formatTitle(props.location)}</>;
+  const { text, marks = [] } = content;
   const start = Math.max(0, from - CONTEXT_LENGTH);
+  const formatUpTo = (end: number) =>
+    flattenScripts({ text: text.slice(start, end), marks: sliceMarks(marks, start, end) });
   return (
     <>
       {start > 0 && "…"}
       <HighlightedText
-        text={text.slice(start, to + CONTEXT_LENGTH)}
-        ranges={[[from - start, to - start]]}
+        text={formatUpTo(to + CONTEXT_LENGTH)}
+        ranges={[[formatUpTo(from).length, formatUpTo(to).length]]}
       />
       {to + CONTEXT_LENGTH < text.length && "…"}
     </>
@@ -112,7 +117,7 @@ export function ConflictCard({
   }, [isSelected, result.value === undefined]);
   if (!result.value) return result.error ? <QueryStatus result={result} /> : null;
 
-  const { locations, text } = result.value;
+  const { locations, content } = result.value;
   const { members, priority } = conflict;
   const deletion =
     members.length > 1 ? result.value.sides.find(({ action }) => action === "delete") : undefined;
@@ -121,7 +126,7 @@ export function ConflictCard({
   const { headline, outcome, sides, resolutions } =
     deletion && location
       ? explainDeletion(conflict, location)
-      : explainConflict({ ...conflict, sides: origins }, locations, text);
+      : explainConflict({ ...conflict, sides: origins }, locations, content);
   const renderButton = (resolution: Resolution) => (
     <ActionButton
       workspace={workspace}
@@ -144,7 +149,7 @@ export function ConflictCard({
       {location && (
         <>
           <NodeLink workspace={workspace} node={location.id}>
-            <Subject conflict={conflict} location={location} text={text} />
+            <Subject conflict={conflict} location={location} content={content} />
           </NodeLink>
           <div class="detail">{formatPath(location, 1)}</div>
         </>

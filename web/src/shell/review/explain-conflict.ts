@@ -1,5 +1,14 @@
-import type { Conflict, ConflictSide, NodeId, NodeLocation, Operation } from "../../api/types";
+import type {
+  Conflict,
+  ConflictSide,
+  NewNode,
+  NodeId,
+  NodeLocation,
+  Operation,
+} from "../../api/types";
 import { formatSide } from "../../page-contract";
+import { flattenScripts } from "../../page/clipboard/scripts";
+import { sliceMarks } from "../../page/sync/preview";
 import { describeType, formatTitle } from "../wording";
 
 /** One way to resolve a conflict: a side's index, or the operations that follow its dismissal. */
@@ -23,7 +32,7 @@ export interface Explanation {
 export function explainConflict(
   conflict: Conflict,
   locations: ReadonlyMap<NodeId, NodeLocation | null>,
-  text = "",
+  { text = "", marks = [] }: Pick<NewNode, "text" | "marks"> = {},
 ): Explanation {
   const { node, sides } = conflict;
   const thing = describeType(locations.get(node)?.type ?? "item");
@@ -106,11 +115,17 @@ export function explainConflict(
       return {
         headline: "The same text was changed twice",
         outcome: shownIndex < 0 ? "The text has both changes, so it may be wrong." : "",
-        sides: offerVersions(
-          ({ value }) =>
-            value ? { deed: "wrote", value: formatSide(value) } : { deed: "removed it" },
-          shownIndex,
-        ),
+        sides: offerVersions((side) => {
+          if (!side.value) return { deed: "removed it" };
+          const sideMarks =
+            side === sides[shownIndex]
+              ? sliceMarks(marks, conflict.from!, conflict.to)
+              : side.marks;
+          return {
+            deed: "wrote",
+            value: formatSide(flattenScripts({ text: side.value, marks: sideMarks })),
+          };
+        }, shownIndex),
         // A conflict from the first release shows the merged characters, which are no side.
         resolutions: shownIndex < 0 ? [{ label: "Keep the text as it is", operations: [] }] : [],
       };

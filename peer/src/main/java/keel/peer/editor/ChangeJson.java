@@ -7,6 +7,7 @@ import keel.core.Change;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.Json;
+import keel.formats.NodeJson;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a change. */
@@ -38,6 +39,10 @@ public final class ChangeJson {
     if (!change.before().equals(change.after())) {
       json.writeStringField("before", change.before());
       json.writeStringField("after", change.after());
+      if (!change.beforeMarks().isEmpty() || !change.afterMarks().isEmpty()) {
+        NodeJson.writeMarks(json, "beforeMarks", change.beforeMarks());
+        NodeJson.writeMarks(json, "afterMarks", change.afterMarks());
+      }
     }
     writeLocation(json, locator, "location", change.node());
     writeLocation(json, locator, "source", change.source());

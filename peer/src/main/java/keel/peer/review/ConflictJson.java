@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import keel.core.Conflict;
 import keel.formats.Json;
+import keel.formats.NodeJson;
 
 /** The JSON form of a conflict. */
 final class ConflictJson {
@@ -27,6 +28,7 @@ final class ConflictJson {
       json.writeStringField("action", Json.getPublicName(side.action()));
       json.writeStringField("entry", side.entry().toString());
       json.writeStringField("value", side.value());
+      NodeJson.writeOptionalMarks(json, side.marks());
       Json.writeNullableField(json, "target", side.target());
       json.writeEndObject();
     }
