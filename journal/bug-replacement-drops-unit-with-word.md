@@ -1,7 +1,9 @@
-# A replacement of a word and a quantity drops the unit
+# A replacement of a word and a quantity dropped the unit
 
 - **Found by** an independent tester of recent fixes (a model).
-- **Shows as** "60" after "about 50" is replaced by "60" in "about 50 N.m", where the unit is markup.
-- **Cause.** No token is common, so `RangeReplacement.planSplice` uses the marks of the first old character, which has none.
-- **Open.** No fix was attempted.
-- **Test.** `ReplacementTest.keepsValueMarkWhenPrecedingWordIsRemoved`, expected to fail.
+- **Showed as** "60" after "about 50" was replaced by "60" in "about 50 N.m", where the unit is markup.
+- **Cause.** No token was common, so the new text got the marks of the first old character.
+- **Fix.** If at most a space is common, `ReplacementDiff` pairs a marked number with a new number.
+- **Test.** `ReplacementTest.keepsValueMarkWhenPrecedingWordIsRemoved`, `markCoversTheWholeNewNumber`.
+- **Cost and limits.** Several old numbers pair only with equally many new ones, and a number that changes sides with a word loses
+  its mark. The manual then shows the new text without the unit.

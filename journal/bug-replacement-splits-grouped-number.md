@@ -6,5 +6,5 @@
 - **Fix.** A grouped number or a mixed fraction is one token, unless a mark starts or ends inside it.
 - **Test.** `ReplacementTest.markCoversTheWholeNewNumber`.
 - **Cost.** Two numbers with the form of one grouped number, as in "2 500 ml cans", count as one.
-- **Open.** One token pattern applies to the whole range. If that includes "10-20" with marked bounds, a new sign or group
-  of another value stays outside its mark. `marksNewSignBeforeRangeWithMarkedBounds` is expected to fail.
+- **Second cause.** "10-20" with marked bounds made every number of the range divisible, so a new sign of another value stayed outside
+  its mark. `NumberTokens` now decides for each number (`marksNewSignBeforeRangeWithMarkedBounds`).

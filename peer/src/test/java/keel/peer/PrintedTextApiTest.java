@@ -35,6 +35,28 @@ class PrintedTextApiTest {
     assertThat(peer.getExport("manual")).isEqualTo(original);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "in.2, in.<sup>2</sup>",
+    "in all, in all",
+    "in2 each, in<sup>2</sup> each",
+    "1 in2, 1 in<sup>2</sup>"
+  })
+  void changedWordKeepsOnlyItsExponentRaised(String replace, String expected) throws Exception {
+    String word = "in<superscript>2</superscript>";
+    importChapter(
+        "<title>(ft<superscript>2</superscript>)</title><para>(%1$s)<footnote><para>(<phrase>%1$s</phrase>)</para></footnote></para>"
+            .formatted(word));
+
+    peer.applyEdit(
+        "{'op':'relabel','node':'%s','label':'(%s)'}",
+        peer.getChildren("root").getLast(), replace.replaceFirst("in", "ft"));
+    replaceWord("in2", replace);
+
+    String text = peer.exportDocument("html").replaceAll("(?s)<nav>.*</nav>|<(?!/?sup>)[^>]*>", "");
+    assertThat(text.replace("ft", "in").split(Pattern.quote("(" + expected + ")"), -1)).hasSize(4);
+  }
+
   @Test
   void replacementCountsOnlyPrintedTitlesAndNumbers() throws Exception {
     importChapter(

@@ -3,15 +3,17 @@ package keel.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Mark;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplacementTest {
   private final Peer peer =
@@ -81,6 +83,15 @@ class ReplacementTest {
     "m2, 2, A2 ft[2]",
     "1m3, 3, 35 litres",
     "CO2, 2, R22",
+    "CO2, 2, CO gas",
+    "N2, 2, N gas",
+    "in2, 2, in.[2]",
+    "m2, 2, No.2",
+    "m2, 2, m[3] in all",
+    "m2 x, 2, m[3]/h x",
+    "103, 3, 10.5",
+    "103, 3, 10[-3]",
+    "m2, 2, m[2] in all",
     "106, 6, 6 million",
     "106, 6, 6 x 10[5]",
     "1012, 12, 52 units",
@@ -108,6 +119,11 @@ class ReplacementTest {
     "2 500, 500, 3 [600]",
     "10-12, 12, 10-[24]",
     "12 Nm, 12, [24] Nm",
+    "about 50, 50, [60] exactly",
+    "50 max, 50, about [60]",
+    "about 5, 5, [60 to 70]",
+    "about 50, 50, M8 [60]",
+    "to 50, 50, to about [60]",
     "50 Nm, 50, [50.5] Nm"
   })
   void markCoversTheWholeNewNumber(String find, String value, String expected) {
@@ -115,13 +131,11 @@ class ReplacementTest {
   }
 
   @Test
-  @ExpectedToFail("new text gets the marks of the first old character")
   void keepsValueMarkWhenPrecedingWordIsRemoved() {
     assertMarkedReplacement("about 50", "50", "value", "[60]");
   }
 
   @Test
-  @ExpectedToFail("one token pattern applies to the whole range")
   void marksNewSignBeforeRangeWithMarkedBounds() {
     peer.insertNode("M", 0, "p'5 C, 10-20 bar'");
     List.of("5", "10", "20").forEach(value -> peer.addMark("p", value, "value"));
@@ -152,5 +166,44 @@ class ReplacementTest {
         new Operation.Replace(
             peer.getId("oil"), new Replacement(find, replace, matchesCase, isWholeWord)));
     return peer.renderTree();
+  }
+
+  @Test
+  void randomReplacementGivesTheRequestedTextAndRevertsWhole() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> tokens = List.of("1", "2", "50", "500", " ", " ", "-", ".", "/", "m", "CO", "𝐀");
+    for (int round = 0; round < 400; round++) {
+      Peer author = Scenario.createPeers("M(p'x')", 1).getFirst();
+      Id node = author.getId("p");
+      List<String> oldTokens =
+          random.ints(2 + random.nextInt(6), 0, tokens.size()).mapToObj(tokens::get).toList();
+      String find = String.join("", oldTokens);
+      String replace =
+          String.join(
+              "", random.ints(random.nextInt(8), 0, tokens.size()).mapToObj(tokens::get).toList());
+      author.apply(new Operation.Splice(node, 0, 1, find, null));
+      int offset = 0;
+      for (String token : oldTokens) {
+        if (random.nextInt(3) == 0) {
+          author.apply(
+              new Operation.AddMark(
+                  node,
+                  new Mark(offset, offset + token.length(), "mark" + offset, Map.of()),
+                  null));
+        }
+        offset += token.length();
+      }
+      NodeView before = author.getNode("p");
+      if (!find.equals(replace)) {
+        author.apply(new Operation.Replace(node, new Replacement(find, replace, true, false)));
+        assertThat(author.getText("p")).as("%s", before).isEqualTo(replace);
+        assertThat(author.getNode("p").marks())
+            .as("%s to %s", before, replace)
+            .extracting(Mark::type)
+            .doesNotHaveDuplicates();
+        author.revertEdits(author.log.getLast().getId());
+        assertThat(author.getNode("p")).as(replace).isEqualTo(before);
+      }
+    }
   }
 }

@@ -1,7 +1,9 @@
 package keel.formats.replacement;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import keel.core.Mark;
@@ -12,14 +14,17 @@ import keel.formats.xml.XmlNode;
 
 /** The XML content of an object, such as a footnote, as one text with a mark for each element. */
 final class ObjectContent {
-  private final List<XmlNode> nodes;
+  private record Range(int from, int to) {}
+
+  private final XmlNode root;
+  private final Map<XmlNode, Range> rangesByNode = new HashMap<>();
   private final StringBuilder text = new StringBuilder();
   private final List<Mark> marks = new ArrayList<>();
   private final NavigableMap<Integer, XmlNode> leavesByOffset = new TreeMap<>();
 
   ObjectContent(String xml) {
-    nodes = Fragments.parseNodes(xml);
-    appendNodes(nodes);
+    root = XmlNode.createElement("object", Fragments.parseNodes(xml));
+    appendNodes(root.getChildren());
   }
 
   /** Returns the content before any {@link #replaceRange}. */
@@ -28,7 +33,43 @@ final class ObjectContent {
   }
 
   /** Call it in descending order of offset. New text goes where the first old character was. */
-  void replaceRange(RangeReplacement range) {
+  void replaceRange(RangeReplacement match) {
+    for (RangeReplacement part : match.listParts(text.toString(), marks).reversed()) {
+      if (part.from() == part.to()) {
+        insertText(root, match, part);
+      } else {
+        replaceLeaves(part);
+      }
+    }
+  }
+
+  /** As under a mark, an element that is only a part of {@code match} does not grow at its ends. */
+  private void insertText(XmlNode parent, RangeReplacement match, RangeReplacement insertion) {
+    int offset = insertion.from();
+    int index = 0;
+    for (XmlNode child : parent.getChildren()) {
+      Range range = rangesByNode.get(child);
+      if (range == null || range.from > offset) {
+        break;
+      }
+      if ((range.from < offset && offset < range.to)
+          || (range.from <= match.from() && match.to() <= range.to)) {
+        if (child.isText()) {
+          child.text =
+              new StringBuilder(child.text)
+                  .insert(offset - range.from, insertion.insert())
+                  .toString();
+        } else {
+          insertText(child, match, insertion);
+        }
+        return;
+      }
+      index += range.to <= offset ? 1 : 0;
+    }
+    parent.insertChildren(index, List.of(XmlNode.createText(insertion.insert())));
+  }
+
+  private void replaceLeaves(RangeReplacement range) {
     int first = leavesByOffset.floorKey(range.from());
     leavesByOffset
         .subMap(first, true, range.to(), true)
@@ -44,7 +85,20 @@ final class ObjectContent {
   }
 
   String formatXml() {
-    return Fragments.formatNodes(nodes);
+    removeEmptiedElements(root);
+    return Fragments.formatNodes(root.getChildren());
+  }
+
+  /**
+   * Returns whether {@code node} had text and has none left, in which case a mark would be removed.
+   */
+  private static boolean removeEmptiedElements(XmlNode node) {
+    if (node.getChildren().isEmpty()) {
+      return node.isText() && node.text.isEmpty();
+    }
+    node.setChildren(
+        node.getChildren().stream().filter(child -> !removeEmptiedElements(child)).toList());
+    return node.getChildren().isEmpty();
   }
 
   private void appendNodes(List<XmlNode> siblings) {
@@ -60,6 +114,7 @@ final class ObjectContent {
         appendNodes(node.getChildren());
         marks.add(markIndex, new Mark(from, text.length(), node.name, node.attributes));
       }
+      rangesByNode.put(node, new Range(from, text.length()));
     }
   }
 }

@@ -190,11 +190,7 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
         continue;
       }
       for (int index = offsets.size() - 1; index >= 0; index--) {
-        replacement
-            .createRange(offsets.getInt(index))
-            .listParts(content.text(), content.marks())
-            .reversed()
-            .forEach(object::replaceRange);
+        object.replaceRange(replacement.createRange(offsets.getInt(index)));
       }
       Map<String, String> attributes = new TreeMap<>(mark.attributes());
       attributes.put(Reserved.OBJECT, object.formatXml());

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import keel.core.Mark;
+import keel.core.RangeReplacement;
 
 /**
  * Carries the marks of a text over to an edited copy of it, which has none. Equal words are matched
@@ -17,6 +18,7 @@ final class TextAlignment {
   private static final int MAX_TABLE_SIZE = 1 << 20;
 
   private final String source;
+  private final List<Mark> sourceMarks;
   private final String newText;
 
   /** The characters of the source that the edit saw, and the source offset of each. */
@@ -32,8 +34,9 @@ final class TextAlignment {
   private final StringBuilder result = new StringBuilder();
   private int copiedLength;
 
-  private TextAlignment(String source, String plainText, String newText) {
-    this.source = source;
+  private TextAlignment(InlineContent content, String plainText, String newText) {
+    source = content.text();
+    sourceMarks = content.marks();
     this.newText = newText;
     starts = new int[source.length()];
     ends = new int[source.length()];
@@ -53,7 +56,7 @@ final class TextAlignment {
    * {@code newText}. The other characters, such as objects, stay.
    */
   static InlineContent applyChange(InlineContent content, String plainText, String newText) {
-    TextAlignment alignment = new TextAlignment(content.text(), plainText, newText);
+    TextAlignment alignment = new TextAlignment(content, plainText, newText);
     alignment.replaceChangedWords();
     List<Mark> marks = new ArrayList<>();
     for (Mark mark : content.marks()) {
@@ -126,7 +129,18 @@ final class TextAlignment {
     }
     String replacement = newText.substring(newStart, newEnd);
     if (oldStart < oldEnd) {
-      replaceCharacters(sourceOffsets.subList(oldStart, oldEnd), replacement);
+      int distance = oldStart - sourceOffsets.get(oldStart);
+      for (RangeReplacement part :
+          new RangeReplacement(oldStart, oldEnd, replacement)
+              .separateExponent(
+                  oldText.toString(),
+                  sourceMarks.stream().map(mark -> mark.shift(distance)).toList())) {
+        if (part.from() == part.to()) {
+          insertText(part.from(), part.insert());
+        } else {
+          replaceCharacters(sourceOffsets.subList(part.from(), part.to()), part.insert());
+        }
+      }
     } else if (!replacement.isEmpty()) {
       insertText(oldStart, replacement);
     }

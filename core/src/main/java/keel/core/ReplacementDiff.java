@@ -1,0 +1,198 @@
+package keel.core;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.MatchResult;
+import org.jspecify.annotations.Nullable;
+
+/** Divides a {@link RangeReplacement} so that the marks inside it keep their meaning. Used once. */
+final class ReplacementDiff {
+  /** Bounds the search for unchanged text between two differences. */
+  private static final int MAX_SKIPPED_TOKEN_COUNT = 32;
+
+  private static final int MAX_PART_COUNT = 100;
+
+  /** The old and the new tokens that correspond, as ranges of indexes. */
+  private record Segment(int oldStart, int oldEnd, int newStart, int newEnd) {}
+
+  private final RangeReplacement range;
+  private final String text;
+
+  /** The marks that start or end inside the range. */
+  private final List<Mark> marks;
+
+  private final List<Mark> exponents;
+  private final NumberTokens tokens;
+
+  /** The offset of each token and of their end, in {@code text} and in the inserted text. */
+  private final int[] oldOffsets;
+
+  private final int[] newOffsets;
+  private final List<RangeReplacement> parts = new ArrayList<>();
+
+  ReplacementDiff(RangeReplacement range, String text, List<Mark> marks) {
+    this.range = range;
+    this.text = text;
+    this.marks = marks;
+    exponents =
+        marks.stream()
+            .filter(mark -> mark.from() > range.from() && RangeReplacement.isExponent(mark, text))
+            .toList();
+    BitSet markEdges = new BitSet();
+    for (Mark mark : marks) {
+      markEdges.set(Math.max(0, mark.from() - range.from()));
+      markEdges.set(Math.min(mark.to(), range.to()) - range.from());
+    }
+    tokens = new NumberTokens(text.substring(range.from(), range.to()), markEdges, range.insert());
+    oldOffsets = computeOffsets(range.from(), tokens.oldTokens);
+    newOffsets = computeOffsets(0, tokens.newTokens);
+  }
+
+  List<RangeReplacement> listParts() {
+    addDifferences(new Segment(0, tokens.oldTokens.size(), 0, tokens.newTokens.size()));
+    return parts;
+  }
+
+  /** Keeps the longest common run or else a marked number, and compares what is on each side. */
+  private void addDifferences(Segment segment) {
+    Segment run = findCommonRun(segment);
+    Segment number = run == null || createPart(run).insert().isBlank() ? pairNumber(segment) : null;
+    Segment anchor = number != null ? number : run;
+    if (anchor != null && parts.size() < MAX_PART_COUNT) {
+      addDifferences(
+          new Segment(segment.oldStart, anchor.oldStart, segment.newStart, anchor.newStart));
+      if (number != null) {
+        parts.add(createPart(number));
+      }
+      addDifferences(new Segment(anchor.oldEnd, segment.oldEnd, anchor.newEnd, segment.newEnd));
+    } else if (segment.oldStart < segment.oldEnd || segment.newStart < segment.newEnd) {
+      parts.addAll(createPart(segment).separateExponent(text, exponents));
+    }
+  }
+
+  private RangeReplacement createPart(Segment segment) {
+    return new RangeReplacement(
+        oldOffsets[segment.oldStart],
+        oldOffsets[segment.oldEnd],
+        range.insert().substring(newOffsets[segment.newStart], newOffsets[segment.newEnd]));
+  }
+
+  /** Of equally long runs, it returns a common prefix, else a common suffix, else the first. */
+  private @Nullable Segment findCommonRun(Segment segment) {
+    Segment longest = null;
+    int oldLimit = Math.min(segment.oldEnd, segment.oldStart + MAX_SKIPPED_TOKEN_COUNT);
+    int newLimit = Math.min(segment.newEnd, segment.newStart + MAX_SKIPPED_TOKEN_COUNT);
+    for (int oldIndex = segment.oldStart; oldIndex < oldLimit; oldIndex++) {
+      for (int newIndex = segment.newStart; newIndex < newLimit; newIndex++) {
+        int count = countCommonTokens(segment, oldIndex, newIndex);
+        boolean isSuffix = oldIndex + count == segment.oldEnd && newIndex + count == segment.newEnd;
+        boolean winsTie = longest != null && isSuffix && longest.oldStart > segment.oldStart;
+        if (count + (winsTie ? 1 : 0) > (longest == null ? 0 : longest.oldEnd - longest.oldStart)) {
+          longest = new Segment(oldIndex, oldIndex + count, newIndex, newIndex + count);
+        }
+      }
+    }
+    return longest;
+  }
+
+  private int countCommonTokens(Segment segment, int oldIndex, int newIndex) {
+    int count = 0;
+    while (oldIndex + count < segment.oldEnd
+        && newIndex + count < segment.newEnd
+        && tokens.oldTokens.get(oldIndex + count).equals(tokens.newTokens.get(newIndex + count))) {
+      count++;
+    }
+    while (count > 0
+        && !acceptsRun(oldOffsets[oldIndex], oldOffsets[oldIndex + count], newOffsets[newIndex])) {
+      count--;
+    }
+    return count;
+  }
+
+  /**
+   * Returns whether the old text from {@code start} to {@code end} can stay at {@code insertStart}.
+   */
+  private boolean acceptsRun(int start, int end, int insertStart) {
+    return tokens.acceptsRun(start - range.from(), insertStart, end - start)
+        && exponents.stream().allMatch(mark -> keepsExponent(mark, start, end, insertStart));
+  }
+
+  /** Without its base, an exponent matches only the whole exponent of a base of the same kind. */
+  private boolean keepsExponent(Mark mark, int start, int end, int insertStart) {
+    if (start < mark.from() || mark.to() <= start) {
+      return true;
+    }
+    if (start > mark.from() || insertStart == 0) {
+      return false;
+    }
+    String insert = range.insert();
+    int base = insert.codePointBefore(insertStart);
+    int insertEnd = insertStart + end - start;
+    return Character.isLetterOrDigit(base)
+        && Character.isDigit(base) == Character.isDigit(text.codePointBefore(start))
+        && (end != mark.to()
+            || insertEnd == insert.length()
+            || !Character.isDigit(insert.codePointAt(insertEnd)));
+  }
+
+  /**
+   * Pairs the first number that has its own mark with the new number of the same index, if both
+   * sides have equally many. A single old number pairs with all new ones, as in "60 to 70".
+   */
+  private @Nullable Segment pairNumber(Segment segment) {
+    RangeReplacement part = createPart(segment);
+    int insertStart = newOffsets[segment.newStart];
+    List<MatchResult> oldNumbers = listValues(text, part.from(), part.to());
+    List<MatchResult> newNumbers =
+        listValues(range.insert(), insertStart, newOffsets[segment.newEnd]);
+    boolean isSingle = oldNumbers.size() == 1 && !newNumbers.isEmpty();
+    if (!isSingle && oldNumbers.size() != newNumbers.size()) {
+      return null;
+    }
+    for (int index = 0; index < oldNumbers.size(); index++) {
+      int start = part.from() + oldNumbers.get(index).start();
+      int end = part.from() + oldNumbers.get(index).end();
+      List<Mark> overlapping =
+          marks.stream().filter(mark -> mark.from() < end && start < mark.to()).toList();
+      if (overlapping.stream().anyMatch(mark -> mark.from() == start && mark.to() == end)
+          && overlapping.stream().allMatch(mark -> mark.from() <= start && end <= mark.to())) {
+        MatchResult last = isSingle ? newNumbers.getLast() : newNumbers.get(index);
+        return new Segment(
+            findTokenIndex(oldOffsets, start),
+            findTokenIndex(oldOffsets, end),
+            findTokenIndex(newOffsets, insertStart + newNumbers.get(index).start()),
+            findTokenIndex(newOffsets, insertStart + last.end()));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the numbers that continue no word or number, with offsets relative to {@code start}.
+   */
+  private static List<MatchResult> listValues(String source, int start, int end) {
+    return NumberTokens.listNumbers(source.substring(start, end)).stream()
+        .filter(
+            number ->
+                start + number.start() == 0
+                    || !Character.isLetterOrDigit(source.codePointBefore(start + number.start())))
+        .toList();
+  }
+
+  /** Returns the index of the first token that starts at or after {@code offset}. */
+  private static int findTokenIndex(int[] offsets, int offset) {
+    int index = Arrays.binarySearch(offsets, offset);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  private static int[] computeOffsets(int start, List<String> tokens) {
+    int[] offsets = new int[tokens.size() + 1];
+    offsets[0] = start;
+    for (int index = 0; index < tokens.size(); index++) {
+      offsets[index + 1] = offsets[index] + tokens.get(index).length();
+    }
+    return offsets;
+  }
+}
