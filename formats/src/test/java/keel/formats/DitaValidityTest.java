@@ -28,6 +28,7 @@ import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
 import keel.formats.presentation.TargetIndex;
+import keel.formats.xml.Reserved;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -242,8 +243,29 @@ class DitaValidityTest {
           .filteredOn(path -> path.contains("topic-"))
           .allMatch(path -> allXml.contains(path.replaceFirst(".*/", "")));
       paths.addAll(XmlFixture.writeFiles(files, directory.resolve("seed-" + seed)));
+      removeRepeatingReferences(document);
+      assertThat(listWords(XmlFixture.exportFiles(document).values().stream()))
+          .as("seed %d", seed)
+          .containsExactlyInAnyOrderElementsOf(stored);
     }
     XmlFixture.assertValidDita(paths);
+  }
+
+  /** Unlinks the content references, and the map entries that read "See" and a title. */
+  private static void removeRepeatingReferences(Document document) {
+    ManualTree tree = new ManualTree(document);
+    List<Operation> removals = new ArrayList<>();
+    for (NodeView node : XmlFixture.listNodes(document)) {
+      boolean hasLostTopic =
+          node.attributes().containsKey(Reserved.FILE_REFERENCE) && tree.findTopic(node) == null;
+      for (String name :
+          hasLostTopic ? List.of("href", "keyref") : List.of("conref", "conkeyref")) {
+        if (node.attributes().containsKey(name)) {
+          removals.add(new Operation.SetAttribute(node.id(), name, null));
+        }
+      }
+    }
+    removals.forEach(removal -> XmlFixture.applyEdit(document, removal));
   }
 
   /**
