@@ -268,9 +268,14 @@ abstract class EntryDecoder {
     long upperFamily = readId();
     int[] upper = readKey();
     int code = readInt(Integer.MAX_VALUE);
+    boolean hasBases = code == EntryEncoder.SIDES_WITH_BASES;
+    code = hasBases ? readInt(Integer.MAX_VALUE) : code;
+    if (code / 2 == 0) {
+      throw new MalformedDataException("an entry of text sides has no side");
+    }
     List<HiddenSide> sides = new ArrayList<>();
     while (sides.size() < code / 2) {
-      sides.add(readHiddenSide());
+      sides.add(readHiddenSide().withBaseDelta(hasBases ? readLong() : 0));
     }
     return new Entry.TextSides(id, winner, lower, upperFamily, upper, code % 2 != 0, sides);
   }

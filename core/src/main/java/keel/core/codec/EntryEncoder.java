@@ -16,6 +16,9 @@ import keel.core.state.PackedIds;
  * coded.
  */
 abstract class EntryEncoder {
+  /** Precedes the count of an entry's sides, which is never 0, if each has a {@code baseDelta}. */
+  static final int SIDES_WITH_BASES = 0;
+
   /** The bits of an entry's tag that hold its kind. */
   static final int KIND_MASK = 31;
 
@@ -300,8 +303,17 @@ abstract class EntryEncoder {
     writeKey(entry.lower());
     writeId(entry.upperFamily());
     writeKey(entry.upper());
+    boolean hasBases = entry.sides().stream().anyMatch(side -> side.baseDelta() != 0);
+    if (hasBases) {
+      writeNumber(SIDES_WITH_BASES);
+    }
     writeNumber(2L * entry.sides().size() + (entry.isClosed() ? 1 : 0));
-    entry.sides().forEach(this::writeHiddenSide);
+    for (HiddenSide side : entry.sides()) {
+      writeHiddenSide(side);
+      if (hasBases) {
+        writeLong(side.baseDelta());
+      }
+    }
   }
 
   private void writeHiddenSide(HiddenSide side) {

@@ -86,6 +86,7 @@ public final class InverseDecoder extends ByteEntryDecoder {
           new Inverse.RevertBreak(node, input.readString(), input.readString(), readInverses());
       case InverseEncoder.REVERT_ENTRY -> new Inverse.RevertEntry(node, readEntry(), readBoolean());
       case InverseEncoder.SKIPPED -> new Inverse.Skipped(node);
+      case InverseEncoder.KEEP_SIDES_HIDDEN -> new Inverse.KeepSidesHidden(node);
       case InverseEncoder.REVERT_MARK ->
           new Inverse.RevertMark(node, (Entry.Markup) readEntry(), readBoolean());
       default -> throw new MalformedDataException("inverse with unknown tag " + tag);

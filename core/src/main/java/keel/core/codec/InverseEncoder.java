@@ -33,6 +33,7 @@ public final class InverseEncoder extends ByteEntryEncoder {
   static final int REVERT_BREAK = 21;
   static final int REVERT_ENTRY = 22;
   static final int SKIPPED = 23;
+  static final int KEEP_SIDES_HIDDEN = 30;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -75,6 +76,7 @@ public final class InverseEncoder extends ByteEntryEncoder {
         writeBoolean(change.wasInserted());
       }
       case Inverse.Skipped _ -> writeTag(SKIPPED, inverse);
+      case Inverse.KeepSidesHidden _ -> writeTag(KEEP_SIDES_HIDDEN, inverse);
       case Inverse.DeleteNode _ -> writeTag(DELETE_NODE, inverse);
       case Inverse.RevertDelete delete -> {
         writeTag(REVERT_DELETE, inverse);

@@ -290,8 +290,14 @@ final class NodeTranscoder {
     otherKeys.copyKey(id, 0, id);
     fields.copyId(otherIds, id);
     otherKeys.copyKey(id, 0, id);
-    for (long count = fields.copyVarint(otherNumbers) / 2; count > 0; count--) {
+    long code = fields.copyVarint(otherNumbers);
+    boolean hasBases = code == EntryEncoder.SIDES_WITH_BASES;
+    code = hasBases ? fields.copyVarint(otherNumbers) : code;
+    for (long count = code / 2; count > 0; count--) {
       copyHiddenSide(id);
+      if (hasBases) {
+        copyLong();
+      }
     }
   }
 

@@ -207,7 +207,7 @@ record CursorOperations(
     long firstId = edit.getFirstId(); // Reserved for the typed characters.
     if (deleteCount > 0) {
       edit.texts.removeCharacters(family, removed);
-      marks.removeEmptyMarks(family);
+      marks.removeEmptyMarks(family, removed);
     }
     KeyRange keys = marks.excludeMarkEnds(family, part.getKeyBefore(index), part.getKeyAt(index));
     Run run =

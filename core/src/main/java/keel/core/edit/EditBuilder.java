@@ -80,7 +80,7 @@ public final class EditBuilder {
     texts = new TextOperations(edit, revisions, marks, sides);
     cursors = new CursorOperations(edit, workspace.revisions(), texts, marks);
     workspace.revisions().cursors.removeAbortedStates(workspace.version());
-    textReverter = new TextReverter(edit, texts, marks);
+    textReverter = new TextReverter(edit, texts, marks, sides);
     conflicts =
         new ConflictOperations(
             edit,
@@ -134,6 +134,7 @@ public final class EditBuilder {
       }
       applyOperation(author, operation);
     }
+    textReverter.updateConflicts();
   }
 
   private void applyOperation(String author, Operation operation) {
@@ -200,6 +201,7 @@ public final class EditBuilder {
 
   /** Completes the texts that were changed so far, after which the builder holds no node. */
   public void finishTexts() {
+    textReverter.updateConflicts();
     edit.texts.finish();
     textReverter.reset();
   }
@@ -363,6 +365,7 @@ public final class EditBuilder {
           textReverter.revertMark(node, mark.markup(), mark.wasInserted());
       case Inverse.RevertEntry change ->
           setEntryPresent(node, change.entry(), !change.wasInserted());
+      case Inverse.KeepSidesHidden _ -> textReverter.keepSidesHidden(node);
       case Inverse.Skipped _ -> {}
     }
   }
@@ -375,7 +378,10 @@ public final class EditBuilder {
 
   private void setEntryPresent(Node node, Entry entry, boolean isPresent) {
     switch (entry) {
-      case Entry.TextSides side -> sides.setSideOpen(node, side, isPresent);
+      case Entry.TextSides side -> {
+        sides.setSideOpen(node, side, isPresent);
+        textReverter.keepSidesHidden(node);
+      }
       case Entry.KeepMarker _ -> {
         KeepMarkers keeps = new KeepMarkers(edit);
         if (keeps.prepareChange(node, isPresent)) {

@@ -42,6 +42,10 @@ final class EncodedText {
 
   private static HiddenSide normalizeSide(HiddenSide side) {
     return new HiddenSide(
-        side.author(), normalizeString(side.text()), side.marks(), side.sources());
+        side.author(),
+        normalizeString(side.text()),
+        side.marks(),
+        side.sources(),
+        side.baseDelta());
   }
 }

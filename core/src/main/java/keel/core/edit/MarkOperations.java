@@ -70,14 +70,21 @@ final class MarkOperations {
     return new KeyRange(left, right);
   }
 
-  /** Removes the marks that have no character left, so that they do not capture later typing. */
-  void removeEmptyMarks(Node family) {
+  /**
+   * Removes the marks that have no character left, so that they do not capture later typing. Those
+   * without one of the {@code removed} characters belong to hidden sides, and so to no undo.
+   */
+  void removeEmptyMarks(Node family, Text removed) {
     List<Entry.Markup> marks = family.getList(EntryKind.MARK);
     for (Entry.Markup markup : marks.reversed()) {
       if (family.text.getRank(markup.first(), edit.sites)
               >= family.text.getRankAfter(markup.last(), edit.sites)
           && !removeIfDuplicate(family, markup, marks)) {
-        removeMarkup(family, markup);
+        if (Markups.countCharacters(markup, removed, edit.sites) > 0) {
+          removeMarkup(family, markup);
+        } else {
+          edit.removeEntry(family.id, markup.id());
+        }
         insertTombstone(family, markup);
       }
     }
@@ -100,7 +107,7 @@ final class MarkOperations {
           && !removeIfDuplicate(family, markup, marks)) {
         Entry.Markup range = Markups.copyWithRange(markup, span.first(), span.last());
         cutMarkup(family, markup, range);
-        insertErasure(family, Markups.intersectRanges(markup, range, edit.sites));
+        insertErasure(edit, family, Markups.intersectRanges(markup, range, edit.sites));
       }
     }
   }
@@ -122,12 +129,21 @@ final class MarkOperations {
     return edit.getLatestId();
   }
 
+  /** Restores {@code markup} on those of its characters that lack its format. */
+  void restoreMissingParts(Node family, Entry.Markup markup) {
+    List<Entry.Markup> missing = new ArrayList<>(List.of(markup));
+    for (Entry.Markup present : family.<Entry.Markup>getList(EntryKind.MARK)) {
+      Markups.eraseRange(missing, present, _ -> true, family.text, edit.sites);
+    }
+    missing.forEach(part -> restoreMarkup(family, part));
+  }
+
   void insertTombstone(Node family, Entry.Markup markup) {
     long id = edit.createId();
     edit.insertEntry(family.id, new Entry.MarkTombstone(id, markup.copy(id)));
   }
 
-  private void insertErasure(Node family, Entry.Markup erased) {
+  static void insertErasure(EditContext edit, Node family, Entry.Markup erased) {
     List<Entry.MarkTombstone> erasures =
         family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
             .filter(Markups::isErasure)
@@ -146,7 +162,7 @@ final class MarkOperations {
       if (Markups.isErasure(tombstone) && Markups.shareRange(removed, added, edit.sites)) {
         edit.removeEntry(family.id, tombstone.id());
         Markups.subtractRange(removed, added, family.text, edit.sites)
-            .forEach(rest -> insertErasure(family, rest));
+            .forEach(rest -> insertErasure(edit, family, rest));
         renewEmptyErasure(family, added);
       } else if (Markups.haveSameValue(removed, added)) {
         edit.removeEntry(family.id, tombstone.id());
@@ -163,7 +179,7 @@ final class MarkOperations {
         edit.removeEntry(family.id, tombstone.id());
       }
     }
-    insertErasure(family, empty);
+    insertErasure(edit, family, empty);
   }
 
   /**

@@ -1,7 +1,5 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +8,7 @@ import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.PackedIds;
 import keel.core.state.Text;
 import keel.core.text.Markups;
 
@@ -25,7 +24,10 @@ final class MarkReverter {
   private final Map<Long, List<Markup>> removed = new HashMap<>();
   private final Map<Long, List<Changed>> changed = new HashMap<>();
 
-  private final LongSet restoredIds = new LongOpenHashSet(0);
+  /**
+   * By the id of each restored mark, the site that had added it. Only one site nests equal marks.
+   */
+  private final Map<Long, Integer> restoredSites = new HashMap<>();
 
   MarkReverter(EditContext edit, MarkOperations marks) {
     this.edit = edit;
@@ -33,7 +35,7 @@ final class MarkReverter {
   }
 
   void reset() {
-    restoredIds.clear();
+    restoredSites.clear();
     removed.clear();
     changed.clear();
   }
@@ -70,9 +72,12 @@ final class MarkReverter {
 
   /** If a longer mark replaced {@code markup}, it returns only where others have left that one. */
   void revertRemoval(Node family, Markup markup) {
+    int siteIndex = PackedIds.getSiteIndex(markup.id());
     if (listOverlapping(family, markup).stream()
         .anyMatch(
-            other -> Markups.haveSameValue(other, markup) && !restoredIds.contains(other.id()))) {
+            other ->
+                Markups.haveSameValue(other, markup)
+                    && restoredSites.getOrDefault(other.id(), -1) != siteIndex)) {
       return; // An earlier revert or a resolution has brought it back.
     }
     getList(changed, family).reversed().stream()
@@ -84,9 +89,9 @@ final class MarkReverter {
         .filter(rest -> Markups.shareRange(rest, markup, edit.sites))
         .forEach(
             rest ->
-                restoredIds.add(
-                    marks.restoreMarkup(
-                        family, Markups.intersectRanges(markup, rest, edit.sites))));
+                restoredSites.put(
+                    marks.restoreMarkup(family, Markups.intersectRanges(markup, rest, edit.sites)),
+                    siteIndex));
   }
 
   /** Runs {@code splice}. The marks of the characters that it removes get tombstones. */
@@ -111,19 +116,7 @@ final class MarkReverter {
   void restoreMarks(Node family, Text kept) {
     for (Markup markup : getList(removed, family)) {
       if (Markups.countCharacters(markup, kept, edit.sites) > 0) {
-        List<Markup> missing = List.of(markup);
-        for (Markup present : listOverlapping(family, markup)) {
-          missing =
-              missing.stream()
-                  .flatMap(
-                      part ->
-                          (Markups.shareRange(part, present, edit.sites)
-                                  ? Markups.subtractRange(part, present, family.text, edit.sites)
-                                  : List.of(part))
-                              .stream())
-                  .toList();
-        }
-        missing.forEach(part -> marks.restoreMarkup(family, part));
+        marks.restoreMissingParts(family, markup);
       }
     }
   }

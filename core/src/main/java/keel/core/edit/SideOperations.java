@@ -7,6 +7,7 @@ import keel.core.state.Node;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
+import keel.core.text.UndoRecords;
 import keel.core.tree.Joins;
 import keel.core.tree.TextConflict;
 import keel.core.tree.TextConflicts;
@@ -59,7 +60,8 @@ final class SideOperations {
         edit.removeEntry(family.id, other.id());
       }
     }
-    edit.insertEntry(family.id, side.copy(edit.createId(), !isOpen));
+    Entry.TextSides stored = isOpen ? side.withSides(UndoRecords.listReopenedSides(side)) : side;
+    edit.insertEntry(family.id, stored.copy(edit.createId(), !isOpen));
     edit.inverses.add(new Inverse.RevertEntry(family.id, side, isOpen));
   }
 }

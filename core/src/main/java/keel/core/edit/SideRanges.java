@@ -7,6 +7,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Node;
 import keel.core.text.Patch;
+import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
@@ -82,7 +83,10 @@ final class SideRanges {
   }
 
   private void updateSide(Located side, Span current, SideReader old, Revision after) {
-    TextSides entry = side.item.content();
+    TextSides stored = side.item.content();
+    TextSides entry =
+        stored.withSides(
+            new SideIndex(edit.nodes.getNode(side.item.family())).listOpenSides(stored));
     Span span = side.span;
     int growth = after.length() - old.text().length();
     int shift = from < span.to() ? growth : 0;

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.core.Mark;
 import keel.core.state.HiddenSide;
-import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.state.Text;
 import keel.core.text.Marks;
 import keel.core.tree.NodeText;
 
@@ -16,16 +16,12 @@ record SideReader(Revision text, List<Mark> marks) {
   }
 
   HiddenSide readSide(long author, int from, int to) {
-    List<HiddenSide.Source> sources = new ArrayList<>();
-    int offset = 0;
+    List<HiddenSide> parts = new ArrayList<>();
     for (Revision.Part part : text.parts()) {
-      for (Run run : part.familyText().slice(part.getIndex(from), part.getIndex(to)).getRuns()) {
-        sources.add(
-            new HiddenSide.Source(
-                offset, part.family(), new Run(run.key(), run.length(), Run.ORIGINAL_ONLY)));
-        offset += run.length();
-      }
+      Text slice = part.familyText().slice(part.getIndex(from), part.getIndex(to));
+      parts.add(HiddenSide.of(author, part.family(), slice, List.of()));
     }
+    List<HiddenSide.Source> sources = concatenateSides(parts).sources();
     return new HiddenSide(
         author, text.subSequence(from, to), Marks.sliceMarks(marks, from, to, 0), sources);
   }
@@ -44,6 +40,11 @@ record SideReader(Revision text, List<Mark> marks) {
                           text.length() + source.offset(), source.family(), source.run())));
       text.append(part.text());
     }
-    return new HiddenSide(parts.getFirst().author(), text.toString(), marks, sources);
+    return new HiddenSide(
+        parts.getFirst().author(),
+        text.toString(),
+        marks,
+        sources,
+        parts.stream().mapToLong(HiddenSide::baseDelta).sum());
   }
 }

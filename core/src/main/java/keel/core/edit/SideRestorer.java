@@ -54,7 +54,7 @@ record SideRestorer(EditContext edit, TextOperations texts) {
         Node family = edit.nodes.getNode(part.family());
         Text shown = part.familyText().slice(part.getIndex(span.from()), part.getIndex(span.to()));
         Text restored =
-            getKeyRange(family, part, span).slice(collectText(side, family), edit.sites);
+            getKeyRange(family, part, span).slice(side.toText(family.id, edit.sites), edit.sites);
         texts.replaceText(family, shown, restored);
         growth += restored.length() - shown.length();
       }
@@ -73,16 +73,5 @@ record SideRestorer(EditContext edit, TextOperations texts) {
             ? OrderKeys.getBoundAfter(part.familyText().getKey(start - 1))
             : whole.lower(),
         end < part.end() ? part.familyText().getKey(end) : whole.upper());
-  }
-
-  private Text collectText(HiddenSide side, Node family) {
-    Text text = Text.EMPTY;
-    for (HiddenSide.Source source : side.sources()) {
-      if (source.family() == family.id) {
-        int index = text.getRank(source.run().key(), edit.sites);
-        text = text.replace(index, 0, source.run(), side.getCharacters(source));
-      }
-    }
-    return text;
   }
 }

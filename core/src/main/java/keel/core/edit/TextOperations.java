@@ -135,9 +135,13 @@ final class TextOperations {
       return;
     }
     if (splice.removed().length() > 0) {
-      marks.removeEmptyMarks(family); // An undo restores them after their text.
+      marks.removeEmptyMarks(family, splice.removed()); // An undo restores them after their text.
     }
-    sides.closeEqualSides(SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites));
+    SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
+    if (SideReverter.hasBaseOfSide(before, range)) {
+      edit.inverses.add(new Inverse.KeepSidesHidden(family.id));
+    }
+    sides.closeEqualSides(range);
     edit.inverses.add(splice);
   }
 

@@ -49,6 +49,8 @@ final class TextRecorder {
   /** The families that may have text of format 1, which arrives without a head that covers it. */
   private final LongSet uncoveredFamilies = new LongOpenHashSet(0);
 
+  private final Long2ObjectMap<MarkSnapshot> formerMarks = new Long2ObjectLinkedOpenHashMap<>(2);
+
   private long lastMergeId = PackedIds.NONE;
 
   TextRecorder(EditContext edit) {
@@ -86,9 +88,12 @@ final class TextRecorder {
       edit.removeEntries(family, EntryKind.TEXT_HEAD);
     }
     resolution.getPatches().forEach(this::storeMerge);
-    resolution
-        .listFamilies()
-        .forEach(family -> recordJoinChanges(edit.nodes.getNode(family.id), resolution));
+    for (Node resolved : resolution.listFamilies()) {
+      Node family = edit.nodes.getNode(resolved.id);
+      recordJoinChanges(family, resolution);
+      formerMarks.put(
+          family.id, new MarkSnapshot(edit, family.text, family.getList(EntryKind.MARK)));
+    }
   }
 
   private void recordJoinChanges(Node family, TextResolution resolution) {
@@ -242,6 +247,8 @@ final class TextRecorder {
   /** Writes one head for each group of connected families that has been opened. */
   void finish() {
     changedMembers.forEach(member -> recordJoinsOf(edit.nodes.getNode(member)));
+    formerMarks.forEach((id, snapshot) -> snapshot.recordChanges(edit.nodes.getNode(id)));
+    formerMarks.clear();
     LongSet finished = new LongOpenHashSet(formerHeads.size());
     for (long id : formerHeads.keySet()) {
       if (finished.contains(id)) {

@@ -1,11 +1,14 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.Text;
@@ -26,11 +29,17 @@ final class TextReverter {
   private final EditContext edit;
   private final TextOperations texts;
   private final MarkReverter marks;
+  private final SideReverter sides;
   private final List<Reverted> reverted = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
 
-  TextReverter(EditContext edit, TextOperations texts, MarkOperations marks) {
+  // By family, the steps that updateConflicts has yet to consider.
+  private final Map<Long, List<SplicedRange>> revertedRanges = new LinkedHashMap<>();
+  private final Map<Long, List<Inverse.RevertSplice>> skippedSplices = new LinkedHashMap<>();
+
+  TextReverter(EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
+    this.sides = new SideReverter(edit, texts, marks, sides);
     this.edit = edit;
     this.texts = texts;
     this.marks = new MarkReverter(edit, marks);
@@ -48,9 +57,11 @@ final class TextReverter {
       }
       marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
       reverted.add(last);
+      if (family.hasKind(EntryKind.TEXT_SIDE)) {
+        revertedRanges.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(range);
+      }
       return;
     }
-    edit.reportSkipped(range.locateStart(edit.nodes).text().node());
     lastSkippedStep = last;
     List<Reverted> kept = new ArrayList<>(List.of(last));
     while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
@@ -59,7 +70,35 @@ final class TextReverter {
       kept.add(last);
     }
     kept.forEach(step -> marks.restoreMarks(step.range.family(), step.replaced));
+    for (Reverted step : kept.reversed()) {
+      skippedSplices.computeIfAbsent(step.splice.node(), _ -> new ArrayList<>()).add(step.splice);
+      revertedRanges.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.range);
+    }
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
+  }
+
+  void keepSidesHidden(Node family) {
+    revertedRanges.remove(family.id);
+  }
+
+  /**
+   * Call it after the edit's last undo. It applies the skipped steps to hidden sides, reports the
+   * others, and shows each side whose winner has been undone.
+   */
+  void updateConflicts() {
+    skippedSplices.forEach(
+        (id, splices) -> {
+          Node family = edit.nodes.getNode(id);
+          splices.removeAll(sides.revertHiddenSides(family, splices));
+          for (Inverse.RevertSplice splice : splices) {
+            SplicedRange range =
+                SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
+            edit.reportSkipped(range.locateStart(edit.nodes).text().node());
+          }
+        });
+    revertedRanges.values().forEach(ranges -> ranges.forEach(sides::promoteSide));
+    skippedSplices.clear();
+    revertedRanges.clear();
   }
 
   void reset() {

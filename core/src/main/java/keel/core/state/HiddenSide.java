@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import keel.core.Mark;
 
@@ -8,12 +9,67 @@ import keel.core.Mark;
  *
  * @param author the id of that author's latest change there
  * @param sources the keys of the characters, under which a resolution restores them
+ * @param baseDelta the {@link Text#hashIdentities hash} of its <i>base</i>, the text that both this
+ *     side and the winner started from, minus its own; or 0 if unknown. Adding the same characters
+ *     to both does not change it
  */
-public record HiddenSide(long author, String text, List<Mark> marks, List<Source> sources) {
+public record HiddenSide(
+    long author, String text, List<Mark> marks, List<Source> sources, long baseDelta) {
   /**
    * The characters from {@code offset} of the side on are {@code run} of the text {@code family}.
    */
   public record Source(int offset, long family, Run run) {}
+
+  public HiddenSide(long author, String text, List<Mark> marks, List<Source> sources) {
+    this(author, text, marks, sources, 0);
+  }
+
+  /** Returns a side with the characters of {@code text}, which belong to {@code family}. */
+  public static HiddenSide of(long author, long family, Text text, List<Mark> marks) {
+    List<Source> sources = new ArrayList<>();
+    int offset = 0;
+    for (Run run : text.getRuns()) {
+      sources.add(new Source(offset, family, new Run(run.key(), run.length(), Run.ORIGINAL_ONLY)));
+      offset += run.length();
+    }
+    return new HiddenSide(author, text.getCharacters(), marks, sources);
+  }
+
+  public HiddenSide withBaseDelta(long newBaseDelta) {
+    return new HiddenSide(author, text, marks, sources, newBaseDelta);
+  }
+
+  /** Returns whether {@code other} has exactly the characters of this side's base. */
+  public boolean hasBase(Text other, SiteTable sites) {
+    return baseDelta != 0 && hashBase(sites) == other.hashIdentities(sites);
+  }
+
+  /** Requires a {@code baseDelta} other than 0. */
+  public long hashBase(SiteTable sites) {
+    long hash = baseDelta;
+    for (Source source : sources) {
+      Run run = source.run;
+      hash += Text.hashRun(run.getSiteIndex(), run.getOffset(), run.length(), sites);
+    }
+    return hash;
+  }
+
+  /** Returns the characters of a side that lies in one family. */
+  public Text toText(SiteTable sites) {
+    return sources.isEmpty() ? Text.EMPTY : toText(sources.getFirst().family, sites);
+  }
+
+  /** Returns the characters that belong to {@code family}. */
+  public Text toText(long family, SiteTable sites) {
+    Text result = Text.EMPTY;
+    for (Source source : sources) {
+      if (source.family == family) {
+        int index = result.getRank(source.run.key(), sites);
+        result = result.replace(index, 0, source.run, getCharacters(source));
+      }
+    }
+    return result;
+  }
 
   public String getCharacters(Source source) {
     return text.substring(source.offset, source.offset + source.run.length());

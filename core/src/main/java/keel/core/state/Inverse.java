@@ -85,6 +85,12 @@ public sealed interface Inverse {
   /** Reverts the insertion or the removal of a dismissal, or of the hidden side of a conflict. */
   record RevertEntry(long node, Entry entry, boolean wasInserted) implements Inverse {}
 
+  /**
+   * Reverts nothing. The next splice started from the base of a hidden side, so it is no part of
+   * that conflict, and its undo must not show the side.
+   */
+  record KeepSidesHidden(long node) implements Inverse {}
+
   /** Reverts nothing. It records that the edit, an undo, left the node alone. */
   record Skipped(long node) implements Inverse {}
 

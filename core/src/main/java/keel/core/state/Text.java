@@ -103,6 +103,18 @@ public abstract sealed class Text permits FlatText, TreeText {
   /** Replaces {@code count} characters at {@code index} by those of {@code run}, if it is given. */
   public abstract Text replace(int index, int count, @Nullable Run run, String replacement);
 
+  /** Returns this text with the characters of {@code other}, between whose keys it has none. */
+  public final Text insertAll(Text other, SiteTable sites) {
+    Text result = this;
+    int start = 0;
+    for (Run run : other.getRuns()) {
+      String characters = other.substring(start, start + run.length());
+      result = result.replace(result.getRank(run.key(), sites), 0, run, characters);
+      start += run.length();
+    }
+    return result;
+  }
+
   /** Returns an equal text in which {@link #findPiece} takes at most logarithmic time. */
   public abstract Text toIndexed();
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -84,6 +85,13 @@ final class Cell {
       }
     }
     return characters.toString();
+  }
+
+  static String renderShown(List<Cell> cells) {
+    return cells.stream()
+        .filter(cell -> cell.isShown)
+        .map(Cell::render)
+        .collect(Collectors.joining());
   }
 
   /** Returns whether {@code branch} is known whole, and the tree divides none of its words. */

@@ -36,9 +36,7 @@ public final class Confirmations {
   }
 
   public static boolean isConfirmation(TextSides entry) {
-    return entry.isClosed()
-        && entry.sides().getLast().text().equals(FLAG_TEXT)
-        && entry.sides().getLast().sources().isEmpty();
+    return entry.isClosed() && UndoRecords.hasFlag(entry, FLAG_TEXT);
   }
 
   /** Each peer that stores a merge writes a copy, so it is enough to have seen one. */
@@ -85,15 +83,18 @@ public final class Confirmations {
   }
 
   private static boolean isShown(TextSides entry, Node family, List<Cell> cells, SiteTable sites) {
-    return cells.stream()
-        .filter(
-            cell ->
-                cell.isShown
-                    && cell.range.family().id == family.id
-                    && isInRange(cell, entry, sites))
-        .map(Cell::render)
-        .collect(Collectors.joining())
+    return Cell.renderShown(listCells(entry, family, cells, sites))
         .equals(entry.sides().getFirst().text());
+  }
+
+  /**
+   * Returns the {@code cells} with characters of {@code family} between the bounds of {@code
+   * entry}.
+   */
+  static List<Cell> listCells(TextSides entry, Node family, List<Cell> cells, SiteTable sites) {
+    return cells.stream()
+        .filter(cell -> cell.range.family().id == family.id && isInRange(cell, entry, sites))
+        .toList();
   }
 
   private static boolean isConfirmed(Cell cell, TextSides entry) {

@@ -85,7 +85,9 @@ final class HunkMerger {
     // A word is copied across a break only inside a listed conflict.
     boolean isWhole = distinct.size() > 1 ? !hasGap(hunk, first) : Cell.isIntact(hunk, first);
     hunk.forEach(cell -> cell.isShown = isWhole && cell.isIn(first));
-    hunks.add(new Hunk(range.from(), range.to(), distinct, isWhole, isWhole ? equal : List.of()));
+    hunks.add(
+        new Hunk(
+            range.from(), range.to(), distinct, isWhole, isWhole ? equal : List.of(), List.of()));
   }
 
   private Content readContent(List<Cell> hunk, Branch branch) {

@@ -50,8 +50,14 @@ final class MarkMerger {
     hunk.addHiddenMarks(family, shown, marks);
   }
 
-  void addToPatch(Patch patch) {
+  /** Also adds to {@code hunks} the versions whose {@link MarkChange} it reverts. */
+  void addToPatch(Patch patch, MarkConflicts conflicts, List<Hunk> hunks) {
     listDisputedTombstones().stream().filter(Markups::isErasure).forEach(this::applyErasure);
+    for (MarkChange change : MarkChange.listDisputed(family, heads, sites)) {
+      if (conflicts.hideChange(change, hunks)) {
+        change.revertIn(marks, sites);
+      }
+    }
     List<Entry.Markup> stored = family.getList(EntryKind.MARK);
     if (!marks.equals(stored)) {
       stored.stream()
@@ -70,19 +76,12 @@ final class MarkMerger {
   private void applyErasure(Entry.MarkTombstone erasure) {
     Entry.Markup erased = Markups.getRemovedMarkup(erasure);
     BitSet viewers = heads.getChange(family, erasure.id()).getViewers(heads.size());
-    for (int index = marks.size() - 1; index >= 0; index--) {
-      Entry.Markup markup = marks.get(index);
-      if (Markups.shareRange(markup, erased, sites)
-          && !heads.getChange(family, markup.id()).isSeenByAny(viewers)) {
-        marks.remove(index);
-        marks.addAll(
-            index,
-            Markups.subtractRange(markup, erased, family.text, sites).stream()
-                .filter(
-                    rest -> marks.stream().noneMatch(other -> Markups.haveSameValue(other, rest)))
-                .toList());
-      }
-    }
+    Markups.eraseRange(
+        marks,
+        erased,
+        markup -> !heads.getChange(family, markup.id()).isSeenByAny(viewers),
+        family.text,
+        sites);
   }
 
   private List<Entry.MarkTombstone> listDisputedTombstones() {

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import keel.core.Mark;
 import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.OrderKeys;
@@ -71,6 +73,38 @@ public final class Markups {
       parts.add(copyWithRange(markup, text.getKey(end), markup.last()));
     }
     return parts;
+  }
+
+  /**
+   * Removes the range and format of {@code erased} from the {@code marks} that pass {@code filter}.
+   */
+  public static void eraseRange(
+      List<Markup> marks, Markup erased, Predicate<Markup> filter, Text text, SiteTable sites) {
+    for (int index = marks.size() - 1; index >= 0; index--) {
+      Markup markup = marks.get(index);
+      if (shareRange(markup, erased, sites) && filter.test(markup)) {
+        marks.remove(index);
+        marks.addAll(
+            index,
+            subtractRange(markup, erased, text, sites).stream()
+                .filter(rest -> marks.stream().noneMatch(other -> haveSameValue(other, rest)))
+                .toList());
+      }
+    }
+  }
+
+  /** Returns the marks that {@code markups} give {@code text}, with its offsets. */
+  public static List<Mark> renderMarks(List<Markup> markups, Text text, SiteTable sites) {
+    return markups.stream()
+        .filter(markup -> countCharacters(markup, text, sites) > 0)
+        .map(
+            markup ->
+                new Mark(
+                    text.getRank(markup.first(), sites),
+                    text.getRankAfter(markup.last(), sites),
+                    markup.type(),
+                    markup.attributes()))
+        .toList();
   }
 
   public static MarkTombstone createErasure(long id, Markup erased) {

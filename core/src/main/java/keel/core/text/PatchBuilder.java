@@ -1,5 +1,6 @@
 package keel.core.text;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,18 @@ final class PatchBuilder {
     this.sites = sites;
   }
 
-  Patch build(List<Hunk> hunks) {
+  Patch build(List<Hunk> textHunks) {
+    List<Hunk> hunks = new ArrayList<>(textHunks);
+    if (rules != MergeRules.FORMAT_2) {
+      for (Cell cell : cells) {
+        Node family = cell.range.family();
+        marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
+      }
+      for (MarkMerger marks : marksByFamily.values()) {
+        UndoRecords.revertWithdrawnPromotions(marks.family, cells, heads, sites, patch);
+      }
+      addMarks(hunks);
+    }
     for (int index = 0; index < cells.size(); ) {
       Cell cell = cells.get(index);
       if (cell.isShown && cell.kind == Cell.Kind.WORD) {
@@ -42,7 +54,6 @@ final class PatchBuilder {
     }
     hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites, rules).addSides(patch));
     if (rules != MergeRules.FORMAT_2) {
-      addMarks(hunks);
       marksByFamily
           .values()
           .forEach(marks -> Confirmations.openOverridden(marks.family, cells, heads, sites, patch));
@@ -102,10 +113,8 @@ final class PatchBuilder {
 
   private void addMarks(List<Hunk> hunks) {
     for (Cell cell : cells) {
-      Node family = cell.range.family();
-      MarkMerger marks =
-          marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
-      if (cell.isShown && cell.isRemovedOrRestored()) {
+      MarkMerger marks = marksByFamily.get(cell.range.family().id);
+      if (marks != null && cell.isShown && cell.isRemovedOrRestored()) {
         marks.restoreMarks(cell.text);
       }
     }
@@ -118,7 +127,9 @@ final class PatchBuilder {
             .forEach(marks -> marks.showMarksOf(hunkMarks, hunk.sides().getFirst()));
       }
     }
-    marksByFamily.values().forEach(marks -> marks.addToPatch(patch));
+    marksByFamily
+        .values()
+        .forEach(marks -> marks.addToPatch(patch, new MarkConflicts(cells, heads, sites), hunks));
   }
 
   private void restoreMarks(Node family, Text restored) {

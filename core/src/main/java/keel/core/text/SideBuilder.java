@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -69,12 +70,14 @@ final class SideBuilder {
         entries.stream().filter(Entry.TextSides::isClosed).toList();
     Set<VersionKey> listedVersions = new HashSet<>();
     SideIndex index = new SideIndex(family);
+    List<Entry.TextSides> continued = new ArrayList<>(0);
     for (Entry.TextSides entry : entries) {
       if (entry.isClosed() || !overlapsHunk(entry)) {
         continue;
       }
       if (isInHunk(entry) && isContinued(entry)) {
-        patch.removedEntries().add(new Patch.Item<>(family.id, entry));
+        removeEntry(entry, patch);
+        continued.add(entry);
       } else {
         index.listOpenSides(entry).forEach(side -> listedVersions.add(new VersionKey(side)));
       }
@@ -96,7 +99,7 @@ final class SideBuilder {
         closing.removeIf(closed -> !SideIndex.closes(closed, entry, side));
         if (closing.isEmpty() || losesWord) {
           closing.forEach(closed -> removeEntry(closed, patch));
-          entry.sides().add(side);
+          entry.sides().add(side.withBaseDelta(computeBaseDelta(branch, continued)));
         }
       }
     }
@@ -107,6 +110,42 @@ final class SideBuilder {
           .insertedEntries()
           .add(new Patch.Item<>(family.id, Confirmations.createConfirmation(entry, shown)));
     }
+  }
+
+  /**
+   * Returns 0 if the base is unknown, or has more than one paragraph. What the winner has seen only
+   * as a hidden side is no part of it, so a version keeps the base of the side that it continues.
+   */
+  private long computeBaseDelta(Branch branch, List<Entry.TextSides> continued) {
+    Branch winner = hunk.sides().getFirst();
+    if (!hunk.showsFirstSide() || !cells.getFirst().range.equals(cells.getLast().range)) {
+      return 0;
+    }
+    long delta = 0;
+    Set<Cell> inherited = Set.of();
+    for (Entry.TextSides entry : continued) {
+      List<HiddenSide> own =
+          entry.sides().stream()
+              .filter(side -> getViewers(side.author()).get(branch.head()))
+              .toList();
+      if (own.size() == 1
+          && own.getFirst().baseDelta() != 0
+          && getViewers(entry.id()).intersects(winner.knowledge())) {
+        delta = own.getFirst().hashBase(sites);
+        inherited = Set.copyOf(Confirmations.listCells(entry, family, cells, sites));
+      }
+    }
+    for (Cell cell : cells) {
+      boolean isInBase = !inherited.contains(cell) && cell.isInBase(branch, winner);
+      if ((cell.text.length() == 0 && (isInBase || cell.isIn(branch)))
+          || (!inherited.contains(cell) && cell.isChangedByMergeIn(winner))) {
+        return 0;
+      }
+      if (isInBase != cell.isIn(branch)) {
+        delta += (isInBase ? 1 : -1) * cell.text.hashIdentities(sites);
+      }
+    }
+    return delta;
   }
 
   private boolean overlapsHunk(Entry.TextSides entry) {
@@ -178,8 +217,9 @@ final class SideBuilder {
   /** Returns first the authored changes, then those that the fewest sides have, then the latest. */
   private List<Change> rankChanges() {
 
-    return cells.stream()
-        .flatMap(cell -> cell.listChanges().stream())
+    return Stream.concat(
+            hunk.markChanges().stream(),
+            cells.stream().flatMap(cell -> cell.listChanges().stream()))
         .distinct()
         .map(change -> new RankedChange(change, change.countViewers(sideHeads)))
         .sorted(

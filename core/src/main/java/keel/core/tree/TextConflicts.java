@@ -33,10 +33,10 @@ import keel.core.text.Marks;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
+import keel.core.text.UndoRecords;
 import keel.core.text.Words;
 import keel.core.tree.TextConflict.Span;
 import keel.core.tree.TextConflict.Version;
-import org.jspecify.annotations.Nullable;
 
 /** Presents the hidden sides in a paragraph as conflicts. Overlapping sides form one conflict. */
 public final class TextConflicts {
@@ -114,10 +114,9 @@ public final class TextConflicts {
 
       for (TextSides side : family.<TextSides>getList(EntryKind.TEXT_SIDE)) {
         Patch.Item<TextSides> item = new Patch.Item<>(family.id, side);
-        List<HiddenSide> open =
-            filter.test(item) && mayCoverNode(item) ? index.listOpenSides(side) : List.of();
-        if (!open.isEmpty()) {
-          TextSides range = includeShownSources(family, side);
+        List<HiddenSide> open = filter.test(item) ? index.listOpenSides(side) : List.of();
+        TextSides range = includeShownSources(family, side.withSides(open));
+        if (!open.isEmpty() && mayCoverNode(new Patch.Item<>(family.id, range))) {
           Located first =
               locatedByBounds.computeIfAbsent(
                   Bounds.of(family.id, range), _ -> locateSide(new Patch.Item<>(family.id, range)));
@@ -152,31 +151,30 @@ public final class TextConflicts {
         if (OrderKeys.compare(lower, source.run().key(), sites) < 0) {
           break;
         }
-        Text.Piece shown = findShownPiece(family, source.run());
-        lower =
-            shown != null && OrderKeys.compare(shown.run().key(), lower, sites) <= 0
-                ? OrderKeys.getBoundBefore(shown.run().key())
-                : lower;
+        for (Text shown : listShownParts(family, side, source)) {
+          if (OrderKeys.compare(shown.getKey(0), lower, sites) <= 0) {
+            lower = OrderKeys.getBoundBefore(shown.getKey(0));
+          }
+        }
       }
       for (HiddenSide.Source source : side.sources().reversed()) {
         int[] last = source.run().getKey(source.run().length() - 1);
         if (OrderKeys.compare(last, upper, sites) < 0) {
           break;
         }
-        Text.Piece shown = findShownPiece(family, source.run());
-        int[] end =
-            shown == null
-                ? upper
-                : OrderKeys.getBoundAfter(shown.run().getKey(shown.run().length() - 1));
-        upper = OrderKeys.compare(upper, end, sites) < 0 ? end : upper;
+        for (Text shown : listShownParts(family, side, source)) {
+          int[] end = OrderKeys.getBoundAfter(shown.getKey(shown.length() - 1));
+          upper = OrderKeys.compare(upper, end, sites) < 0 ? end : upper;
+        }
       }
     }
     return new TextSides(
         entry.id(), entry.winner(), lower, family.id, upper, entry.isClosed(), entry.sides());
   }
 
-  private Text.@Nullable Piece findShownPiece(Node family, Run run) {
-    return family.text.findPiece(run.getSiteIndex(), run.getOffset(), run.getEndOffset(), sites);
+  private List<Text> listShownParts(Node family, HiddenSide side, HiddenSide.Source source) {
+    Text text = Text.fromRuns(side.getCharacters(source), new Run[] {source.run()});
+    return TextDifference.findCommonParts(family.text, text, sites);
   }
 
   /** Joins can put any paragraph between the bounds of a side. */
@@ -262,6 +260,10 @@ public final class TextConflicts {
             Comparator.comparing(
                     (Long id) -> versions.stream().noneMatch(each -> each.author() == id))
                 .thenComparing(sites::compareIds))
+        .map(
+            winner ->
+                UndoRecords.findShownAuthor(
+                    resolution.getFamily(group.getFirst().item.family()), winner, shownText))
         .ifPresent(winner -> versions.addFirst(new Version(winner, shownText, shownMarks)));
     Set<List<Object>> contents = new HashSet<>();
     versions.removeIf(

@@ -57,21 +57,18 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail
   void redoDoublesNoMarkThatAMergeRestored() {
     assertHistoriesPass(WorkloadType.MARKS, 6004119);
   }
 
   /** See journal/bug-redo-in-hidden-side-removes-marks.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void redoInHiddenSideKeepsVisibleMarks() {
     assertHistoriesPass(WorkloadType.MARKS, 7001435);
   }
 
   /** See journal/bug-conflict-side-duplicates-words.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void sideAfterStaleSplicesDuplicatesNoWord() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 7000512);
   }

@@ -284,9 +284,6 @@ class ColleagueTextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a shown side does not select the hidden side",
-      withExceptions = AssertionError.class)
   void undoOfShownSideShowsTheOtherSide() {
     createPeers("to 50 Nm");
     first.replaceText("t", "50", "55");

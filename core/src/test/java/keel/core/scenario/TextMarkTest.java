@@ -10,7 +10,6 @@ import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Marks are content. In the expected texts, {@code ^} precedes each marked character. */
 class TextMarkTest {
@@ -238,7 +237,37 @@ class TextMarkTest {
   }
 
   @Test
-  @ExpectedToFail
+  void hiddenMarkOfANumberCanBeChosen() {
+    createPeers("Limit 106 Pa", "");
+    second.addMark("t", "6", "sup");
+    first.replaceText("t", "Pa", "kPa");
+    assertThat(mergeText()).isEqualTo("Limit 106 kPa");
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 10^6 Pa");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void removalOfAMarkCompetesWithAChangeOfItsNumber() {
+    createPeers("Limit 106 Pa", "6");
+    first.removeMark("t", "106", "sup");
+    second.replaceText("t", "1", "2");
+    assertThat(mergeText()).isEqualTo("Limit 20^6 Pa");
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 106 Pa");
+  }
+
+  @Test
+  void undoneMarkAndMarkOfAWholeNumberAreNoConflict() {
+    createPeers("Limit 106 Pa", "");
+    first.undoEdit(first.addMark("t", "6", "sup"));
+    first.addMark("t", "106", "bold");
+    second.replaceText("t", "0", "2");
+    assertThat(mergeText()).isEqualTo("Limit ^1^2^6 Pa");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
   void markAloneCompetesWithAChangeOfItsNumber() {
     createPeers("Limit 106 Pa", "");
     first.addMark("t", "6", "sup");

@@ -18,9 +18,6 @@ class UndoneTypingTest {
   private final Peer author = peers.getLast();
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a shown side does not select the hidden side",
-      withExceptions = AssertionError.class)
   void undoOfLiveKeysShowsTheOtherValueAndRedoReopensTheConflict() {
     Id firstKey = typeKey(4, 2, "7");
     colleague.replaceText("t", "50", "60");
@@ -42,9 +39,6 @@ class UndoneTypingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a shown side does not select the hidden side",
-      withExceptions = AssertionError.class)
   void undoOfEachKeyShowsTheOtherValue() {
     author.undoEdit(undoLastKeyOfShownSide());
     assertMerge("Set 60 Nm", 0);
@@ -98,9 +92,6 @@ class UndoneTypingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a shown side does not select the hidden side",
-      withExceptions = AssertionError.class)
   void undoOfOneOfThreeSidesShowsAnother() {
     List<Peer> authors = Scenario.createPeers("R(t'50')", 3);
     authors.get(0).replaceText("t", "50", "60");
@@ -121,6 +112,61 @@ class UndoneTypingTest {
     author.undoEdit(shownEdit);
     Peer.synchronize(peers);
     assertThat(author.getText("t")).isEqualTo("Set 50 Nm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentUndosOfBothSidesShowTheOriginalValue(boolean storesMerge) {
+    Id hiddenEdit = colleague.replaceText("t", "50", "60");
+    Id shownEdit = author.replaceText("t", "50", "75");
+    assertMerge("Set 75 Nm", 1);
+    if (storesMerge) {
+      author.undoEdit(author.spliceText("t", 0, 0, "Then "));
+      author.restart();
+      Peer.synchronize(peers);
+    }
+    colleague.undoEdit(hiddenEdit);
+    author.undoEdit(shownEdit);
+    assertMerge("Set 50 Nm", 0);
+    author.spliceText("t", 0, 0, "Then do ");
+    colleague.spliceText("t", 9, 0, " dry");
+    assertMerge("Then do Set 50 Nm dry", 0);
+  }
+
+  @Test
+  void undoOfEachHiddenKeyWithdrawsTheSideAndRedoListsItAgain() {
+    Id firstKey = colleague.replaceText("t", "50", "6");
+    Id secondKey = colleague.spliceText("t", 5, 0, "0");
+    author.replaceText("t", "50", "7");
+    author.spliceText("t", 5, 0, "5");
+    assertMerge("Set 75 Nm", 1);
+    assertThat(colleague.document.listSkippedNodes(colleague.undoEdit(secondKey))).isEmpty();
+    Id undo = colleague.undoEdit(firstKey);
+    assertMerge("Set 75 Nm", 0);
+    colleague.undoEdit(undo);
+    assertMerge("Set 75 Nm", 1);
+    assertThat(author.document.listConflicts().getFirst().sides())
+        .extracting(Conflict.Side::value)
+        .containsExactly("75", "6");
+  }
+
+  @Test
+  void undoOfTypingAfterTheConflictKeepsTheOtherSideHidden() {
+    colleague.replaceText("t", "50", "60");
+    author.spliceText("t", 6, 0, "0");
+    assertMerge("Set 500 Nm", 1);
+    author.spliceText("t", 6, 1, "");
+    author.undoEdit(author.spliceText("t", 6, 0, "5"));
+    assertMerge("Set 50 Nm", 1);
+  }
+
+  @Test
+  void revertOfAHiddenSideClosesTheConflict() {
+    Id hiddenEdit = colleague.replaceText("t", "5", "6");
+    author.replaceText("t", "0", "5");
+    assertMerge("Set 55 Nm", 1);
+    colleague.revertEdits(hiddenEdit);
+    assertMerge("Set 55 Nm", 0);
   }
 
   private Id typeKey(int offset, int deleteCount, String key) {

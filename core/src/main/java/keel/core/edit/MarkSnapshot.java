@@ -1,0 +1,104 @@
+package keel.core.edit;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import keel.core.state.Entry.Markup;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.Text;
+import keel.core.text.MarkChange;
+import keel.core.text.Marks;
+import keel.core.text.Markups;
+import keel.core.text.Words;
+import keel.core.tree.TextDifference;
+import keel.core.tree.TextSlice;
+
+/** The text and marks of a family before an edit, from which it derives its {@link MarkChange}s. */
+record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
+  private record WordFormat(int start, Marks.Format format) {}
+
+  /** Bounds the search for the ends of a number in a text without spaces. */
+  private static final int MAX_NUMBER_LENGTH = 32;
+
+  /** Call it after the edit's last change of {@code family}. */
+  void recordChanges(Node family) {
+    List<Markup> current = family.getList(EntryKind.MARK);
+    if (current.equals(marks)) {
+      return;
+    }
+    Set<WordFormat> visited = new HashSet<>();
+    for (Markup markup :
+        Stream.concat(subtractMarks(marks, current), subtractMarks(current, marks)).toList()) {
+      for (int[] key : List.of(markup.first(), markup.last())) {
+        Text word = findWord(family, key);
+        if (Words.hasDigit(word.getCharacters())
+            && visited.add(
+                new WordFormat(
+                    family.text.getRank(word.getKey(0), edit.sites),
+                    new Marks.Format(markup.type(), markup.attributes())))) {
+          BitSet before = computeCoverage(marks, markup, word);
+          BitSet after = computeCoverage(current, markup, word);
+          recordDifference(family, word, after, before, MarkChange.encodeMarkup(markup, true));
+          recordDifference(family, word, before, after, MarkChange.encodeMarkup(markup, false));
+        }
+      }
+    }
+  }
+
+  private static Stream<Markup> subtractMarks(List<Markup> minuend, List<Markup> subtrahend) {
+    Set<Long> ids = subtrahend.stream().map(Markup::id).collect(Collectors.toSet());
+    return minuend.stream().filter(markup -> !ids.contains(markup.id()));
+  }
+
+  private Text findWord(Node family, int[] key) {
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites);
+    TextSlice slice = TextSlice.of(family, member, edit.sites);
+    int index = family.text.getRank(key, edit.sites);
+    int start = Math.max(slice.start(), index - MAX_NUMBER_LENGTH);
+    Text window = family.text.slice(start, Math.min(slice.end(), index + MAX_NUMBER_LENGTH));
+    String characters = window.getCharacters();
+    return window.slice(
+        Words.findStart(characters, index - start), Words.findEnd(characters, index - start));
+  }
+
+  /**
+   * Returns the offsets of {@code word} to which {@code markups} give the format of {@code format}.
+   */
+  private BitSet computeCoverage(List<Markup> markups, Markup format, Text word) {
+    BitSet offsets = new BitSet();
+    for (Markup markup : markups) {
+      if (Markups.haveSameFormat(markup, format)
+          && Markups.countCharacters(markup, word, edit.sites) > 0) {
+        offsets.set(
+            word.getRank(markup.first(), edit.sites), word.getRankAfter(markup.last(), edit.sites));
+      }
+    }
+    return offsets;
+  }
+
+  /** The marks of new characters belong to those, and a mark on a whole word changes no value. */
+  private void recordDifference(
+      Node family, Text word, BitSet minuend, BitSet subtrahend, Markup encoded) {
+    BitSet offsets = (BitSet) minuend.clone();
+    offsets.andNot(subtrahend);
+    BitSet unchanged = new BitSet();
+    for (int offset = 0; offset < word.length(); offset++) {
+      unchanged.set(offset, !offsets.get(offset) && Character.isLetterOrDigit(word.charAt(offset)));
+      if (TextDifference.findCommonParts(text, word.slice(offset, offset + 1), edit.sites)
+          .isEmpty()) {
+        offsets.clear(offset);
+      }
+    }
+    for (int from = offsets.nextSetBit(0); from >= 0 && !unchanged.isEmpty(); ) {
+      int to = offsets.nextClearBit(from);
+      MarkOperations.insertErasure(
+          edit, family, Markups.copyWithRange(encoded, word.getKey(from), word.getKey(to - 1)));
+      from = offsets.nextSetBit(to);
+    }
+  }
+}

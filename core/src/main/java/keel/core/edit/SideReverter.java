@@ -1,0 +1,233 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import keel.core.Mark;
+import keel.core.state.Entry.MarkTombstone;
+import keel.core.state.Entry.Markup;
+import keel.core.state.Entry.TextSides;
+import keel.core.state.EntryKind;
+import keel.core.state.HiddenSide;
+import keel.core.state.Inverse.RevertSplice;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+import keel.core.text.Marks;
+import keel.core.text.Markups;
+import keel.core.text.Patch;
+import keel.core.text.SideIndex;
+import keel.core.text.TextRange;
+import keel.core.text.UndoRecords;
+import keel.core.text.Words;
+import keel.core.tree.TextConflicts;
+import keel.core.tree.TextDifference;
+
+/**
+ * Applies an undo to the hidden sides of text conflicts. A version that the undo returns to the
+ * {@link HiddenSide#hasBase base} of a side yields to the other, as it would have before they met.
+ */
+record SideReverter(
+    EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
+  private record OpenSide(Node family, TextSides entry, HiddenSide side) {
+    TextRange getRange() {
+      return new TextRange(family, OrderKeys.getBoundAfter(entry.lower()), entry.upper());
+    }
+
+    boolean containsRange(SplicedRange range) {
+      return getRange().containsKey(range.first(), range.sites())
+          && getRange().containsKey(range.last(), range.sites());
+    }
+
+    boolean touchesRange(SplicedRange range) {
+      return TextConflicts.touches(
+          new Patch.Item<>(family.id, entry),
+          new TextRange(family, range.first(), range.last()),
+          range.sites());
+    }
+
+    boolean isOpen() {
+      return family.findEntry(entry.id()) >= 0
+          && new SideIndex(family).listOpenSides(entry).contains(side);
+    }
+  }
+
+  /**
+   * Returns whether {@code text}, a version of the family's, has the base of a side at {@code
+   * range}.
+   */
+  static boolean hasBaseOfSide(Text text, SplicedRange range) {
+    SiteTable sites = range.sites();
+    return listSides(range.family(), open -> open.touchesRange(range)).stream()
+        .anyMatch(open -> open.side.hasBase(open.getRange().slice(text, sites), sites));
+  }
+
+  /** Applies the {@code skipped} inverses to the sides that have their text, and returns those. */
+  List<RevertSplice> revertHiddenSides(Node family, List<RevertSplice> skipped) {
+    List<RevertSplice> applied = new ArrayList<>();
+    for (OpenSide open : listSides(family, _ -> true)) {
+      List<RevertSplice> splices =
+          skipped.stream().filter(splice -> open.containsRange(getRange(family, splice))).toList();
+      if (splices.isEmpty() || !open.isOpen()) {
+        continue;
+      }
+      if (tryRevertSide(open, splices)) {
+        applied.addAll(splices);
+      } else if (edit.isByUndoingAuthor(open.side.author())) {
+        clearBases(open);
+      }
+    }
+    return applied;
+  }
+
+  /** Shows a hidden side at {@code reverted} if the shown text is now its base. */
+  void promoteSide(SplicedRange reverted) {
+    Node family = reverted.family();
+    for (OpenSide open : listSides(family, each -> each.containsRange(reverted))) {
+      Text shown = open.getRange().slice(family.text, edit.sites);
+      if (!open.side.hasBase(shown, edit.sites) || !hasWholeWords(open.getRange(), shown)) {
+        continue;
+      }
+      Text hidden = open.side.toText(edit.sites);
+      List<Markup> markups = listMarkups(open.side, hidden);
+      if (TextDifference.findCommonParts(shown, hidden, edit.sites).stream()
+          .allMatch(part -> haveSameMarks(markups, family.getList(EntryKind.MARK), part))) {
+        closeSide(open, UndoRecords.createPromotion(open.side));
+        texts.replaceText(family, shown, hidden);
+        markups.forEach(markup -> marks.restoreMissingParts(family, markup));
+        return;
+      }
+    }
+  }
+
+  private boolean tryRevertSide(OpenSide open, List<RevertSplice> splices) {
+    Text before = open.side.toText(edit.sites);
+    Text text = before;
+    boolean hasSeenWords = true;
+    for (RevertSplice splice : splices) {
+      SplicedRange range = getRange(open.family, splice);
+      int start = text.getRank(range.first(), edit.sites);
+      int end = text.getRankAfter(range.last(), edit.sites);
+      if (!TextDifference.compute(text.slice(start, end), splice.inserted(), edit.sites)
+          .isEmpty()) {
+        return false;
+      }
+      hasSeenWords &=
+          splice.before() != null
+              && splice.after() != null
+              && Surroundings.of(text.getCharacters(), start, end)
+                  .hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()));
+      text = text.replace(start, end - start, null, "").insertAll(splice.removed(), edit.sites);
+    }
+    HiddenSide rest =
+        HiddenSide.of(open.side.author(), open.family.id, text, computeMarks(open, before, text));
+    if (open.side.hasBase(text, edit.sites)) {
+      closeSide(open, UndoRecords.createWithdrawal(open.side, rest));
+      return true;
+    }
+    if (!hasSeenWords
+        || !edit.isByUndoingAuthor(open.side.author())
+        || rest.text().equals(open.side.text())) {
+      return false;
+    }
+    closeSide(open, List.of(open.side));
+    long baseHash = open.side.hashBase(edit.sites);
+    sides.setSideOpen(
+        open.family,
+        copyEntry(open, List.of(rest.withBaseDelta(baseHash - text.hashIdentities(edit.sites)))),
+        true);
+    return true;
+  }
+
+  /** A side that its author has tried to undo is shown only by a choice. */
+  private void clearBases(OpenSide open) {
+    edit.removeEntry(open.family.id, open.entry.id());
+    edit.insertEntry(
+        open.family.id,
+        open.entry
+            .withSides(open.entry.sides().stream().map(side -> side.withBaseDelta(0)).toList())
+            .copy(edit.createId(), false));
+  }
+
+  /** The characters that {@code after} restores get the marks that the family has or had there. */
+  private List<Mark> computeMarks(OpenSide open, Text before, Text after) {
+    List<Markup> markups = new ArrayList<>(listMarkups(open.side, before));
+    Stream.concat(
+            open.family.<Markup>getList(EntryKind.MARK).stream(),
+            open.family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+                .filter(tombstone -> !Markups.isErasure(tombstone))
+                .map(MarkTombstone::markup))
+        .filter(
+            markup ->
+                TextDifference.compute(before, after, edit.sites).stream()
+                    .anyMatch(
+                        each ->
+                            Markups.countCharacters(markup, each.getInserted(after), edit.sites)
+                                > 0))
+        .forEach(markups::add);
+    return Markups.renderMarks(markups, after, edit.sites).stream().distinct().toList();
+  }
+
+  private boolean haveSameMarks(List<Markup> first, List<Markup> second, Text text) {
+    return Marks.computeCoverage(Markups.renderMarks(first, text, edit.sites))
+        .equals(Marks.computeCoverage(Markups.renderMarks(second, text, edit.sites)));
+  }
+
+  /** Returns whether one paragraph has {@code shown}, the text of {@code range}, between spaces. */
+  private boolean hasWholeWords(TextRange range, Text shown) {
+    TextLocation start = TextLocation.ofKey(edit.nodes, range.family().id, range.lower());
+    TextLocation end = TextLocation.ofKey(edit.nodes, range.family().id, range.upper());
+    return start.text().node() == end.text().node()
+        && end.offset() - start.offset() == shown.length()
+        && Words.findStart(start.text(), start.offset()) == start.offset()
+        && Words.findEnd(end.text(), end.offset()) == end.offset();
+  }
+
+  /** Closes only the side of {@code open}, which is the first of {@code closedSides}. */
+  private void closeSide(OpenSide open, List<HiddenSide> closedSides) {
+    if (open.entry.sides().size() == 1) {
+      edit.removeEntry(open.family.id, open.entry.id());
+    }
+    sides.setSideOpen(open.family, copyEntry(open, closedSides), false);
+  }
+
+  private TextSides copyEntry(OpenSide open, List<HiddenSide> newSides) {
+    return open.entry.withSides(newSides).copy(edit.createId(), false);
+  }
+
+  private SplicedRange getRange(Node family, RevertSplice splice) {
+    return SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
+  }
+
+  private static List<Markup> listMarkups(HiddenSide side, Text text) {
+    return side.marks().stream()
+        .map(
+            mark ->
+                new Markup(
+                    PackedIds.NONE,
+                    text.getKey(mark.from()),
+                    text.getKey(mark.to() - 1),
+                    mark.type(),
+                    mark.attributes()))
+        .toList();
+  }
+
+  /** Returns the open sides whose base is known. */
+  private static List<OpenSide> listSides(Node family, Predicate<OpenSide> filter) {
+    if (!family.hasKind(EntryKind.TEXT_SIDE)) {
+      return List.of();
+    }
+    SideIndex index = new SideIndex(family);
+    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(entry -> entry.upperFamily() == family.id)
+        .flatMap(
+            entry ->
+                index.listOpenSides(entry).stream().map(side -> new OpenSide(family, entry, side)))
+        .filter(open -> open.side.baseDelta() != 0 && filter.test(open))
+        .filter(open -> open.side.sources().stream().allMatch(each -> each.family() == family.id))
+        .toList();
+  }
+}

@@ -1,0 +1,112 @@
+package keel.core.text;
+
+import java.util.List;
+import keel.core.state.Entry.TextSides;
+import keel.core.state.EntryKind;
+import keel.core.state.HiddenSide;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/**
+ * The closed sides that an undo writes. A <i>promotion</i> closes a hidden side that is shown
+ * because the shown one was undone. A <i>withdrawal</i> closes a hidden side that was undone, and
+ * has its base as the second side. A merge reverts a promotion of a concurrently withdrawn side.
+ */
+public final class UndoRecords {
+  // The text of a last side without keys; see Confirmations.
+  private static final String PROMOTION_FLAG = "\uffffp";
+  private static final String WITHDRAWAL_FLAG = "\uffffw";
+
+  private UndoRecords() {}
+
+  public static List<HiddenSide> createPromotion(HiddenSide side) {
+    return List.of(side, new HiddenSide(side.author(), PROMOTION_FLAG, List.of(), List.of()));
+  }
+
+  public static List<HiddenSide> createWithdrawal(HiddenSide side, HiddenSide base) {
+    return List.of(
+        side, base, new HiddenSide(side.author(), WITHDRAWAL_FLAG, List.of(), List.of()));
+  }
+
+  /** Returns the sides that are listed once {@code entry} is opened again. */
+  public static List<HiddenSide> listReopenedSides(TextSides entry) {
+    return hasFlag(entry, PROMOTION_FLAG) || hasFlag(entry, WITHDRAWAL_FLAG)
+        ? entry.sides().subList(0, 1)
+        : entry.sides();
+  }
+
+  /** Returns the author of {@code shownText}: {@code winner}, unless a promotion replaced that. */
+  public static long findShownAuthor(Node family, long winner, String shownText) {
+    return listEntries(family, PROMOTION_FLAG).stream()
+        .filter(entry -> entry.winner() == winner)
+        .map(entry -> entry.sides().getFirst())
+        .filter(side -> shownText.contains(side.text()))
+        .mapToLong(HiddenSide::author)
+        .findFirst()
+        .orElse(winner);
+  }
+
+  static boolean hasFlag(TextSides entry, String flag) {
+    HiddenSide last = entry.sides().getLast();
+    return last.text().equals(flag) && last.sources().isEmpty();
+  }
+
+  /** Shows the base of each such side, or lists it if the promoted text has changed. */
+  static void revertWithdrawnPromotions(
+      Node family, List<Cell> cells, Heads heads, SiteTable sites, Patch patch) {
+    for (TextSides withdrawal : listEntries(family, WITHDRAWAL_FLAG)) {
+      Change change = heads.getChange(family, withdrawal.id());
+      HiddenSide base = withdrawal.sides().get(1);
+      for (TextSides promotion : listEntries(family, PROMOTION_FLAG)) {
+        HiddenSide promoted = promotion.sides().getFirst();
+        if (PackedIds.getSiteIndex(promoted.author()) == PackedIds.getSiteIndex(base.author())
+            && OrderKeys.compare(promotion.lower(), withdrawal.upper(), sites) < 0
+            && OrderKeys.compare(withdrawal.lower(), promotion.upper(), sites) < 0
+            && !heads.getChange(family, promotion.id()).isSeenByAny(change.getViewers(heads.size()))
+            && !tryShowBase(
+                Confirmations.listCells(promotion, family, cells, sites), promoted, base, sites)) {
+          TextSides opened =
+              new TextSides(
+                  promotion.id(),
+                  promotion.id(),
+                  withdrawal.lower(),
+                  family.id,
+                  withdrawal.upper(),
+                  false,
+                  List.of(base));
+          patch.insertedEntries().add(new Patch.Item<>(family.id, opened));
+        }
+      }
+    }
+  }
+
+  private static boolean tryShowBase(
+      List<Cell> range, HiddenSide promoted, HiddenSide base, SiteTable sites) {
+    Text text = base.toText(sites);
+    List<Cell> baseCells =
+        range.stream()
+            .filter(
+                cell ->
+                    text.getRank(cell.getFirstKey(), sites)
+                        < text.getRankAfter(cell.getFirstKey(), sites))
+            .toList();
+    if (!promoted.hasBase(text, sites)
+        || !Cell.renderShown(range).equals(promoted.text())
+        || range.stream().map(cell -> cell.range).distinct().count() > 1
+        || baseCells.stream().mapToInt(cell -> cell.text.length()).sum() != text.length()) {
+      return false;
+    }
+    range.forEach(cell -> cell.isShown = false);
+    baseCells.forEach(cell -> cell.isShown = true);
+    return true;
+  }
+
+  private static List<TextSides> listEntries(Node family, String flag) {
+    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(entry -> entry.isClosed() && hasFlag(entry, flag))
+        .toList();
+  }
+}
