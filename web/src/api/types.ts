@@ -73,8 +73,6 @@ export type Operation =
 export interface EditReply {
   edit: string;
   created: NodeId[];
-  /** Of a table command: all edits that its undo reverts, oldest first. */
-  edits?: string[];
   /** Of an undo: the nodes that it left alone, because they have changed since. */
   skipped?: NodeId[];
 }

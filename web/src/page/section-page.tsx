@@ -352,8 +352,10 @@ export class SectionPage implements Page {
     const { caret } = this.editor;
     // Deleted content, or a hidden title, is on the page only while it holds the caret.
     if (caret?.node !== this.caretNode) {
-      const previous = this.session.model.nodes.get(this.caretNode ?? "");
-      if (previous?.state === "deleted" || previous?.conflicts) void this.session.waitForRead();
+      const { nodes } = this.session.model;
+      // An empty cell or an unsaved node counts as live, also inside deleted content.
+      const hasDeleted = [...nodes.values()].some(({ state }) => state === "deleted");
+      if (hasDeleted || nodes.get(this.caretNode ?? "")?.conflicts) void this.session.waitForRead();
       this.caretNode = caret?.node;
     }
     const location = caret && findCell(this.session.model, caret.node);

@@ -1,34 +1,16 @@
 /** Editing and copying keep what the markup of an imported manual means. */
-import { mkdir, writeFile } from "node:fs/promises";
-import { expect, test as base, waitUntilSaved } from "../support/fixtures";
+import { expect, waitUntilSaved } from "../support/fixtures";
 import { getRow, openPanel, pressKeys } from "../support/shell";
-import { OpenSection } from "./open-section";
+import {
+  copyText,
+  createDita,
+  createDocBook,
+  expectPrinted,
+  formatTable,
+  pasteAt,
+  test,
+} from "./open-import";
 import { clickAction, sendClipboardEvent } from "./support";
-
-/** Imports the first of `files`, and opens the section with the text "Top". */
-const test = base.extend<{ openImport: (files: Record<string, string>) => Promise<OpenSection> }>({
-  openImport: ({ startPeers, openEditor }, use, info) =>
-    use(async (files) => {
-      await mkdir(info.outputDir, { recursive: true });
-      for (const [name, xml] of Object.entries(files)) await writeFile(info.outputPath(name), xml);
-      const [peer] = await startPeers(info.outputPath(Object.keys(files)[0]!), 1);
-      const id = await peer.findNodeId("Top");
-      const page = await openEditor(peer, "Ann", id);
-      await expect(page.locator(".ProseMirror")).toContainText("Top");
-      return new OpenSection(page, peer, id);
-    }),
-});
-
-const createDocBook = (body: string) => ({
-  "manual.xml": `<book xmlns="http://docbook.org/ns/docbook"><title>Manual</title><chapter><title>Pumps</title><para>Top</para>${body}</chapter></book>`,
-});
-
-const createDita = (body: string, title = "Pumps") => ({
-  "manual.ditamap":
-    '<map><title>Manual</title><keydef keys="name"><topicmeta><keywords><keyword>Aqua</keyword></keywords></topicmeta></keydef>' +
-    '<topichead navtitle="Engine"><topicref href="a.dita"/></topichead></map>',
-  "a.dita": `<topic id="a"><title>${title}</title><body><p>Top</p>${body}</body></topic>`,
-});
 
 const QUANTITY_MODULE = {
   "module.xml":
@@ -36,28 +18,6 @@ const QUANTITY_MODULE = {
     '<quantity><quantityGroup quantityUnitOfMeasure="N.m"><quantityValue>20</quantityValue><quantityTolerance>2</quantityTolerance>' +
     "</quantityGroup></quantity> now</para></levelledPara></description></content></dmodule>",
 };
-
-const formatTable = (columnCount: number, rows: string) =>
-  `<table><tgroup cols="${columnCount}"><tbody>${rows}</tbody></tgroup></table>`;
-
-async function expectPrinted({ page, peer }: OpenSection, expected: string): Promise<void> {
-  await waitUntilSaved(page);
-  const text = (await peer.exportText("html"))
-    .replace(/<sup\b[^>]*>/g, "^")
-    .replace(/<\/?(span|a|sup)\b[^>]*>/g, "")
-    .replace(/(<[^>]*>|\s)+/g, " ");
-  expect(text.slice(text.indexOf(" Top"))).toContain(expected);
-}
-
-async function copyText(section: OpenSection, from: string, to: string) {
-  await section.selectText(from, to);
-  return sendClipboardEvent(section.page, "copy", {});
-}
-
-async function pasteAt(section: OpenSection, position: string, data: Record<string, string>) {
-  await section.selectText(position);
-  await sendClipboardEvent(section.page, "paste", data);
-}
 
 test("a quantity keeps its tolerance and unit when it is copied, cut or retyped", async ({
   openImport,

@@ -10,7 +10,7 @@ import {
   sendClipboardEvent,
 } from "./support";
 
-const formatWordItem = (number: number, text: string) =>
+const formatWordItem = (number: number | string, text: string) =>
   `<p style="mso-list:l1 level1"><span style="mso-list:Ignore">${number}.</span>${text}</p>`;
 
 /** Texts are separated by "|". "#" starts a list, with its first number, and "^" a superscript. */
@@ -35,6 +35,19 @@ const TEXT_CASES: [html: string, plainText: string, expected: string][] = [
   ["Open <span style='font-family:Wingdings'>à ü</span>", "", "Open → ✓"],
   ["<ol><li>Stop<li value=5>Fill</ol>", "", "#1|Stop|#5|Fill"],
   [formatWordItem(1, "Stop") + formatWordItem(1, "Fill"), "", "#1|Stop|#1|Fill"],
+  [
+    formatWordItem("WARNING", " Hot oil") + formatWordItem("ii", "Fill"),
+    "",
+    "WARNING. Hot oil|#2|Fill",
+  ],
+  [
+    "<p>50<a class=msocomanchor>[JD1]</a> Nm<div style='mso-element:comment-list'>Use 80",
+    "",
+    "50 Nm",
+  ],
+  ["<p><span style='visibility:hidden'>10</span>5", "", "5"],
+  ["10<span style='font-variant-position:super'>4</span>", "", "10^4"],
+  ["10<span style='vertical-align:text-top;font-size:70%'>4</span>", "", "10^4"],
   ["<ul>Isolate.<li>Drain</ul>", "", "Isolate.|Drain"],
   ["20<img src='sign.png' alt='±'>2 mm", "", "20[±]2 mm"],
   ["<s>Use 45 Nm.</s>", "Use 45 Nm.", ""],
@@ -58,6 +71,25 @@ test("pasted text reads as its source did", async ({ openSection }) => {
     expect.soft(texts.filter(Boolean).join("|"), html).toBe(expected);
     await section.undoStep();
   }
+});
+
+test("text that overflows a cell in Excel is no merged cell", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Top"));
+  await section.selectText("Top|");
+  const html = "<table><tr><td colspan=2 style='mso-ignore:colspan'>250 Nm<tr><td>25<td>18</table>";
+  await sendClipboardEvent(section.page, "paste", { "text/html": html });
+  await expectGrid(section.page, parseRows("250 Nm,", "25,18"));
+});
+
+test("a paste says that it lacks a picture which Word gave only as VML", async ({
+  openSection,
+}) => {
+  const section = await openSection(createParagraph("Top"));
+  await section.selectText("Top|");
+  const html =
+    '<p>Fit<!--[if gte vml 1]><v:shape><v:imagedata src="clip.png"/></v:shape><![endif]-->';
+  await sendClipboardEvent(section.page, "paste", { "text/html": html });
+  await expect(section.page.getByTestId("notices")).toContainText("Some pictures did not come");
 });
 
 const TABLE_CASES: [type: string, content: string, ...expected: string[]][] = [

@@ -230,3 +230,16 @@ test("a queued paste of a step that was cut before a reload keeps its position",
   const exported = (await peer.exportNodes()).filter(({ type }) => type === "step");
   expect(exported.map(({ text }) => text)).toEqual(["Stop", "Close", "Vent", "Open"]);
 });
+
+test("a deleted table leaves the page when the caret leaves a cell without an entry", async ({
+  openSection,
+}) => {
+  const section = await openSection(createParagraph("Top"), createTable(["M8", "25"], ["M10"]));
+  const { page, peer } = section;
+  const node = (await peer.exportNodes()).find(({ type }) => type === "table")!.id;
+  await page.locator(".ProseMirror td p").last().click();
+  await peer.submitEdit("Bo", { op: "delete", node });
+  await expect(page.locator(".page-banner")).toContainText("Bo deleted this table");
+  await section.selectText("Top|");
+  await expect(page.locator(".ProseMirror table")).toHaveCount(0);
+});

@@ -1,5 +1,5 @@
 /** What the clipboard holds, as nodes. */
-import type { Mark, NewNode, NodeId } from "../../api/types";
+import type { Attributes, Mark, NewNode, NodeId } from "../../api/types";
 import { createEmptyNode, omitIds } from "../model/page-model";
 import { getRole, type Role } from "../model/vocabulary";
 
@@ -15,6 +15,8 @@ export interface CopiedNode extends NewNode {
   targets?: (NodeId | null)[];
   /** What a cell shows of content that is written elsewhere. */
   reusedText?: string;
+  /** The attributes that qualify or supply its text. Those of a cell include its row's. */
+  conditions?: Attributes;
   /** The content of a picture from another program, until it is stored. */
   file?: File;
 }
@@ -26,6 +28,9 @@ export interface ClipboardContent {
   /** The rows of entries that a table takes instead, if the content can be read as cells. */
   rows?: CopiedNode[][];
 }
+
+/** DITA's content references. */
+export const REUSE_ATTRIBUTES = ["conref", "conkeyref", "conrefend"];
 
 /** XML cannot hold the control characters, and U+FFFC needs a mark to mean anything. */
 // eslint-disable-next-line no-control-regex
@@ -128,6 +133,16 @@ export function unwrapNode(node: CopiedNode): CopiedNode[] {
     { type: "para", text, marks, isFragment },
   ];
   return [...lines.filter((line) => line.text), ...children];
+}
+
+/** As `unwrapNode`, and each block takes over the conditions of `entry`. */
+export function unwrapEntry(entry: CopiedNode): CopiedNode[] {
+  const { conditions } = entry;
+  return unwrapNode(entry).map((block) =>
+    conditions
+      ? { ...block, conditions, attributes: { ...conditions, ...block.attributes } }
+      : block,
+  );
 }
 
 export function createTable(rows: CopiedNode[][]): CopiedNode {

@@ -21,16 +21,24 @@ import {
   omitIds,
   type PageNode,
 } from "../model/page-model";
-import { findMarkPresentation, type HtmlNode } from "../model/presentation";
+import { findMarkPresentation, hasConditions, type HtmlNode } from "../model/presentation";
 import { isGridPart, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
-import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
+import {
+  createTable,
+  getCopiedRole,
+  REUSE_ATTRIBUTES,
+  unwrapNode,
+  type CopiedNode,
+} from "./content";
 import { formatScript } from "./scripts";
 
 /** A copied table states its layout anew, because it may have only some of the columns. */
 const LAYOUT_ATTRIBUTE =
   /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-column|columns?|span)|keel-(position|deleted|spans|spanned-by|merged|copy)-.*)$/;
+/** A paragraph cannot have these. */
+const CELL_ATTRIBUTE = /^(v?align|char(off)?|(col|row)(sep|span)|rotate|class|keel-.*)$/;
 
 /** Returns undefined after a refusal. */
 export function copySelection(draft: Draft): CopiedNode[] | undefined {
@@ -146,6 +154,7 @@ class Copier {
     const copy: CopiedNode = {
       type: node.type,
       attributes: copyAttributes(node),
+      conditions: node.presentation?.reused ? {} : readConditions([node]),
       label,
       ...this.copyField(node, "text"),
       children,
@@ -223,12 +232,19 @@ class Copier {
 
   private copyCell({ table }: Grid, cell: GridCell): CopiedNode {
     const entries = cell.entries.map((id) => this.draft.getNode(id));
+    const path = listPath(this.draft.model, entries[0]!.id);
     const [first = { type: entries[0]!.type }, ...others] = entries.flatMap((entry) =>
       this.copyNode(entry),
     );
     return {
       ...first,
       reusedText: entries[0]!.presentation?.reused?.map(formatReused).join("").trim(),
+      conditions: readConditions(
+        path.slice(
+          0,
+          path.findIndex(({ id }) => id === table.id),
+        ),
+      ),
       isFragment: !this.extent.coversNode(entries[0]!.id),
       attributes: {
         ...copyAttributes(entries[0]!),
@@ -262,6 +278,16 @@ function formatReused(node: HtmlNode): string {
   if (tag === "sup" || tag === "sub")
     return formatScript(text, tag === "sup" ? "superscript" : "subscript");
   return ["p", "div", "li"].includes(tag) ? `${text} ` : text;
+}
+
+/** Returns the conditions of `path`, a node and its ancestors, or undefined if they have none. */
+function readConditions(path: PageNode[]): Attributes | undefined {
+  const entries = path
+    .filter(({ presentation }) => hasConditions(presentation))
+    .reverse()
+    .flatMap((node) => Object.entries(copyAttributes(node)))
+    .filter(([name]) => !CELL_ATTRIBUTE.test(name) && !REUSE_ATTRIBUTES.includes(name));
+  return entries.length > 0 ? Object.fromEntries(entries) : undefined;
 }
 
 function copyAttributes({ attributes }: PageNode): Attributes {

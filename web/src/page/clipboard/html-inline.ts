@@ -7,6 +7,7 @@ export const IGNORED_TAGS =
   /^(script|style|head|title|meta|template|noscript|svg|object|iframe|xml)$/;
 /** A smaller shift only aligns a glyph. */
 const MIN_SCRIPT_PIXELS = 2.5;
+const REDUCED_FONT_SIZE = /^(smaller|x+-small|0\.[1-8]\d*em|[1-8]\d(\.\d+)?%)$/;
 
 export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] } {
   let text = "";
@@ -46,10 +47,18 @@ function listInheritedMarkup(element: Element | null | undefined): Markup[] {
 
 /** Returns a positive number for text that is raised above its line, and a negative one below. */
 function getElevation(element: Element): number {
-  const { verticalAlign = "", position, top = "" } = (element as HTMLElement).style ?? {};
-  if (element.localName === "sup" || verticalAlign === "super") return 1;
-  if (element.localName === "sub" || verticalAlign === "sub") return -1;
+  const {
+    verticalAlign = "",
+    position,
+    top = "",
+    fontSize = "",
+    fontVariantPosition,
+  } = (element as HTMLElement).style ?? {};
+  const alignments = [verticalAlign, fontVariantPosition];
+  if (element.localName === "sup" || alignments.includes("super")) return 1;
+  if (element.localName === "sub" || alignments.includes("sub")) return -1;
   if (element.localName !== "span") return 0;
+  if (verticalAlign.endsWith("top") && REDUCED_FONT_SIZE.test(fontSize)) return 1;
   const [length, sign] = position === "relative" && top ? [top, -1] : [verticalAlign, 1];
   const pixels = parseFloat(length) * (length.endsWith("em") ? 16 : 1);
   return Math.abs(pixels) >= MIN_SCRIPT_PIXELS ? sign * pixels : 0;

@@ -72,8 +72,8 @@ function parseBlock(element: Element): Block[] {
   const level = /mso-list:\s*l\d+ level(\d+)/.exec(
     element.getAttribute("data-word-list") ?? "",
   )?.[1];
-  if (level) {
-    const marker = element.querySelector("[data-word-list]");
+  const marker = element.querySelector("[data-word-list]");
+  if (level && !hasWords(marker?.textContent ?? "")) {
     const number = parseMarker(marker?.textContent.trim() ?? "");
     const hasDigits = /\d/.test(marker?.textContent ?? "");
     marker?.remove();
@@ -113,6 +113,11 @@ function parseContainer(type: string, element: Element): NewNode {
   const container: NewNode = { ...(first && toNewNode(first)), type, children: [] };
   for (const block of blocks) appendToItem(container, block);
   return container;
+}
+
+/** Whether `marker` is a label such as "WARNING:", which a list's own numbering would not replace. */
+function hasWords(marker: string): boolean {
+  return (marker.match(/\p{L}{2,}/gu) ?? []).some((word) => !/^([ivxl]+|(.)\2+)$/i.test(word));
 }
 
 /** Returns the value of a marker such as "3.", "2.3" or "(c)", or undefined for a bullet. */

@@ -14,6 +14,9 @@ const INLINED_PROPERTIES = [
   "vertical-align",
   "position",
   "top",
+  "font-size",
+  "font-variant-position",
+  "visibility",
 ];
 
 /** The characters that the Symbol font draws for the codes from 0x20 and from 0xA0. */
@@ -29,6 +32,7 @@ const WINGDINGS_CODES = "ßàáâçèéêóûüýþo¨nl§ØJL";
 const WINGDINGS_CHARACTERS = "←→↑↓⬅➔⬆⬇⇔✗✓☒☑□◻■●▪➢☺☹";
 /** Word also writes a Symbol character as its code plus this. */
 const PRIVATE_USE_OFFSET = 0xf000;
+const WORD_COMMENTS = ".msocomanchor, .msocomtxt, [style*='comment-list']";
 
 export function parseStyledHtml(html: string): HTMLElement {
   const { body, sheet } = parseDocument(html);
@@ -36,6 +40,8 @@ export function parseStyledHtml(html: string): HTMLElement {
   for (const element of body.querySelectorAll("[style*='mso-list']")) {
     element.setAttribute("data-word-list", element.getAttribute("style")!);
   }
+  for (const comment of body.querySelectorAll(WORD_COMMENTS)) comment.remove();
+  separateOverflowCells(body);
   for (const math of body.querySelectorAll("math")) {
     const isAfterDigit = /\d$/.test(math.previousSibling?.textContent ?? "");
     math.replaceWith((isAfterDigit ? " " : "") + formatMath(math));
@@ -44,6 +50,16 @@ export function parseStyledHtml(html: string): HTMLElement {
   removeHiddenCells(body);
   normalizeText(body, "");
   return body;
+}
+
+/** Excel gives a cell a span if its text overflows into empty neighbours, which are not merged. */
+function separateOverflowCells(body: HTMLElement): void {
+  for (const cell of body.querySelectorAll<HTMLTableCellElement>("td[colspan]")) {
+    if (!/mso-ignore:\s*colspan/.test(cell.getAttribute("style") ?? "")) continue;
+    const length = cell.colSpan - 1;
+    cell.colSpan = 1;
+    cell.after(...Array.from({ length }, () => cell.cloneNode()));
+  }
 }
 
 function inlineStyles(body: HTMLElement, sheet: CSSStyleSheet): void {
@@ -94,6 +110,7 @@ function normalizeText(element: HTMLElement, inheritedFont: string, inheritsRemo
     inheritsRemoval ||
     element.matches("s, strike, del, .msoDel") ||
     element.style.textDecorationLine.includes("line-through") ||
+    element.style.visibility === "hidden" ||
     isHidden(element);
   if (isRemoved && element.textContent.trim()) element.dataset.removed = "";
   for (const child of element.childNodes) {

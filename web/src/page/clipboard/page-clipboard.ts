@@ -153,7 +153,10 @@ export class PageClipboard {
       return true;
     }
     const fileCount = countFiles(nodes);
-    if ((html.match(/<img\s/gi) ?? []).length > fileCount) {
+    // Word writes a picture as VML, as an `img`, or as both.
+    if (
+      [/<img\s/gi, /<v:imagedata\s/gi].some((tag) => (html.match(tag) ?? []).length > fileCount)
+    ) {
       this.pictures.showWarning(
         "Some pictures did not come with the pasted text. Copy each by itself, or drop its file on the page.",
       );

@@ -3,18 +3,31 @@ import { deleteSelection } from "../commands/delete-selection";
 import type { Draft } from "../commands/draft";
 import { appendRow } from "../commands/table-commands";
 import { insertText } from "../commands/text-commands";
-import { computeBounds, findGridCell, layOutEntries, readGrid } from "../model/grid";
+import {
+  computeBounds,
+  findGridCell,
+  formatSlot,
+  indexSlots,
+  layOutEntries,
+  readGrid,
+} from "../model/grid";
 import type { Area, Grid, GridCell } from "../model/grid";
 import { isInside, listChildren } from "../model/page-model";
+import { hasConditions } from "../model/presentation";
 import { getRole } from "../model/vocabulary";
-import { isPlainText, toNewNode, unwrapNode, type CopiedNode } from "./content";
+import {
+  isPlainText,
+  REUSE_ATTRIBUTES,
+  toNewNode,
+  unwrapEntry,
+  unwrapNode,
+  type CopiedNode,
+} from "./content";
 
 /** A whole number or code with an optional unit: 25, 1 500, M16 or 2.5 bar, but not "25–" or "M16x". */
 const VALUE = /^\S*\p{N}(\s\d{3})*(?!\s?x$)(\s?[\p{L}°%"″]\S*)?$/u;
 /** What follows the first number of "20 ±2", "1 1/2", "20 +1/-2" or "20 – 25". */
 const NUMBER_SUFFIX = /(?<=\p{N})(\s?[±+−–-]\s?[\d.,]+(\/[−-][\d.,]+)?|\s\d+\/\d+|\s\p{No})+/gu;
-/** DITA's content references. */
-const REUSE_ATTRIBUTES = ["conref", "conkeyref", "conrefend"];
 
 const isValue = (text = "") => VALUE.test(text.replace(NUMBER_SUFFIX, ""));
 
@@ -52,7 +65,7 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
     rowIndex: corner.rowIndex + area.rowIndex,
     columnIndex: (hasWholeRows ? 0 : corner.columnIndex) + area.columnIndex,
     ...(isSingle && { rowSpan: 1, columnSpan: 1 }),
-    blocks: unwrapNode(entry),
+    blocks: unwrapEntry(entry),
   }));
   if (values.length === 0) return;
   draft.refusal = findObstacle(draft, grid, values);
@@ -106,7 +119,8 @@ function setCellContent(draft: Draft, { entries }: GridCell, blocks: CopiedNode[
     !entry!.text &&
     children[0] &&
     getRole(children[0]) === "paragraph" &&
-    children[0].children.length === 0
+    children[0].children.length === 0 &&
+    !hasConditions(children[0].presentation)
       ? children.shift()!
       : entry!;
   for (const { id } of [...children, ...others]) draft.applyOperation({ op: "delete", node: id });
@@ -115,28 +129,11 @@ function setCellContent(draft: Draft, { entries }: GridCell, blocks: CopiedNode[
       draft.applyOperation({ op: "setAttribute", node: id, name, value: null });
     }
   }
-  const line = blocks[0] && isPlainText(blocks[0]) ? blocks[0] : undefined;
+  const line = blocks[0] && isPlainText(blocks[0]) && !blocks[0].conditions ? blocks[0] : undefined;
   const range = { node: host.id, field: "text" as const, from: 0, to: host.text.length };
   draft.setCaret(draft.replaceText(range, line?.text ?? "", line?.marks));
   for (const block of blocks.slice(line ? 1 : 0)) {
     draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
     draft.insertNode(host === entry ? draft.from.node : entry!.id, undefined, toNewNode(block));
   }
-}
-
-function formatSlot({ rowIndex, columnIndex }: Pick<Area, "rowIndex" | "columnIndex">): string {
-  return `${rowIndex}:${columnIndex}`;
-}
-
-/** Maps each slot to the one of `areas` that covers it. */
-function indexSlots<Value extends Area>(areas: Value[]): Map<string, Value> {
-  const slots = new Map<string, Value>();
-  for (const area of areas) {
-    for (let rowIndex = area.rowIndex; rowIndex < area.rowIndex + area.rowSpan; rowIndex++) {
-      for (let offset = 0; offset < area.columnSpan; offset++) {
-        slots.set(formatSlot({ rowIndex, columnIndex: area.columnIndex + offset }), area);
-      }
-    }
-  }
-  return slots;
 }

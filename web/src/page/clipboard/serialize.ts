@@ -1,7 +1,7 @@
 /** Writes the selection for other programs, as the page shows it. */
 import { DOMSerializer, type Fragment } from "prosemirror-model";
 import { Transform } from "prosemirror-transform";
-import { computeBounds, type GridCell } from "../model/grid";
+import { computeBounds, layOutEntries, type GridCell } from "../model/grid";
 import type { PageModel } from "../model/page-model";
 import type { Editor } from "../view/editor";
 import { decorateGeneratedText, type GeneratedWords } from "../view/generated-text";
@@ -78,13 +78,26 @@ function convertStyles(root: HTMLElement): void {
 function formatPlainText(node: Node): string {
   if (!(node instanceof Element)) return node.textContent ?? "";
   if (node.matches(".page-object, .page-missing")) return "";
+  if (node instanceof HTMLTableElement) return formatTable(node);
   const text = Array.from(node.childNodes, formatPlainText).join("");
   if (node.matches("s, del")) return text.startsWith("[deleted") ? text : `[deleted: ${text}]`;
   // A footnote's number is in brackets.
   if (node.matches("sup")) return text.startsWith("[") ? text : formatScript(text, "superscript");
   if (node.matches("sub")) return formatScript(text, "subscript");
-  if (node.matches("td, th"))
-    return text.replace(/[\t\n ]+/g, " ").trim() + (node.nextSibling ? "\t" : "");
+  if (node.matches("td, th")) return text.replace(/[\t\n ]+/g, " ").trim();
   const isBlock = node.matches("p, div, pre, li, tr, h1, h2, h3, h4, h5, h6");
   return isBlock && text !== "" && !text.endsWith("\n") ? `${text}\n` : text;
+}
+
+/** A slot that a merged cell covers is an empty field. */
+function formatTable({ rows }: HTMLTableElement): string {
+  const readEntry = (cell: HTMLTableCellElement) => ({
+    text: formatPlainText(cell),
+    attributes: { rowspan: String(cell.rowSpan), colspan: String(cell.colSpan) },
+  });
+  const lines = Array.from(rows, (): string[] => []);
+  for (const cell of layOutEntries(Array.from(rows, (row) => Array.from(row.cells, readEntry)))) {
+    lines[cell.rowIndex]![cell.columnIndex] = cell.entry.text;
+  }
+  return lines.map((fields) => `${fields.join("\t")}\n`).join("");
 }

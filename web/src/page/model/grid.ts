@@ -23,6 +23,9 @@ export interface Grid {
   cells: GridCell[];
 }
 
+/** As in HTML. */
+const MAX_SPAN = 1000;
+
 /** Returns the innermost table cell around `id`, with its grid. */
 export function findGridCell(
   model: PageModel,
@@ -44,21 +47,53 @@ export function readGrid(model: PageModel, table: PageNode): Grid {
   const rows = listChildren(model, table)
     .flatMap((child) => (getRole(child) === "rows" ? listChildren(model, child) : child))
     .filter((row) => getRole(row) === "row");
-  const propertyColumns = listPropertyColumns(model, table);
   const cells = table.columns
     ? rows.flatMap(({ cells = [] }, rowIndex) => cells.map((cell) => ({ ...cell, rowIndex })))
-    : layOutEntries(
-        rows.map((row) => listChildren(model, row).filter((child) => getRole(child) === "entry")),
-      ).map(({ entry, ...area }) => ({
-        ...area,
-        columnIndex: Math.max(area.columnIndex, propertyColumns.indexOf(getPropertyColumn(entry))),
-        entries: [entry.id],
-      }));
+    : layOutRows(model, table, rows);
   return { table, rows, cells };
 }
 
+function layOutRows(model: PageModel, table: PageNode, rows: PageNode[]): GridCell[] {
+  const propertyColumns = listPropertyColumns(model, table);
+  const columnIndexes = new Map<string | undefined, number>();
+  let columnNumber = 0;
+  for (const { attributes } of listChildren(model, table).filter(
+    ({ type }) => type === "colspec",
+  )) {
+    columnNumber = Number(attributes.colnum) || columnNumber + 1;
+    if (attributes.colname) columnIndexes.set(attributes.colname, columnNumber - 1);
+  }
+  const readEntry = (node: PageNode, rowIndex: number) => {
+    const { colname, namest = colname, nameend, colspan, morerows, rowspan } = node.attributes;
+    const [first = NaN, last = NaN] = [columnIndexes.get(namest), columnIndexes.get(nameend)];
+    // A span ends with its group of rows.
+    const spannedRows = rows
+      .slice(rowIndex, rowIndex + clampSpan(Number(morerows) + 1 || Number(rowspan)))
+      .filter(({ parent }) => parent === rows[rowIndex]!.parent);
+    return {
+      id: node.id,
+      minColumnIndex: Math.min(first || propertyColumns.indexOf(getPropertyColumn(node)), MAX_SPAN),
+      attributes: {
+        colspan: String(clampSpan(last - first + 1 || Number(colspan))),
+        rowspan: String(spannedRows.length),
+      },
+    };
+  };
+  return layOutEntries(
+    rows.map((row, rowIndex) =>
+      listChildren(model, row)
+        .filter((child) => getRole(child) === "entry")
+        .map((entry) => readEntry(entry, rowIndex)),
+    ),
+  ).map(({ entry, ...area }) => ({ ...area, entries: [entry.id] }));
+}
+
+function clampSpan(span: number): number {
+  return span > 1 ? Math.min(Math.floor(span), MAX_SPAN) : 1;
+}
+
 /** In DITA's properties table, the type of an entry names its column, and a row may omit any. */
-export function listPropertyColumns(model: PageModel, table: PageNode): string[] {
+function listPropertyColumns(model: PageModel, table: PageNode): string[] {
   if (table.type !== "properties") return [];
   const entries = listChildren(model, table).flatMap((row) => listChildren(model, row));
   return ["proptype", "propvalue", "propdesc"].filter((column) =>
@@ -66,18 +101,19 @@ export function listPropertyColumns(model: PageModel, table: PageNode): string[]
   );
 }
 
-export function getPropertyColumn({ type }: PageNode): string {
+function getPropertyColumn({ type }: PageNode): string {
   return type.replace(/hd$/, "");
 }
 
 /** Gives each entry the next free slot of its row. Reads HTML's spans, and those written below. */
-export function layOutEntries<Entry extends { attributes?: Attributes }>(
+export function layOutEntries<Entry extends { attributes?: Attributes; minColumnIndex?: number }>(
   rows: Entry[][],
 ): (Area & { entry: Entry })[] {
   const firstFreeRows: number[] = [];
   return rows.flatMap((entries, rowIndex) => {
     let nextIndex = 0;
     return entries.map((entry) => {
+      nextIndex = Math.max(nextIndex, entry.minColumnIndex ?? 0);
       while ((firstFreeRows[nextIndex] ?? 0) > rowIndex) nextIndex++;
       const { morerows, rowspan, colspan, namest = "", nameend = "" } = entry.attributes ?? {};
       const rowSpan = Math.min(
@@ -131,4 +167,24 @@ export function computeBounds(areas: readonly Area[]): Area {
 export function containsArea(outer: Area, inner: Area): boolean {
   const { rowSpan, columnSpan } = computeBounds([outer, inner]);
   return rowSpan === outer.rowSpan && columnSpan === outer.columnSpan;
+}
+
+export function formatSlot({
+  rowIndex,
+  columnIndex,
+}: Pick<Area, "rowIndex" | "columnIndex">): string {
+  return `${rowIndex}:${columnIndex}`;
+}
+
+/** Maps each slot to the one of `areas` that covers it. */
+export function indexSlots<Value extends Area>(areas: Value[]): Map<string, Value> {
+  const slots = new Map<string, Value>();
+  for (const area of areas) {
+    for (let rowIndex = area.rowIndex; rowIndex < area.rowIndex + area.rowSpan; rowIndex++) {
+      for (let offset = 0; offset < area.columnSpan; offset++) {
+        slots.set(formatSlot({ rowIndex, columnIndex: area.columnIndex + offset }), area);
+      }
+    }
+  }
+  return slots;
 }

@@ -66,3 +66,8 @@ export function findMarkPresentation({
 }: Pick<Mark, "attributes">): MarkPresentation | undefined {
   return markPresentations.get(attributes);
 }
+
+/** Whether a node's attributes add words to it, such as "[product: A]", or a warning. */
+export function hasConditions(presentation: Presentation | undefined): boolean {
+  return !!(presentation?.before || presentation?.after || presentation?.notices?.length);
+}

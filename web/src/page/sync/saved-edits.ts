@@ -1,44 +1,29 @@
-import type { EditReply } from "../../api/types";
-import type { Intent } from "./intents";
-
-/**
- * The peer's edits for each undo group, oldest group first. A group has parts, and one request
- * undoes one part: a long table command is many edits, which undone together would block the peer.
- */
+/** The peer's edits for each undo group, oldest group first. */
 export class SavedEdits {
-  private readonly partsByGroup = new Map<string, string[][]>();
+  private readonly editsByGroup = new Map<string, string[]>();
 
   hasGroup(group: string): boolean {
-    return this.partsByGroup.has(group);
+    return this.editsByGroup.has(group);
   }
 
-  /** Returns the edits that the next undo of `group` reverts, oldest first. */
-  getLastPart(group: string): string[] {
-    return this.partsByGroup.get(group)?.at(-1) ?? [];
-  }
-
-  /** Records the reply to a request that began with `first`. Returns whether `first` is done. */
-  addReply(first: Intent, { edit, edits = [edit] }: EditReply): boolean {
-    const parts = this.partsByGroup.get(first.group) ?? [];
-    this.partsByGroup.set(first.group, parts);
-    if (parts.length > 0 && first.kind !== "undo" && edits.length === 1) parts.at(-1)!.push(edit);
-    else parts.push(...edits.map((id) => [id]));
-    const remaining = first.kind === "undo" ? this.partsByGroup.get(first.undoneGroup) : undefined;
-    remaining?.pop();
-    return !remaining?.length;
+  /** Returns the edits of `group`, oldest first. */
+  listEdits(group: string): string[] {
+    return this.editsByGroup.get(group) ?? [];
   }
 
   addEdit(group: string, edit: string): void {
-    this.partsByGroup.set(group, [[edit]]);
+    const edits = this.listEdits(group);
+    edits.push(edit);
+    this.editsByGroup.set(group, edits);
   }
 
   forgetGroup(group: string): void {
-    this.partsByGroup.delete(group);
+    this.editsByGroup.delete(group);
   }
 
   /** Returns `group` and the groups that were saved before it. */
   listGroupsUpTo(group: string): string[] {
-    const groups = [...this.partsByGroup.keys()];
+    const groups = [...this.editsByGroup.keys()];
     return groups.slice(0, groups.indexOf(group) + 1);
   }
 }

@@ -74,7 +74,7 @@ export class SaveReporter {
     const text = joinTypedText(intents);
     const reason = describeRefusal(intents[0]!, error);
     if (!text) {
-      const isPersistent = reason === LOST_UNDO_MESSAGE;
+      const isPersistent = reason === LOST_UNDO_MESSAGE || error.code === "expired";
       this.host.showNotice({ message: reason, tone: "warning", key: "page", isPersistent });
       return;
     }

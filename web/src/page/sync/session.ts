@@ -257,7 +257,7 @@ export class PageSession {
       for (const intent of addition ? queue.intents : []) {
         if (intent.sharedMillis === sharedMillis) intent.sharedMillis = nowMillis;
       }
-      queue.batch = createBatch(confirmed, selected, (group) => this.savedEdits.getLastPart(group));
+      queue.batch = createBatch(confirmed, selected, (group) => this.savedEdits.listEdits(group));
     }
     this.saveQueue();
   }
@@ -283,12 +283,7 @@ export class PageSession {
     const events = (this.bufferedEvents = []);
     const outcome = batch?.body ? await this.sendBatch(batch) : null;
     const reply = outcome instanceof ApiError ? null : outcome;
-    if (reply && !this.savedEdits.addReply(intents[0]!, reply)) {
-      // The undo stays queued for its next part. The page is read after the last.
-      this.queue.batch = this.bufferedEvents = null;
-      this.needsRead = true;
-      return this.saveQueue();
-    }
+    if (reply) this.savedEdits.addEdit(intents[0]!.group, reply.edit);
     const aliases: Aliases =
       batch && reply ? createNodeAliases(batch, reply) : new Map<never, never>();
     const page = await this.readPage(aliases, reply);
@@ -303,7 +298,7 @@ export class PageSession {
     if (isPostponed) this.setStallReason(outcome.message);
     else this.queue.batch = null;
     if (reply) {
-      this.baseVersions.addSavedEdits([...finished, ...intents], reply.edits ?? [reply.edit]);
+      this.baseVersions.addSavedEdits([...finished, ...intents], [reply.edit]);
       addTextAlias(aliases, finished[0]!, page);
       applyAliases(intents, aliases);
     }

@@ -42,7 +42,7 @@ export class ShellEdits {
     while (session.queue.intents.some((intent) => intent.group === group)) {
       await session.waitForRead();
     }
-    const [edit] = session.savedEdits.getLastPart(group);
+    const [edit] = session.savedEdits.listEdits(group);
     session.savedEdits.forgetGroup(group);
     return edit;
   }

@@ -3,7 +3,7 @@ import { PICTURE_TAG } from "../pictures/element";
 import type { Node } from "prosemirror-model";
 import type { Mark, NodeId } from "../../api/types";
 import { isSameField, type Field } from "../model/anchors";
-import { getPropertyColumn, listPropertyColumns } from "../model/grid";
+import { formatSlot, indexSlots, readGrid, type GridCell } from "../model/grid";
 import { listChildren, OBJECT_CHARACTER } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
 import {
@@ -17,11 +17,24 @@ import type { Role } from "../model/vocabulary";
 import { getLinkAttributes } from "./generated-text";
 import type { RenderCache } from "./render-cache";
 import { schema, type DomAttributes } from "./schema";
+import {
+  embedSpannedStubs,
+  getRowAttributes,
+  getSpanAttributes,
+  prependToRow,
+  STUB_ROW_CLASS,
+} from "./table-rows";
 
 /** The height that stands for each child outside a window. */
 export const ESTIMATED_CHILD_HEIGHT = 36;
 
 const UNTITLED_SECTION = "Untitled section";
+
+/** The cells of a table that the peer does not lay out. */
+interface SimpleLayout {
+  cellsByEntry: Map<NodeId, GridCell>;
+  slots: Map<string, GridCell>;
+}
 
 export class PageRenderer {
   /** `caret` is the field that stays on the page even if it has become empty. */
@@ -66,15 +79,15 @@ export class PageRenderer {
       return [createStub("page-link", `${presentation?.number ?? ""}\u2002${title}`.trim(), dom)];
     }
     const childLevel = role === "section" ? level + 1 : level;
-    const children = node.columns
-      ? this.renderTable(node, childLevel)
-      : this.renderChildren(
-          node,
-          (child) =>
-            this.renderNode(child, child.presentation?.continuesParent ? level : childLevel),
-          (stub) => stub,
-        );
-    if (role === "row" && children.length > 0) this.addMissingProperties(node, children);
+    const children =
+      node.columns || this.isSimpleTable(node, role)
+        ? this.renderTable(node, childLevel)
+        : this.renderChildren(
+            node,
+            (child) =>
+              this.renderNode(child, child.presentation?.continuesParent ? level : childLevel),
+            (stub) => stub,
+          );
     children.unshift(...renderReused(node));
     const content = this.hasLabelField(node, role) ? [this.renderLabel(node, role, level)] : [];
     content.push(...renderFootnotes(presentation?.titleFootnotes), ...renderNotices(node));
@@ -101,12 +114,11 @@ export class PageRenderer {
     return [schema.nodes.container.create({ dom }, content)];
   }
 
-  private addMissingProperties(row: PageNode, cells: Node[]): void {
-    const present = listChildren(this.model, row).map(getPropertyColumn);
-    listPropertyColumns(this.model, this.model.nodes.get(row.parent!) ?? row).forEach(
-      (column, index) => {
-        if (!present.includes(column)) cells.splice(index, 0, createStub("page-entry", ""));
-      },
+  /** Whether `node` is a table that the peer does not lay out. */
+  private isSimpleTable(node: PageNode, role: Role): boolean {
+    return (
+      (role === "table" || node.type === "entrytbl") &&
+      listChildren(this.model, node).some((child) => ["row", "rows"].includes(getRole(child)))
     );
   }
 
@@ -159,22 +171,32 @@ export class PageRenderer {
     const leading: Node[] = [];
     const trailing: Node[] = [];
     let others = leading;
-    const colspan = String(table.columns!.length);
+    const grid = table.columns ? undefined : readGrid(this.model, table);
+    const { cells = [] } = grid ?? {};
+    const layout = {
+      cellsByEntry: new Map(cells.map((cell) => [cell.entries[0]!, cell])),
+      slots: indexSlots(cells),
+    };
+    const columnCount =
+      table.columns?.length ??
+      cells.reduce((count, cell) => Math.max(count, cell.columnIndex + cell.columnSpan), 1);
+    const colspan = String(columnCount);
     const wrapStub = (stub: Node) => {
       const cell = schema.nodes.cell.create({ tag: "td", dom: { colspan } }, stub);
-      return schema.nodes.row.create({ tag: "tr", dom: { class: "page-stub-row" } }, cell);
+      return schema.nodes.row.create({ tag: "tr", dom: { class: STUB_ROW_CLASS } }, cell);
     };
-    let hasSpans = false;
+    let hasSpans = grid !== undefined;
     const renderRows = (group: PageNode): Node[] =>
       this.renderChildren(
         group,
         (child) => {
           hasSpans ||= child.presentation?.reused !== undefined;
-          if (child.cells) {
+          if (grid ? getRole(child) === "row" : child.cells) {
             others = trailing;
             // A span in either direction leaves some row with fewer cells than columns.
-            hasSpans ||= child.cells.length !== table.columns!.length;
+            hasSpans ||= child.cells!.length !== columnCount;
             if (child.presentation?.reused) return renderReusedRows(child, wrapStub);
+            if (grid) return [this.renderSimpleRow(child, layout, level)];
             return this.renderRow(table, child, group.type === "thead", level);
           }
           if (getRole(child) === "rows") {
@@ -190,9 +212,47 @@ export class PageRenderer {
         },
         wrapStub,
       );
-    const rows = renderRows(table);
+    const rows = embedSpannedStubs(renderRows(table));
     const dom = { class: hasSpans ? undefined : "page-independent-rows" };
     return [...leading, schema.nodes.table.create({ dom }, rows), ...trailing];
+  }
+
+  /** Only an entry, or a missing one, takes a column. Other content joins the next or last cell. */
+  private renderSimpleRow(row: PageNode, layout: SimpleLayout, level: number): Node {
+    const { before = "", after = "" } = row.presentation ?? {};
+    const cells: { tag: string; dom: DomAttributes; content: Node[] }[] = [];
+    const pending = [
+      ...renderNotices(row),
+      ...renderWords(`${before} ${row.label} ${row.text}`.trim(), undefined),
+    ];
+    const addCell = (content: Node[], tag = "td", dom: DomAttributes = {}) => {
+      const blocks = [...pending.splice(0), ...content];
+      cells.push({
+        tag,
+        dom,
+        content: blocks.length > 0 ? blocks : [createStub("page-entry", "")],
+      });
+    };
+    const addMissing = (id: NodeId | null) =>
+      renderMissing(row, (previous) => previous === id).forEach((stub) => addCell([stub]));
+    let columnIndex = 0;
+    addMissing(null);
+    for (const child of listChildren(this.model, row)) {
+      const cell = layout.cellsByEntry.get(child.id);
+      for (; cell && columnIndex < cell.columnIndex; columnIndex++) {
+        if (!layout.slots.has(formatSlot({ ...cell, columnIndex }))) addCell([]);
+      }
+      const content = this.renderNode(child, level);
+      if (cell) addCell(content, child.type === "th" ? "th" : "td", getSpanAttributes(cell));
+      else pending.push(...content);
+      addMissing(child.id);
+    }
+    if (cells.length === 0 && pending.length > 0) addCell([]);
+    cells.at(-1)?.content.push(...pending, ...renderWords(after, undefined));
+    return schema.nodes.row.create(
+      { tag: "tr", dom: getRowAttributes(row) },
+      cells.map(({ content, ...attrs }) => schema.nodes.cell.create(attrs, content)),
+    );
   }
 
   private renderRow(table: PageNode, row: PageNode, isHeader: boolean, level: number): Node[] {
@@ -210,21 +270,15 @@ export class PageRenderer {
       return { cell, content, warning };
     });
     return this.cache.getValue(row.id, inputs, () => {
-      const rendered = cells.map(({ cell: { columnSpan, rowSpan }, content, warning }) => {
+      const rendered = cells.map(({ cell, content, warning }) => {
         const dom = {
-          colspan: columnSpan > 1 ? String(columnSpan) : undefined,
-          rowspan: rowSpan > 1 ? String(rowSpan) : undefined,
+          ...getSpanAttributes(cell),
           class: warning && "page-cell-conflict",
           title: warning,
         };
         return schema.nodes.cell.create({ tag: isHeader ? "th" : "td", dom }, content);
       });
-      const dom = {
-        "data-node": row.id,
-        "data-state": row.state,
-        "data-style": row.presentation?.style,
-      };
-      return [schema.nodes.row.create({ tag: "tr", dom }, rendered)];
+      return [schema.nodes.row.create({ tag: "tr", dom: getRowAttributes(row) }, rendered)];
     });
   }
 
@@ -329,13 +383,23 @@ function renderReusedRows(node: PageNode, wrapStub: (stub: Node) => Node): Node[
       return tags.includes(tag) ? [html] : findElements(children, tags);
     });
   const reused = node.presentation!.reused!;
-  const rows = node.cells ? [reused] : findElements(reused, ["tr"]).map((row) => [row]);
+  // A reused row is its cells, followed by the further rows of a range.
+  const elements = findElements(reused, ["tr", "td", "th"]);
+  const rows = elements.filter(([tag]) => tag === "tr").map((row) => [row]);
+  if (getRole(node) === "row") rows.unshift(elements.filter(([tag]) => tag !== "tr"));
   const rendered = rows.map((row) => {
     const cells = findElements(row, ["td", "th"]).map(([tag, { colspan, rowspan }, ...content]) =>
       schema.nodes.cell.create({ tag, dom: { colspan, rowspan } }, renderReused(node, content)),
     );
     return schema.nodes.row.create({ tag: "tr" }, cells);
   });
+  if (getRole(node) === "row" && rendered[0]!.childCount > 0) {
+    const conditions = [
+      ...renderNotices(node),
+      ...renderWords(node.presentation!.before ?? "", undefined),
+    ];
+    rendered[0] = prependToRow(rendered[0]!, conditions);
+  }
   return rendered.some((row) => row.childCount > 0) ? rendered : renderReused(node).map(wrapStub);
 }
 

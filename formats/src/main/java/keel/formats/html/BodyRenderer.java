@@ -124,8 +124,11 @@ public final class BodyRenderer {
    */
   public void renderReused(NodeView reference, Id source) throws IOException {
     Context context = new Context("div", 2, 0, Table.NONE, presenter);
-    pushReusedRange(reference, context);
-    runTasks(List.of(() -> renderReused(reference, tree.getNode(source), context)));
+    Context outer = Grids.holdsCells(reference.type()) ? context.enterTag("table") : context;
+    Context inner =
+        outer.enterTag(selectTag(reference, Role.fromType(reference.type()), outer.parentTag));
+    pushReusedRange(reference, outer);
+    runTasks(List.of(() -> renderReused(reference, tree.getNode(source), inner)));
   }
 
   private void runTasks(List<Task> first) throws IOException {
