@@ -147,11 +147,20 @@ final class RevisionMerger implements Heads {
     return base.length() > 0
         && TextDifference.findCommonParts(fragment.versions.others, base.slice(0, 1), sites)
             .isEmpty()
-        && range.family().<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
-            .anyMatch(
-                entry ->
-                    OrderKeys.compare(entry.lower(), range.lower(), sites) < 0
-                        && OrderKeys.compare(range.lower(), entry.upper(), sites) < 0);
+        && Joins.listConnectedFamilies(edit.nodes, range.family()).stream()
+            .anyMatch(holder -> hasSideAcross(holder, range));
+  }
+
+  /** Returns whether a side that {@code holder} stores may span the start of {@code range}. */
+  private boolean hasSideAcross(Node holder, TextRange range) {
+    long family = range.family().id;
+    return holder.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(entry -> holder.id == family || entry.upperFamily() == family)
+        .anyMatch(
+            entry ->
+                (holder.id != family || OrderKeys.compare(entry.lower(), range.lower(), sites) < 0)
+                    && (entry.upperFamily() != family
+                        || OrderKeys.compare(range.lower(), entry.upper(), sites) < 0));
   }
 
   private boolean areContiguous(Fragment first, Fragment second) {
@@ -180,15 +189,40 @@ final class RevisionMerger implements Heads {
     prefix.forEach(range -> merger.addRange(range, List.of(), List.of()));
     String joined = prefix.isEmpty() ? "" : readRange(prefix.getLast());
     addClientEdge(
-        fragment, isCut || formsWord(joined, fragment.versions.others.getCharacters()), joined);
+        fragment,
+        isCut
+            || (!joined.isEmpty()
+                && formsWord(
+                    joined,
+                    readOthersText(fragments.subList(fragments.indexOf(fragment), fragments.size()))
+                        + readRanges(listSuffix(fragments.getLast())))),
+        joined);
   }
 
   private void addSuffix(Fragment fragment, boolean isCut) {
     List<TextRange> suffix = listSuffix(fragment);
     String joined = suffix.isEmpty() ? "" : readRange(suffix.getFirst());
     addClientEdge(
-        fragment, isCut || formsWord(fragment.versions.others.getCharacters(), joined), joined);
+        fragment,
+        isCut
+            || (!joined.isEmpty()
+                && formsWord(
+                    readRanges(listPrefix(fragments.getFirst()))
+                        + readOthersText(fragments.subList(0, fragments.indexOf(fragment) + 1)),
+                    joined)),
+        joined);
     suffix.forEach(range -> merger.addRange(range, List.of(), List.of()));
+  }
+
+  /** An empty fragment leaves its neighbours adjacent. */
+  private static String readOthersText(List<Fragment> adjacent) {
+    return adjacent.stream()
+        .map(each -> each.versions.others.getCharacters())
+        .collect(Collectors.joining());
+  }
+
+  private String readRanges(List<TextRange> ranges) {
+    return ranges.stream().map(this::readRange).collect(Collectors.joining());
   }
 
   private String readRange(TextRange range) {

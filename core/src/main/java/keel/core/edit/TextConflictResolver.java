@@ -1,5 +1,7 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,8 +18,10 @@ import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Node;
+import keel.core.state.Run;
 import keel.core.text.Confirmations;
 import keel.core.text.Marks;
 import keel.core.text.Patch;
@@ -40,7 +44,7 @@ record TextConflictResolver(
   /** A negative {@code sideIndex} keeps the shown text. */
   void resolveConflict(Node node, Conflict listed, int sideIndex) {
     edit.texts.openText(node);
-    for (TextConflict conflict : TextConflicts.findOpen(edit.nodes, node)) {
+    for (TextConflict conflict : TextConflicts.findResolvable(edit.nodes, node)) {
       if (conflict.spans().getFirst().from() == listed.from()) {
         sides.closeSides(conflict);
         TextConflict.Version version =
@@ -49,6 +53,7 @@ record TextConflictResolver(
           confirmShownText(conflict.spans());
         } else if (version != null) {
           checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
+          eraseDeletedSpans(conflict.deletedSpans(), version.hidden());
           // Joined first, the paragraphs are split by an undo only between the words that they had.
           List<Span> spans =
               version.text().contains(BREAK)
@@ -60,6 +65,47 @@ record TextConflictResolver(
         }
       }
     }
+  }
+
+  /**
+   * The visible paragraphs get all of {@code side}, so a deleted one must not return with the text
+   * that it replaces. Text that no side lists and that nobody has removed stays.
+   */
+  private void eraseDeletedSpans(List<Span> spans, HiddenSide side) {
+    LongSet hosts = new LongOpenHashSet();
+    for (Span span : spans) {
+      Node host = edit.nodes.getNode(span.host());
+      if (!hosts.contains(host.id)
+          && SideReader.of(NodeText.of(edit.nodes, host), edit.sites)
+              .readSide(side.author(), span.from(), span.to())
+              .sources()
+              .stream()
+              .allMatch(source -> isReplacedBy(source, side))) {
+        hosts.add(host.id);
+        texts.spliceText(host, span.from(), span.to() - span.from(), "", null);
+      }
+    }
+  }
+
+  /**
+   * Returns whether each character of {@code source} is in {@code side}, removed, or a merge's
+   * copy.
+   */
+  private boolean isReplacedBy(HiddenSide.Source source, HiddenSide side) {
+    Node family = edit.nodes.getNode(source.family());
+    Run run = source.run();
+    List<Run> replaced = new ArrayList<>();
+    side.sources().stream()
+        .filter(each -> each.family() == family.id)
+        .forEach(each -> replaced.add(each.run()));
+    family.listTombstones().forEach(each -> replaced.add(each.toRun()));
+    return IntStream.range(0, run.length())
+            .mapToObj(index -> run.slice(index, index + 1))
+            .allMatch(
+                key -> replaced.stream().anyMatch(each -> each.countSharedCharacters(key) > 0))
+        || family.<Entry.TextMerge>getList(EntryKind.TEXT_MERGE).stream()
+            .anyMatch(
+                merge -> merge.firstId() <= run.getNewestId() && run.getNewestId() <= merge.id());
   }
 
   /** Storing the merge can change the order of the versions. */

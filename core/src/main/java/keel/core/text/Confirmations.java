@@ -103,7 +103,7 @@ public final class Confirmations {
             .anyMatch(source -> source.run().countSharedCharacters(cell.text.getRuns()[0]) > 0);
   }
 
-  private static boolean isInRange(Cell cell, TextSides entry, SiteTable sites) {
+  static boolean isInRange(Cell cell, TextSides entry, SiteTable sites) {
     return cell.text.length() > 0
         && OrderKeys.compare(entry.lower(), cell.getFirstKey(), sites) < 0
         && (entry.upperFamily() != cell.range.family().id

@@ -60,7 +60,7 @@ final class InsertionMerger {
 
   /** Shows all changes and returns true, or changes nothing. */
   boolean tryMerge() {
-    if (hasCompetingNumbers() || hasCompetingRemoval()) {
+    if (hasCompetingNumbers() || hasCompetingRemoval() || hasWordHiddenByMerge()) {
       return false;
     }
     Set<Cell> kept =
@@ -76,6 +76,20 @@ final class InsertionMerger {
       cell.needsSpaceBefore = junctions.contains(cell);
     }
     return true;
+  }
+
+  /** A stored merge is no author's change, so combining it could lose or double a word. */
+  private boolean hasWordHiddenByMerge() {
+    return rules != MergeRules.FORMAT_2
+        && hunk.stream()
+            .filter(cell -> cell.listChanges().stream().anyMatch(change -> !change.isAuthored()))
+            .anyMatch(
+                cell ->
+                    branches.stream()
+                        .anyMatch(
+                            holder ->
+                                branches.stream()
+                                    .anyMatch(other -> cell.isHiddenByMerge(holder, other))));
   }
 
   /** Returns whether a branch has {@code cell}, and no other has removed it. */

@@ -159,8 +159,11 @@ final class PatchBuilder {
             OrderKeys.getSiteIndex(rightKey),
             -OrderKeys.getOffset(rightKey));
     Node family = right.range.family();
-    if (left.range.equals(right.range)
-        && OrderKeys.compare(left.getLastKey(), key, sites) < 0
+    if ((left.range.equals(right.range)
+            ? OrderKeys.compare(left.getLastKey(), key, sites) < 0
+            : rules != MergeRules.FORMAT_2
+                && !right.listChanges().isEmpty()
+                && right.range.containsKey(key, sites))
         && family.text.getRank(key, sites) == family.text.getRankAfter(key, sites)) {
       patch.insertRun(family.id, key, " ");
     } else {

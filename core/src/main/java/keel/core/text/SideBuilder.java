@@ -36,6 +36,7 @@ final class SideBuilder {
   private final List<Cell> cells;
   private final Heads heads;
   private final SiteTable sites;
+  private final MergeRules rules;
   private final HunkMarks marks;
   private final Node family;
   private final int[] lower;
@@ -48,6 +49,7 @@ final class SideBuilder {
     this.hunk = hunk;
     this.heads = heads;
     this.sites = sites;
+    this.rules = rules;
     hunk.sides().forEach(branch -> sideHeads.set(branch.head()));
     cells = allCells.subList(hunk.from(), hunk.to());
     hunk.equalSides().forEach(branch -> sideHeads.set(branch.head()));
@@ -78,7 +80,7 @@ final class SideBuilder {
       if (isInHunk(entry) && isContinued(entry)) {
         removeEntry(entry, patch);
         continued.add(entry);
-      } else {
+      } else if (rules == MergeRules.FORMAT_2 || hasAllShownWords(entry)) {
         index.listOpenSides(entry).forEach(side -> listedVersions.add(new VersionKey(side)));
       }
     }
@@ -146,6 +148,21 @@ final class SideBuilder {
       }
     }
     return delta;
+  }
+
+  /** An equal text that replaces fewer words is another version. */
+  private boolean hasAllShownWords(Entry.TextSides entry) {
+    return Stream.of(cells, cells.reversed())
+        .flatMap(
+            order ->
+                order.stream()
+                    .filter(
+                        cell ->
+                            cell.isShown
+                                && cell.kind == Cell.Kind.WORD
+                                && cell.range.family().id == family.id)
+                    .limit(1))
+        .allMatch(cell -> Confirmations.isInRange(cell, entry, sites));
   }
 
   private boolean overlapsHunk(Entry.TextSides entry) {

@@ -64,7 +64,8 @@ public final class TextMerger {
             && (holder.id != family.id || OrderKeys.compare(entry.lower(), key, sites) < 0)
             && (entry.upperFamily() == family.id
                 ? OrderKeys.compare(key, entry.upper(), sites) < 0
-                : !earlierFamilies.containsKey(entry.upperFamily()))) {
+                : !earlierFamilies.containsKey(entry.upperFamily())
+                    || (rules != MergeRules.FORMAT_2 && holder.id == family.id))) {
           changes.add(change);
         }
       }

@@ -195,6 +195,15 @@ final class FamilyVersions {
     return heads.listPeriods(family, join);
   }
 
+  /**
+   * Returns {@code join} for only those heads whose version of this family has it too. A head can
+   * have another author's version of the other family.
+   */
+  Lifetime restrictToViewers(Lifetime join) {
+    return new Lifetime(
+        join.copy(), getChange(join.copy()).combineWith(join.insertion()), join.removal());
+  }
+
   Lifetime createLifetime(long id, @Nullable Change removal) {
     return new Lifetime(id, getChange(id), removal);
   }

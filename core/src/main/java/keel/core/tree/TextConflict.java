@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * An open conflict about a range of text.
  *
  * @param spans the range in each paragraph that it touches; the first one lists the conflict
+ * @param deletedSpans the range in the deleted paragraphs that {@code spans} omits
  * @param shownMarks null under the rules of format 2, which compare no marks
  * @param versions the shown one first, unless the conflict dates from format 1
  * @param entries the hidden sides, which a resolution closes
  */
 public record TextConflict(
     List<Span> spans,
+    List<Span> deletedSpans,
     String shownText,
     @Nullable List<Mark> shownMarks,
     List<Version> versions,

@@ -42,7 +42,11 @@ import keel.core.tree.TextConflict.Version;
 public final class TextConflicts {
   /** The open sides of an entry, and the shown text that each would replace. */
   private record Located(
-      Patch.Item<TextSides> item, List<HiddenSide> sides, List<Span> spans, String shownText) {
+      Patch.Item<TextSides> item,
+      List<HiddenSide> sides,
+      List<Span> spans,
+      List<Span> deletedSpans,
+      String shownText) {
     int getFrom() {
       return spans.getFirst().from();
     }
@@ -65,10 +69,12 @@ public final class TextConflicts {
   private final NodeSource nodes;
   private final SiteTable sites;
   private final Node node;
+  private final boolean includesDeleted;
   private final TextResolution resolution;
   private final Long2ObjectMap<Paragraph> paragraphs = new Long2ObjectOpenHashMap<>(2);
 
-  private TextConflicts(NodeSource nodes, Node node, Node family) {
+  private TextConflicts(NodeSource nodes, Node node, Node family, boolean includesDeleted) {
+    this.includesDeleted = includesDeleted;
     this.nodes = nodes;
     this.sites = nodes.sites;
     this.node = node;
@@ -87,12 +93,20 @@ public final class TextConflicts {
     return findAmong(nodes, node, _ -> true).stream().filter(TextConflict::isDisputed).toList();
   }
 
+  /**
+   * As {@link #findOpen}, but with {@link TextConflict#deletedSpans}, which may read the archive.
+   */
+  public static List<TextConflict> findResolvable(NodeSource nodes, Node node) {
+    return new TextConflicts(nodes, node, nodes.getTextFamily(node), true)
+        .groupSides(_ -> true).stream().filter(TextConflict::isDisputed).toList();
+  }
+
   /** Considers the sides that pass {@code filter}, also if they equal the shown text. */
   public static List<TextConflict> findAmong(
       NodeSource nodes, Node node, Predicate<Patch.Item<TextSides>> filter) {
     Node family = nodes.getTextFamily(node);
     return mayHaveConflict(family)
-        ? new TextConflicts(nodes, node, family).groupSides(filter)
+        ? new TextConflicts(nodes, node, family, false).groupSides(filter)
         : List.of();
   }
 
@@ -120,7 +134,7 @@ public final class TextConflicts {
           Located first =
               locatedByBounds.computeIfAbsent(
                   Bounds.of(family.id, range), _ -> locateSide(new Patch.Item<>(family.id, range)));
-          sides.add(new Located(item, open, first.spans, first.shownText));
+          sides.add(new Located(item, open, first.spans, first.deletedSpans, first.shownText));
         }
       }
     }
@@ -199,13 +213,17 @@ public final class TextConflicts {
     }
     List<Span> spans = new ArrayList<>();
     for (Node host : shown.isEmpty() && hosts.contains(node.id) ? List.of(node) : shown) {
-      Paragraph paragraph = getParagraph(host);
-      String characters = paragraph.characters;
-      int from = Math.max(0, paragraph.text.findOffset(first, lower, sites));
-      int to = paragraph.text.findOffset(last, side.upper(), sites);
-      to = to < 0 ? characters.length() : Math.max(from, to);
-      spans.add(
-          new Span(host.id, Words.findStart(characters, from), Words.findEnd(characters, to)));
+      spans.add(findSpan(host, side, first, last));
+    }
+    List<Span> deletedSpans = new ArrayList<>(0);
+    for (long host : hosts) {
+      Node record =
+          includesDeleted && spans.stream().noneMatch(span -> span.host() == host)
+              ? Joins.findRecord(nodes, host)
+              : null;
+      if (record != null) {
+        deletedSpans.add(findSpan(record, side, first, last));
+      }
     }
     keepSpanOfSources(side, spans);
     while (spans.size() > 1 && spans.getLast().from() == spans.getLast().to()) {
@@ -214,7 +232,18 @@ public final class TextConflicts {
     while (spans.size() > 1 && spans.getFirst().from() == spans.getFirst().to()) {
       spans.removeFirst();
     }
-    return new Located(item, side.sides(), spans, renderSpans(spans));
+    return new Located(item, side.sides(), spans, deletedSpans, renderSpans(spans));
+  }
+
+  /** The members {@code first} and {@code last} hold the bounds of {@code side}. */
+  private Span findSpan(Node host, TextSides side, long first, long last) {
+    Paragraph paragraph = getParagraph(host);
+    String characters = paragraph.characters;
+    int from =
+        Math.max(0, paragraph.text.findOffset(first, OrderKeys.getBoundAfter(side.lower()), sites));
+    int to = paragraph.text.findOffset(last, side.upper(), sites);
+    to = to < 0 ? characters.length() : Math.max(from, to);
+    return new Span(host.id, Words.findStart(characters, from), Words.findEnd(characters, to));
   }
 
   /** Does not decode the record of {@link #node} again for each of its sides. */
@@ -274,6 +303,7 @@ public final class TextConflicts {
                     Marks.computeCoverage(comparesMarks ? version.marks() : List.of()))));
     return new TextConflict(
         spans,
+        group.stream().flatMap(located -> located.deletedSpans.stream()).distinct().toList(),
         shownText,
         comparesMarks ? shownMarks : null,
         versions,

@@ -147,7 +147,7 @@ final class TextHeads implements Heads {
   }
 
   /**
-   * Returns the periods in which authors saw {@code join}, of which {@code family} has the member.
+   * Returns the periods of {@code join} in the versions of {@code family}, one of its two texts.
    */
   List<Lifetime> listPeriods(Node family, Entry.Join join) {
     List<Lifetime> lifetimes = new ArrayList<>(1);

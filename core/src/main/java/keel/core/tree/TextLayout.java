@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.MergeRules;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -173,14 +174,34 @@ final class TextLayout {
   private void addJoinCut(TextRange range, Entry.Join join) {
     FamilyVersions versions = familiesByMember.get(join.member());
     if (versions != null && mayFormWord(getTarget(join), join.member())) {
+      boolean isFormatTwo = nodes.getRules() == MergeRules.FORMAT_2;
+      versions = isFormatTwo ? versions : familiesByMember.get(range.family().id);
       List<Entry.Join> candidates = joins.listCandidates(nodes.getNode(join.member()));
       if (candidates.isEmpty() || Joins.hasSameTarget(candidates.getLast(), join)) {
         merger.addUnknownText(range, listEndedPeriods(versions, join), List.of());
+        if (!isFormatTwo
+            && candidates.stream().anyMatch(each -> each.markerId() == join.markerId())) {
+          addInterruptedJoin(range, join);
+        }
       } else { // A concurrent join to another paragraph is in effect instead.
         Lifetime other = versions.createLifetime(candidates.getLast().markerId(), null);
         merger.addUnknownText(range, versions.listPeriods(join), List.of(other));
       }
     }
+  }
+
+  /** A concurrent join has put another text between the two that {@code join} connects. */
+  private void addInterruptedJoin(TextRange range, Entry.Join join) {
+    int index = sequence.indexOf(join.member());
+    if (index > 0 && hasStoredText(sequence.getLong(index - 1))) {
+      Lifetime own = familiesByMember.get(range.family().id).createLifetime(join.markerId(), null);
+      merger.addUnknownText(
+          range, List.of(own), restrictToJoinOf(sequence.getLong(index - 1), own));
+    }
+  }
+
+  private boolean hasStoredText(long member) {
+    return TextSlice.of(familiesByMember.get(member).family, member, nodes.sites).length() > 0;
   }
 
   private static List<Lifetime> listEndedPeriods(FamilyVersions versions, Entry.Join join) {
@@ -207,11 +228,23 @@ final class TextLayout {
     if (!isHost) {
       for (Entry.Join join : joins.listCandidates(nodes.getNode(member))) {
         Lifetime own = versions.createLifetime(join.markerId(), null);
-        lifetimes.addAll(
-            getTarget(join) == previous ? List.of(own) : restrictToJoinOf(previous, own));
+        if (getTarget(join) == previous) {
+          lifetimes.add(own);
+        } else if (nodes.getRules() == MergeRules.FORMAT_2
+            || precedesInParagraph(getTarget(join), member)) {
+          lifetimes.addAll(restrictToJoinOf(previous, own));
+        }
       }
     }
+    if (nodes.getRules() != MergeRules.FORMAT_2) {
+      lifetimes.replaceAll(familiesByMember.get(previous)::restrictToViewers);
+    }
     return lifetimes;
+  }
+
+  private boolean precedesInParagraph(long first, long second) {
+    return sequence.indexOf(first) < sequence.indexOf(second)
+        && Joins.findHost(nodes, first) == Joins.findHost(nodes, second);
   }
 
   /** Two texts that are joined to one target are adjacent only for someone who saw both joins. */

@@ -165,7 +165,10 @@ final class HistoryRun {
                     failure.getClass().getSimpleName(),
                     failure.getMessage()
                         + " at "
-                        + List.of(failure.getStackTrace()).stream().limit(8).toList());
+                        + List.of(failure.getStackTrace()).stream()
+                            .filter(frame -> frame.getClassName().startsWith("keel."))
+                            .limit(8)
+                            .toList());
         trace = history.renderTrace();
       }
     }

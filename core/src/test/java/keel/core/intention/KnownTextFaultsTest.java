@@ -9,7 +9,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Histories that still fail. See journal/bug-conflicts-across-paragraphs.md. */
 class KnownTextFaultsTest {
   @Test
-  @ExpectedToFail
   void chosenSideRevivesNoWordOfADeletedParagraph() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 74765, 35349);
   }
@@ -27,13 +26,11 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail
   void competingJoinsFuseNoWords() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 124262, 84174, 5005105);
   }
 
   @Test
-  @ExpectedToFail
   void wordThatCompetingSplitsCutIsShownOnce() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 5003010);
   }
@@ -75,14 +72,12 @@ class KnownTextFaultsTest {
 
   /** See journal/bug-stale-splice-after-crossed-joins.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void staleSpliceAfterCrossedJoinsDuplicatesNoText() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7000584);
   }
 
   /** See journal/bug-conflict-side-ends-at-undone-join.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoneJoinTruncatesNoWordInSide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7003088);
   }
