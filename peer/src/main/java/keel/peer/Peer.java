@@ -330,7 +330,7 @@ public final class Peer implements AutoCloseable {
         new ApiContext(
             opened,
             links,
-            links.attachReplica(opened),
+            links.attachReplica(opened, states),
             states,
             stream,
             editMetrics,

@@ -24,6 +24,7 @@ import keel.peer.link.AddressMonitor;
 import keel.peer.link.Addresses;
 import keel.peer.link.Exclusion;
 import keel.peer.link.NettyTransport;
+import keel.peer.past.PastStates;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
@@ -194,11 +195,12 @@ final class PeerNetwork implements NetworkControl {
 
   /** Starts the parts of replication that need the open manual, and returns its blobs. */
   @SuppressWarnings("FutureReturnValueIgnored") // The transport retries until it has a key.
-  BlobService attachReplica(Replica replica) {
+  BlobService attachReplica(Replica replica, PastStates states) {
     BlobService blobs =
         new BlobService(
             options.dataDirectory(),
             replica,
+            states,
             replicator.getBlobs(),
             threads,
             threads.getBlobWorker());

@@ -16,7 +16,6 @@ import keel.formats.ImportedManual;
 import keel.storage.blob.BlobStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobApiTest {
   private static final String UNKNOWN_HASH = "ab".repeat(32);
@@ -182,7 +181,6 @@ class BlobApiTest {
   }
 
   @Test
-  @ExpectedToFail
   void missingPictureOfAReleaseIsCountedAfterItsDeletion() throws Exception {
     try (PeerFixture peer = PeerFixture.createManual(directory)) {
       String hash = storeSvg(peer, "pump");

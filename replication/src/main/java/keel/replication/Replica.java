@@ -73,6 +73,9 @@ public interface Replica {
   /** Returns the version of the document without the local edits that await their fsync. */
   Version getSendableVersion();
 
+  /** Returns the counter up to which the edits of {@code site} survive a power loss. */
+  int getDurableCounter(long site);
+
   /** Returns the digest of the version that {@link #getTreeHash} reflects. */
   long getVersionDigest();
 

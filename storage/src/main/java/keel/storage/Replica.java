@@ -94,6 +94,9 @@ public interface Replica {
   /** Returns a live view of the document's version without the local edits that await fsync. */
   Version getSendableVersion();
 
+  /** Returns the counter up to which the edits of {@code site} survive a power loss. */
+  int getDurableCounter(long site);
+
   /** Returns whether {@link #readEdits} has all of its edits, without I/O. */
   boolean canReadEdits(Version from, Version to);
 

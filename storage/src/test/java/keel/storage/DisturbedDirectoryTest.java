@@ -21,7 +21,6 @@ import keel.storage.file.FileNames;
 import keel.storage.file.RepairRequest;
 import keel.storage.repair.Repair;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other programs copy, replace and delete the files of a data directory. */
 class DisturbedDirectoryTest {
@@ -241,7 +240,6 @@ class DisturbedDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("an archive file does not name the edits before it")
   void archiveFileOfAnInterruptedCopyWaitsForItsPredecessors() throws IOException {
     assertInterruptedCopyKeepsCausalOrder(true);
   }

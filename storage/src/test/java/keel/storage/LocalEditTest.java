@@ -23,7 +23,6 @@ import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException.Code;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalEditTest {
   private final TestRuntime runtime = new TestRuntime(1);
@@ -226,7 +225,6 @@ class LocalEditTest {
   }
 
   @Test
-  @ExpectedToFail
   void keepsReplyWithATimestampBeforeThoseOfEarlierReplies() {
     runtime.nowMillis += 400 * 86_400_000L;
     runtime.await(submitInsert(replica, "a", "earlier"));
@@ -239,6 +237,19 @@ class LocalEditTest {
     runtime.await(replica.writeCheckpoint());
 
     assertThat(runtime.await(submitInsert(replica, "b", "retried"))).isEqualTo(receipt);
+  }
+
+  @Test
+  void receivedEditIsDurableOnlyAfterItsSync() {
+    Replica neighbor = Fixtures.join(runtime, replica, new MemoryDisk());
+    Id edit = runtime.await(submitInsert(replica, "a", null)).edit();
+
+    Fixtures.sendEdits(runtime, replica, neighbor);
+    assertThat(neighbor.getDurableCounter(edit.site())).isZero();
+
+    neighbor.runMaintenance();
+    runtime.runAllTasks();
+    assertThat(neighbor.getDurableCounter(edit.site())).isEqualTo(edit.counter());
   }
 
   @Test

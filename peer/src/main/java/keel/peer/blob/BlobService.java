@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import keel.core.Blob;
+import keel.peer.past.PastStates;
 import keel.replication.BlobStorage;
 import keel.replication.Scheduler;
 import keel.replication.blob.BlobExchange;
@@ -54,6 +55,7 @@ public final class BlobService implements BlobStorage {
   public BlobService(
       Path dataDirectory,
       Replica replica,
+      PastStates states,
       BlobExchange exchange,
       Scheduler scheduler,
       Executor worker) {
@@ -63,7 +65,8 @@ public final class BlobService implements BlobStorage {
     this.worker = worker;
     store = new BlobStore(dataDirectory);
     manualId = replica.getManifest().manualId();
-    references = new ReferenceScanner(replica, scheduler, worker, exchange::setReferencedKeys);
+    references =
+        new ReferenceScanner(replica, states, scheduler, worker, exchange::setReferencedKeys);
     replica.addListener(references);
     started =
         CompletableFuture.runAsync(store::deleteTemporaryFiles, worker)

@@ -4,26 +4,36 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.document.BlobReferences;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
+import keel.peer.past.PastStates;
 import keel.replication.Scheduler;
 import keel.replication.blob.BlobKeys;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 
 /**
- * Knows which blobs the visible manual names. Only the status and the holders need that, so a merge
- * merely marks the result as outdated, and the next request scans a snapshot on a worker. Owned by
- * the event loop.
+ * Knows which blobs the visible manual and the stored releases name. Only the status and the
+ * holders need that, so a merge merely marks the result as outdated, and the next request scans a
+ * snapshot on a worker. Owned by the event loop.
  */
 final class ReferenceScanner implements ReplicaListener {
   /** A delete or a restore changes the references without writing a hash, and shows this late. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** The same while no blob is missing. */
+  private static final long MAX_IDLE_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** The first scan waits this long for a release whose state the previous run did not store. */
+  private static final int PREPARATION_TIMEOUT_SECONDS = 5;
+
   private final Replica replica;
+  private final PastStates states;
   private final Scheduler scheduler;
   private final Executor worker;
   private final Consumer<long[]> keyConsumer;
@@ -35,11 +45,17 @@ final class ReferenceScanner implements ReplicaListener {
   private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
 
   private boolean isScanQueued;
+  private boolean hasScanned;
 
   ReferenceScanner(
-      Replica replica, Scheduler scheduler, Executor worker, Consumer<long[]> keyConsumer) {
+      Replica replica,
+      PastStates states,
+      Scheduler scheduler,
+      Executor worker,
+      Consumer<long[]> keyConsumer) {
     this.keyConsumer = keyConsumer;
     this.replica = replica;
+    this.states = states;
     this.scheduler = scheduler;
     this.worker = worker;
   }
@@ -50,9 +66,17 @@ final class ReferenceScanner implements ReplicaListener {
    * @param hasMissingKey whether the removal of a reference would matter too
    */
   CompletableFuture<Void> updateKeys(boolean hasMissingKey) {
+    if (!hasScanned && BlobReferences.mayNameBlob(replica.getDocument())) {
+      scan =
+          states
+              .prepareReleases()
+              .orTimeout(PREPARATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .handleAsync((_, _) -> null, scheduler);
+    }
+    hasScanned = true;
+    isOutdated |= states.getPictures().pollChange();
     isOutdated |=
-        hasMissingKey
-            && scheduler.getNanoTime() - scanNanos > MAX_AGE_NANOS
+        scheduler.getNanoTime() - scanNanos > (hasMissingKey ? MAX_AGE_NANOS : MAX_IDLE_AGE_NANOS)
             && replica.getDocument().getVersion().getDigest() != scannedDigest;
     if (isOutdated && !isScanQueued) {
       isScanQueued = true;
@@ -73,8 +97,11 @@ final class ReferenceScanner implements ReplicaListener {
     DocumentSnapshot snapshot = document.createSnapshot();
     return CompletableFuture.supplyAsync(
             () ->
-                BlobReferences.findHashes(snapshot).stream()
+                Stream.concat(
+                        BlobReferences.findHashes(snapshot).stream(),
+                        states.getPictures().findHashes().stream())
                     .mapToLong(BlobKeys::parseKey)
+                    .distinct()
                     .toArray(),
             worker)
         .whenCompleteAsync((_, _) -> {}, scheduler)

@@ -53,6 +53,7 @@ public final class PastStates extends StateReader {
 
   private final Replica replica;
   private final Executor worker;
+  private final ReleasePictures pictures = new ReleasePictures(this);
 
   /** Guarded by this, as is {@link #lastBuild}. */
   private final Map<String, CompletableFuture<PastState>> builds = new HashMap<>();
@@ -132,6 +133,16 @@ public final class PastStates extends StateReader {
     }
   }
 
+  /** Completes once the latest releases are stored, if they can be. Call it on the event loop. */
+  public CompletableFuture<?> prepareReleases() {
+    runMaintenance();
+    return preparation.copy();
+  }
+
+  public ReleasePictures getPictures() {
+    return pictures;
+  }
+
   public void close() {
     cache.close();
   }
@@ -208,6 +219,8 @@ public final class PastStates extends StateReader {
     if (history.hasGap()) { // A stored release may then be the only copy.
       pinnedKeys.addAll(listReleaseKeys());
     }
-    return cache.buildState(key, version, history, verifier, pinnedKeys);
+    PastState built = cache.buildState(key, version, history, verifier, pinnedKeys);
+    pictures.onStateStored();
+    return built;
   }
 }

@@ -89,6 +89,11 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
+  public int getDurableCounter(long site) {
+    return getReplica().getDurableCounter(site);
+  }
+
+  @Override
   public Version getSendableVersion() {
     return getReplica().getSendableVersion();
   }

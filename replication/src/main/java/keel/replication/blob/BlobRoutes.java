@@ -75,11 +75,14 @@ final class BlobRoutes {
     return findOffer(key).orElse(route);
   }
 
-  private Optional<Connection> findOffer(long key) {
+  /** Returns the fastest neighbour that offers the blob. An unmeasured link counts as fast. */
+  Optional<Connection> findOffer(long key) {
     return context.neighbors.stream()
         .filter(
             neighbor -> !neighbor.isSuspect() && inventory.getOfferedKeys(neighbor).contains(key))
-        .min(Comparator.comparing(neighbor -> neighbor.roundTrip.isSlow()));
+        .min(
+            Comparator.comparingInt((Connection neighbor) -> neighbor.throughput.getSlownessRank())
+                .thenComparing(neighbor -> neighbor.roundTrip.isSlow()));
   }
 
   /** Asks all reachable peers. Each on the path to one with the blob then has a route. */

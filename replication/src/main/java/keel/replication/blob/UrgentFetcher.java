@@ -1,9 +1,11 @@
 package keel.replication.blob;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Blob;
 import keel.core.ByteReader;
@@ -113,7 +115,8 @@ final class UrgentFetcher implements BlobDownloads.Listener {
   }
 
   void updateDownloads() {
-    downloads.cancelDownloads(Connection::isSuspect);
+    Set<Connection> replaced = replaceSlowSources();
+    downloads.cancelDownloads(source -> source.isSuspect() || replaced.contains(source));
     Map<Connection, LongArrayList> keysBySource = new LinkedHashMap<>();
     requests.forEach(
         (key, request) -> {
@@ -131,6 +134,27 @@ final class UrgentFetcher implements BlobDownloads.Listener {
             downloads.startDownload(source, keys);
           }
         });
+  }
+
+  /** Moves requests to faster neighbours, and returns their former sources. */
+  private Set<Connection> replaceSlowSources() {
+    Set<Connection> replaced = new HashSet<>();
+    requests.forEach(
+        (key, request) -> {
+          Connection source = request.source;
+          if (source == null || source.throughput.getSlownessRank() == 0) {
+            return;
+          }
+          // Only the offers of the tree's links are known so far.
+          context.neighbors.forEach(inventory::compareIfDue);
+          Connection fastest = routes.findOffer(key).orElse(null);
+          if (fastest != null
+              && fastest.throughput.getSlownessRank() < source.throughput.getSlownessRank()) {
+            replaced.add(source);
+            request.source = fastest;
+          }
+        });
+    return replaced;
   }
 
   /** The user gets the blob even if the disk is full. */

@@ -1,5 +1,6 @@
 package keel.replication.catchup;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,9 @@ public final class HistoryDownload implements Download.Handler {
   /** By its digest, the time of the first request for each gap. */
   private Map<Long, Long> firstRequestMillis = Map.of();
 
+  /** The gaps in which the last request let the source skip edits. Their remainders stay so. */
+  private List<EditRange> skippableGaps = List.of();
+
   private boolean isPostponed;
   private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
 
@@ -95,8 +99,8 @@ public final class HistoryDownload implements Download.Handler {
   }
 
   /**
-   * Returns the ranges of the sites of {@code unconfirmed} whose edits this peer stores: the one
-   * that starts at those counters, and the one behind the last gap.
+   * Returns the ranges of the sites of {@code unconfirmed} whose edits this peer stores durably:
+   * the one that starts at those counters, and the one behind the last gap.
    */
   public List<EditRange> listStoredRanges(Counters unconfirmed) {
     Counters firstEnd = new Counters();
@@ -104,7 +108,8 @@ public final class HistoryDownload implements Download.Handler {
     Counters lastEnd = new Counters();
     unconfirmed.forEachEntry(
         (site, from) -> {
-          int counter = context.version.getCounter(site);
+          int counter =
+              Math.min(context.version.getCounter(site), context.replica.getDurableCounter(site));
           firstEnd.setCounter(site, counter);
           for (EditRange gap : listGaps()) {
             int gapStart = gap.from().getCounter(site);
@@ -163,16 +168,36 @@ public final class HistoryDownload implements Download.Handler {
   private byte[] encodeParameters() {
     ByteWriter parameters = new ByteWriter(256);
     Map<Long, Long> requested = new HashMap<>();
+    List<EditRange> skippable = new ArrayList<>();
     for (EditRange gap : listGaps()) {
       long digest = Hashes.combine(gap.from().getDigest(), gap.to().getDigest());
       long millis = firstRequestMillis.getOrDefault(digest, context.getMillis());
       requested.put(digest, millis);
       // Edits that have not come by now may be lost, and are not to hold back the later ones.
-      parameters.writeByte(context.getMillis() - millis >= SLOW_LINK_DELAY_MILLIS ? 1 : 0);
+      boolean maySkip =
+          context.getMillis() - millis >= SLOW_LINK_DELAY_MILLIS
+              || skippableGaps.stream().anyMatch(earlier -> hasCommonEdit(earlier, gap));
+      if (maySkip) {
+        skippable.add(new EditRange(Counters.copyOf(gap.from()), gap.to()));
+      }
+      parameters.writeByte(maySkip ? 1 : 0);
       EditRanges.writeRange(parameters, gap);
     }
     firstRequestMillis = requested;
+    skippableGaps = skippable;
     return parameters.toByteArray();
+  }
+
+  private static boolean hasCommonEdit(EditRange first, EditRange second) {
+    boolean[] hasCommonEdit = {false};
+    first
+        .to()
+        .forEachSite(
+            (site, last) ->
+                hasCommonEdit[0] |=
+                    Math.min(last, second.to().getCounter(site))
+                        > Math.max(first.from().getCounter(site), second.from().getCounter(site)));
+    return hasCommonEdit[0];
   }
 
   /** A child's upload goes on, since its edits count as unsent until then. */
@@ -231,6 +256,7 @@ public final class HistoryDownload implements Download.Handler {
               "cannot store old edits from " + source + ": " + failure.getMessage());
           download.cancel();
           gaps = null;
+          skippableGaps = List.of();
           firstRequestMillis = Map.of(); // A gap that cannot be split must not starve the others.
         });
     return lastAppend;

@@ -169,7 +169,7 @@ public final class Download {
       throw new MalformedDataException("slices exceed the credit of " + creditBytes + " bytes");
     }
     current.bytes.writeBytes(message.getArray(), message.advance(byteCount), byteCount);
-    if (kind == TransferKind.STATE && isLinkLimited) {
+    if ((kind == TransferKind.STATE || kind == TransferKind.URGENT_BLOB) && isLinkLimited) {
       Objects.requireNonNull(source)
           .throughput
           .recordSlice(byteCount, context.getMillis() - progressMillis);

@@ -1,5 +1,6 @@
 package keel.storage.archive;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,10 +36,12 @@ public final class ArchiveFile implements EditSegment.Blocks {
     ByteReader metadata = file.takeMetadata();
     editBlockCount = metadata.readInt(file.getBlockCount() - 1);
     summary = Encodings.readField(metadata);
-    firstFingerprints = new int[file.getBlockCount() - 1 - editBlockCount];
-    for (int index = 0; index < firstFingerprints.length; index++) {
-      firstFingerprints[index] = metadata.readInt(Integer.MAX_VALUE);
+    IntArrayList fingerprints = new IntArrayList();
+    while (metadata.hasRemaining()
+        && editBlockCount + 1 + fingerprints.size() < file.getBlockCount()) {
+      fingerprints.add(metadata.readInt(Integer.MAX_VALUE));
     }
+    firstFingerprints = fingerprints.toIntArray();
   }
 
   static ArchiveFile open(Disk disk, String name) throws IOException {
@@ -50,9 +53,22 @@ public final class ArchiveFile implements EditSegment.Blocks {
     return editBlockCount;
   }
 
-  /** Returns the size of the file without its footer. */
+  /** Returns the size of the file without its predecessors and footer. */
   long getBlockBytes() {
-    return file.getOffset(file.getBlockCount());
+    return file.getOffset(getPredecessorBlockIndex());
+  }
+
+  /**
+   * Returns the encoded ranges of all edits that its directory held before the first edit of this
+   * file. A file of format 1 or 2 names none.
+   */
+  public byte[] readPredecessors(Disk disk) throws IOException {
+    int index = getPredecessorBlockIndex();
+    return index < file.getBlockCount() ? file.readBlock(disk, index) : new byte[0];
+  }
+
+  private int getPredecessorBlockIndex() {
+    return editBlockCount + 1 + firstFingerprints.length;
   }
 
   @Override

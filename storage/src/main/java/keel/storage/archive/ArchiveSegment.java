@@ -12,6 +12,7 @@ import keel.storage.file.FileNames;
 import keel.storage.file.MonitoredDisk;
 import keel.storage.log.LogIndex;
 import keel.storage.segment.EditSegment;
+import keel.storage.segment.SiteRanges;
 
 /**
  * A file of the edit archive, which holds the positions from {@code first} to {@code last}. It
@@ -98,17 +99,24 @@ public record ArchiveSegment(Position first, Position last, long tag) implements
         .toString();
   }
 
-  /** Creates the file atomically and durably. */
+  /** As {@link #writeEdits(Disk, List, SiteRanges)}, for edits that follow no others. */
   public void writeEdits(Disk disk, List<Edit> edits) throws IOException {
+    writeEdits(disk, edits, new SiteRanges());
+  }
+
+  /** Creates the file atomically and durably. */
+  public void writeEdits(Disk disk, List<Edit> edits, SiteRanges predecessors) throws IOException {
     try (ArchiveWriter writer = new ArchiveWriter(disk, getFileName())) {
+      writer.setPredecessors(predecessors);
       writer.addEdits(edits);
       writer.commit();
     }
   }
 
   /** As {@link #writeEdits}, with the edits of a sealed log. */
-  void writeLog(Disk disk, LogIndex.Segment log) throws IOException {
+  void writeLog(Disk disk, LogIndex.Segment log, SiteRanges predecessors) throws IOException {
     try (ArchiveWriter writer = new ArchiveWriter(disk, getFileName())) {
+      writer.setPredecessors(predecessors);
       writer.addLog(log);
       writer.commit();
     } catch (StorageException e) {

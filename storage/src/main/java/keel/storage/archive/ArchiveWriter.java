@@ -23,9 +23,10 @@ import keel.storage.segment.SiteRanges;
  *
  * <p>Layout: a {@link BlockFileWriter} file. First come the edit blocks, each a Zstandard frame of
  * length-prefixed edits. One frame with the length-prefixed {@link SiteRanges} of each edit block
- * follows. The remaining blocks are the node index: pairs of a {@link NodeFingerprints fingerprint}
- * (as the difference from the previous one) and a {@link #getSlice slice} that names the node, in
- * ascending order. The metadata holds the number of edit blocks, the length-prefixed ranges of the
+ * follows. The next blocks are the node index: pairs of a {@link NodeFingerprints fingerprint} (as
+ * the difference from the previous one) and a {@link #getSlice slice} that names the node, in
+ * ascending order. An optional last block holds the {@linkplain ArchiveFile#readPredecessors
+ * predecessors}. The metadata holds the number of edit blocks, the length-prefixed ranges of the
  * whole file, and the first fingerprint of each index block.
  */
 final class ArchiveWriter implements AutoCloseable {
@@ -43,6 +44,7 @@ final class ArchiveWriter implements AutoCloseable {
   private final LongArrayList pairs = new LongArrayList();
 
   private int blockCount;
+  private byte[] predecessors = {};
 
   ArchiveWriter(Disk disk, String name) throws IOException {
     this.disk = disk;
@@ -57,6 +59,10 @@ final class ArchiveWriter implements AutoCloseable {
   static int getSlice(int block, int offset) {
     return block * SLICE_COUNT
         + Math.min(offset / (EDIT_BLOCK_BYTES / SLICE_COUNT), SLICE_COUNT - 1);
+  }
+
+  void setPredecessors(SiteRanges edits) {
+    predecessors = edits.encode();
   }
 
   void addEdits(List<Edit> edits) throws IOException {
@@ -112,6 +118,9 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   private void addFile(ArchiveFile source) throws IOException {
+    if (blockCount == 0) {
+      predecessors = source.readPredecessors(disk);
+    }
     int firstSlice = getSlice(blockCount, 0);
     List<byte[]> sourceSummaries = source.readSummaries(disk);
     for (int index = 0; index < sourceSummaries.size(); index++) {
@@ -141,6 +150,9 @@ final class ArchiveWriter implements AutoCloseable {
       }
       file.addBlock(block.toByteArray());
       block.clear();
+    }
+    if (blockCount > 0 && predecessors.length > 0) {
+      file.addBlock(predecessors);
     }
     file.finish(metadata.toByteArray());
     file.close();

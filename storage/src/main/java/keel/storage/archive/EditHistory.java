@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.core.codec.EncodedComposition;
 import keel.storage.CompositionPolicy;
@@ -173,17 +174,19 @@ public final class EditHistory {
     return logs;
   }
 
-  /** Compresses the logs before {@code firstLog} into the archive, and deletes them. */
-  public CompletableFuture<Void> archiveLogs(StorageEnvironment environment, long firstLog) {
+  /** Compresses the logs that {@code checkpoint} covers into the archive, and deletes them. */
+  public CompletableFuture<Void> archiveLogs(
+      StorageEnvironment environment, Checkpoint checkpoint) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    for (LogIndex.Segment log : listArchivableLogs(firstLog)) {
+    for (LogIndex.Segment log : listArchivableLogs(checkpoint.firstLog())) {
+      Failures.IoSupplier<SiteRanges> predecessors = planPredecessors(checkpoint, log.first());
       LogFormat format = log.format();
       ArchiveSegment segment = ArchiveSegment.forLog(log);
       boolean followsGap = followsGap(format.sequence());
       Failures.IoAction archiveLog =
           () -> {
             compositions.addLog(log, followsGap, environment.compositionPolicy());
-            segment.writeLog(disk, log);
+            segment.writeLog(disk, log, predecessors.get());
             LogMirror.deleteFiles(disk, format.sequence());
             DiskFiles.deleteQuietly(disk, format.getFileName());
           };
@@ -198,6 +201,24 @@ public final class EditHistory {
         .thenCompose(_ -> mergeSegmentsIfDue(environment));
   }
 
+  /**
+   * Returns a worker's task that yields the edits of {@code checkpoint} before {@code position}.
+   */
+  private Failures.IoSupplier<SiteRanges> planPredecessors(
+      Checkpoint checkpoint, Position position) {
+    List<EditSegment> laterSegments =
+        Stream.concat(segments.stream(), gaps.stream().map(GapSegment::new))
+            .filter(segment -> segment.first().compareTo(position) >= 0)
+            .toList();
+    return () -> {
+      SiteRanges edits = SiteRanges.subtract(checkpoint.readVersion(), FixedVersion.EMPTY);
+      for (EditSegment segment : laterSegments) {
+        edits.removeSuffixes(SiteRanges.decode(segment.openBlocks(disk).getSummary()));
+      }
+      return edits;
+    };
+  }
+
   /** Returns whether a gap, open or filled, lies directly before the log {@code sequence}. */
   private boolean followsGap(long sequence) {
     return gaps.stream().anyMatch(gap -> gap.sequence() == sequence - 1)
@@ -207,7 +228,8 @@ public final class EditHistory {
   }
 
   /** Archives the edits that come next in a gap, and skips others. Calls must not overlap. */
-  public CompletableFuture<Void> fillGap(StorageEnvironment environment, List<Edit> edits) {
+  public CompletableFuture<Void> fillGap(
+      StorageEnvironment environment, Checkpoint checkpoint, List<Edit> edits) {
     for (int index = 0; index < gaps.size(); index++) {
       SiteRanges ranges = SiteRanges.decode(gaps.get(index).ranges());
       List<Edit> accepted = new ArrayList<>();
@@ -217,9 +239,9 @@ public final class EditHistory {
         }
       }
       if (!accepted.isEmpty()) {
-        return writeGapPart(environment, index, accepted, ranges)
+        return writeGapPart(environment, checkpoint, index, accepted, ranges)
             .thenCompose(_ -> mergeSegmentsIfDue(environment))
-            .thenCompose(_ -> fillGap(environment, edits));
+            .thenCompose(_ -> fillGap(environment, checkpoint, edits));
       }
     }
     return CompletableFuture.completedFuture(null);
@@ -277,18 +299,23 @@ public final class EditHistory {
   }
 
   private CompletableFuture<Void> writeGapPart(
-      StorageEnvironment environment, int gapIndex, List<Edit> edits, SiteRanges rest) {
+      StorageEnvironment environment,
+      Checkpoint checkpoint,
+      int gapIndex,
+      List<Edit> edits,
+      SiteRanges rest) {
     Checkpoint.Gap gap = gaps.get(gapIndex);
     SiteRanges written = new SiteRanges();
     edits.forEach(written::addEdit);
     ArchiveSegment segment =
         ArchiveSegment.forSummary(
             new Position(gap.sequence(), findPreviousPart(gap) + 1), written.encode());
+    Failures.IoSupplier<SiteRanges> predecessors = planPredecessors(checkpoint, segment.first());
     return Tasks.runOnWorker(
             environment,
             () -> {
               deleteFailedAttempts(segment);
-              segment.writeEdits(disk, edits);
+              segment.writeEdits(disk, edits, predecessors.get());
             })
         .thenRun(
             () -> {

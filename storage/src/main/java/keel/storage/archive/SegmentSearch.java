@@ -10,7 +10,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentSearch implements StoredEdits {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  private static final Position START = new Position(0, 0);
-  private static final Position END = new Position(Long.MAX_VALUE, 0);
+  private static final Checkpoint.Gap START = new Checkpoint.Gap(0, 0, new byte[0]);
+  private static final Checkpoint.Gap END = new Checkpoint.Gap(Long.MAX_VALUE, 0, new byte[0]);
 
   private final Disk disk;
   private final List<Checkpoint.Gap> gaps;
@@ -58,12 +57,12 @@ final class SegmentSearch implements StoredEdits {
 
   @Override
   public void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer) {
-    searchLogs(gaps.isEmpty() ? START : gaps.getLast().getPosition(), END, nodes, consumer);
+    searchLogs(gaps.isEmpty() ? START : gaps.getLast(), END, nodes, consumer);
   }
 
   @Override
   public void forEachEditBeforeGaps(List<Id> nodes, Consumer<Edit> consumer) {
-    searchLogs(START, gaps.isEmpty() ? END : gaps.getFirst().getPosition(), nodes, consumer);
+    searchLogs(START, gaps.isEmpty() ? END : gaps.getFirst(), nodes, consumer);
   }
 
   @Override
@@ -107,8 +106,11 @@ final class SegmentSearch implements StoredEdits {
         });
   }
 
-  /** Searches the positions from {@code start} to {@code end}, both inclusive. */
-  private void searchLogs(Position start, Position end, List<Id> nodes, Consumer<Edit> consumer) {
+  /** Searches the edits between the gaps {@code startGap} and {@code endGap}. */
+  private void searchLogs(
+      Checkpoint.Gap startGap, Checkpoint.Gap endGap, List<Id> nodes, Consumer<Edit> consumer) {
+    Position start = startGap.getPosition();
+    Position end = endGap.getPosition();
     SiteRanges reported = new SiteRanges();
     Consumer<Edit> reportOnce =
         edit -> {
@@ -125,10 +127,39 @@ final class SegmentSearch implements StoredEdits {
             if (start.compareTo(first) <= 0 && last.compareTo(end) <= 0) {
               segment.openBlocks(disk).forEachEditOfNodes(disk, nodes, reportOnce);
             } else if (start.compareTo(last) <= 0 && first.compareTo(end) <= 0) {
-              throw new ArchiveUnavailableException("old edits arrived during the search; retry");
+              EditSegment.Blocks blocks = segment.openBlocks(disk);
+              SiteRanges selected = selectEditsBetween(blocks, startGap, endGap);
+              blocks.forEachEditOfNodes(
+                  disk,
+                  nodes,
+                  edit -> {
+                    if (selected.contains(edit)) {
+                      reportOnce.accept(edit);
+                    }
+                  });
             }
           }
         });
+  }
+
+  /** Returns the edits between two gaps, in a file that was merged after one had been filled. */
+  private SiteRanges selectEditsBetween(
+      EditSegment.Blocks blocks, Checkpoint.Gap startGap, Checkpoint.Gap endGap)
+      throws IOException {
+    SiteRanges startEdits = SiteRanges.decode(startGap.ranges());
+    SiteRanges endEdits = SiteRanges.decode(endGap.ranges());
+    SiteRanges selected = new SiteRanges();
+    for (byte[] summary : blocks.readSummaries(disk)) {
+      if (endEdits.countOverlap(summary) > 0) {
+        break;
+      }
+      if (startEdits.countOverlap(summary) > 0) {
+        selected.clear();
+      } else {
+        selected.addEncoded(summary);
+      }
+    }
+    return selected;
   }
 
   private void findInSegment(

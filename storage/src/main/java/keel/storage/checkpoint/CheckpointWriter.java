@@ -106,15 +106,16 @@ public final class CheckpointWriter implements AutoCloseable {
 
   /** Returns {@code tables} plus the sorted {@code replies}; merged tables lose expired replies. */
   public List<RecordTable> writeReplies(
-      List<RecordTable> tables, List<NodeRecord> replies, long nowMillis) throws IOException {
-    long minMillis = ReplyIndex.computeMinRetainedMillis(tables, nowMillis);
-    Predicate<RecordScan> isKept =
-        reply -> ReplyIndex.decodeTimeMillis(reply.toRecord().bytes()) >= minMillis;
+      List<RecordTable> tables, List<NodeRecord> replies, long firstLog, long nowMillis)
+      throws IOException {
+    Predicate<RecordScan> isKept = new ReplyExpiry(tables, nowMillis)::isKept;
     List<RecordTable> result = tables;
     if (!replies.isEmpty()) {
       long newBytes = (long) replies.size() * ESTIMATED_RECORD_BYTES;
       int mergeCount = countTablesToMerge(tables, newBytes, MAX_REPLY_TABLE_BYTES);
-      result = mergeTables(Kind.REPLIES, replies.iterator(), tables, mergeCount, isKept);
+      Iterator<NodeRecord> added =
+          replies.stream().map(reply -> ReplyExpiry.addFirstLog(reply, firstLog)).iterator();
+      result = mergeTables(Kind.REPLIES, added, tables, mergeCount, isKept);
     }
     // A full table is never merged. It has expired once a reply of the next newer table has.
     int oldest = result.size() - 1;

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * the key. Lookups in a table are uniformly random, so they read its file: through the mapping,
  * they would make all of it resident. Used on the owner thread.
  *
- * <p>Layout of a reply: the key; the wall-clock time; the edit's site and last counter; its
- * inverses as a field, which is empty if they are not kept; and the counters of the created nodes,
- * which have the same site, as signed deltas. The index holds the inverses apart, in a reply
- * without a key that it finds by a hash of the edit's id. So an undo works after a restart.
+ * <p>Layout of a reply: the key; the positive wall-clock time, which {@link ReplyExpiry} extends;
+ * the edit's site and last counter; its inverses as a field, which is empty if they are not kept;
+ * and the counters of the created nodes, which have the same site, as signed deltas. The index
+ * holds the inverses apart, in a reply without a key that it finds by a hash of the edit's id. So
+ * an undo works after a restart.
  */
 public final class ReplyIndex {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -36,14 +37,14 @@ public final class ReplyIndex {
   /** The least time for which a reply is kept. */
   public static final long RETENTION_MILLIS = 48 * 60 * 60 * 1000L;
 
-  /** A table is in the order of hashes, so its first replies are a random sample. */
-  private static final int SAMPLED_REPLY_COUNT = 256;
-
   private static final byte[] NO_INVERSES = {};
 
   private final long salt;
 
   private final Long2ObjectOpenHashMap<NodeRecord> recentReplies = new Long2ObjectOpenHashMap<>();
+
+  /** The highest time of {@link #recentReplies}, below which no further one is added. */
+  private long latestMillis;
 
   public ReplyIndex(long salt) {
     this.salt = salt;
@@ -53,7 +54,7 @@ public final class ReplyIndex {
       String key, EditReceipt receipt, byte[] inverses, long nowMillis) {
     ByteWriter writer = new ByteWriter(key.length() + receipt.created().size() + 96);
     writer.writeString(key);
-    writer.writeVarint(nowMillis);
+    writer.writeVarint(Math.max(1, nowMillis));
     writer.writeLong(receipt.edit().site());
     writer.writeVarint(receipt.edit().counter());
     Encodings.writeField(writer, inverses);
@@ -65,36 +66,12 @@ public final class ReplyIndex {
     return writer.toByteArray();
   }
 
-  /**
-   * Returns the time before which replies have expired. Two consecutive intervals of {@link
-   * #RETENTION_MILLIS} must have passed: one up to a later reply, and one since. A correction of
-   * the clock, of any size and also across a restart, lengthens only one of them.
-   */
-  static long computeMinRetainedMillis(List<RecordTable> tables, long nowMillis) {
-    long minMillis = Long.MIN_VALUE;
-    for (RecordTable table : tables) {
-      RecordScan records = table.scanRecords();
-      for (int index = 0; index < SAMPLED_REPLY_COUNT && records.advance(); index++) {
-        long timeMillis = decodeTimeMillis(records.toRecord().bytes());
-        if (nowMillis - timeMillis > RETENTION_MILLIS) {
-          minMillis = Math.max(minMillis, timeMillis - RETENTION_MILLIS);
-        }
-      }
-    }
-    return minMillis;
-  }
-
-  static long decodeTimeMillis(byte[] reply) {
-    ByteReader reader = new ByteReader(reply);
-    reader.advance(reader.readCount());
-    return reader.readVarint();
-  }
-
   public void addReply(byte[] encoded) {
     Reply reply = decodeReply(encoded);
     EditReceipt receipt = reply.receipt();
     addRecord(
-        hashKey(reply.key()), encodeReply(reply.key(), receipt, NO_INVERSES, reply.timeMillis()));
+        hashKey(reply.key()),
+        encodeReply(reply.key(), receipt, NO_INVERSES, advanceTime(reply.timeMillis())));
     addInverses(reply);
   }
 
@@ -114,7 +91,8 @@ public final class ReplyIndex {
     if (reply.inverses().length > 0) {
       EditReceipt idOnly = new EditReceipt(receipt.edit(), List.of());
       addRecord(
-          hashEdit(receipt.edit()), encodeReply("", idOnly, reply.inverses(), reply.timeMillis()));
+          hashEdit(receipt.edit()),
+          encodeReply("", idOnly, reply.inverses(), advanceTime(reply.timeMillis())));
     }
   }
 
@@ -134,7 +112,9 @@ public final class ReplyIndex {
   /** Adds the reply for an edit of this device of whose key only the hash is known. */
   public void addReplyOfEdit(Edit edit) {
     EditReceipt receipt = new EditReceipt(edit.getId(), Document.listCreatedNodes(edit));
-    addRecord(edit.getRequestHash(), encodeReply("", receipt, NO_INVERSES, edit.wallClockMillis()));
+    addRecord(
+        edit.getRequestHash(),
+        encodeReply("", receipt, NO_INVERSES, advanceTime(edit.wallClockMillis())));
   }
 
   /** Implements {@link keel.core.edit.UndoHistory.Store}. */
@@ -150,7 +130,7 @@ public final class ReplyIndex {
   private static Reply decodeReply(byte[] reply) {
     ByteReader reader = new ByteReader(reply);
     String key = reader.readString();
-    long timeMillis = reader.readVarint();
+    long timeMillis = ReplyExpiry.readTimeMillis(reader);
     Id edit = new Id(reader.readLong(), reader.readInt(Edit.MAX_COUNTER));
     byte[] inverses = Encodings.readField(reader);
     List<Id> created = new ArrayList<>();
@@ -159,6 +139,11 @@ public final class ReplyIndex {
       created.add(new Id(edit.site(), counter));
     }
     return new Reply(key, timeMillis, new EditReceipt(edit, created), inverses);
+  }
+
+  private long advanceTime(long timeMillis) {
+    latestMillis = Math.max(latestMillis, timeMillis);
+    return latestMillis;
   }
 
   private void addRecord(long hash, byte[] reply) {
@@ -192,6 +177,8 @@ public final class ReplyIndex {
     for (NodeRecord reply : stored) {
       recentReplies.remove(reply.key(), reply);
     }
+    latestMillis =
+        recentReplies.values().stream().mapToLong(ReplyExpiry::decodeTimeMillis).max().orElse(0);
   }
 
   private static byte @Nullable [] readReply(List<RecordTable> tables, long hash) {

@@ -57,6 +57,8 @@ public final class BitErrorCorrector {
     int headerEnd = FileFormat.HEADER_BYTES - Integer.BYTES;
     return footerStart >= 0
         && correctRangeOrChecksum(0, headerEnd, headerEnd)
+        // The migration has passed over a file with a damaged header.
+        && buffer.getInt(Integer.BYTES) >= FileFormat.MIN_VERSION
         && correctRangeOrChecksum(footerStart, footerEnd, footerEnd + Integer.BYTES)
         && correctBlocks(footerStart, footerEnd);
   }

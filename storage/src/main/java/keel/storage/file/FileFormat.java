@@ -32,7 +32,7 @@ public enum FileFormat {
   public static final int VERSION = 3;
 
   /** Version 3 only adds to the encodings, so a file of version 2 is read as it is. */
-  private static final int MIN_VERSION = 2;
+  static final int MIN_VERSION = 2;
 
   private static final int SECTOR_BYTES = 4096;
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSealed whether an end record follows the prefix
  * @param durableOffset the highest offset of a sync marker, or 0; a marker also proves all earlier
  *     logs durable
+ * @param startDigest the digest of the version before the log, or 0 if the log names none
  */
 public record LogContent(
     LogIndex index,
@@ -27,7 +28,8 @@ public record LogContent(
     List<byte[]> replies,
     long endOffset,
     boolean isSealed,
-    long durableOffset) {
+    long durableOffset,
+    long startDigest) {
   /** Reads a log. An invalid record is a torn tail, unless a later marker proves it was durable. */
   public static LogContent read(Disk disk, LogFormat format) throws IOException {
     return parse(DiskFiles.readFile(disk, format.getFileName()), format);
@@ -62,6 +64,7 @@ public record LogContent(
     List<Edit> edits = new ArrayList<>();
     List<byte[]> replies = new ArrayList<>();
     long durableOffset = 0;
+    long startDigest = 0;
     int offset = 0;
     if (FileFormat.LOG.hasHeader(format.getFileName(), bytes)) {
       offset = FileFormat.HEADER_BYTES;
@@ -71,9 +74,11 @@ public record LogContent(
           break;
         }
         if (entry.type() == LogFormat.END) {
-          return new LogContent(index, composition, edits, replies, offset, true, durableOffset);
+          return new LogContent(
+              index, composition, edits, replies, offset, true, durableOffset, startDigest);
         }
         durableOffset = Math.max(durableOffset, entry.durableOffset());
+        startDigest = startDigest == 0 ? entry.startDigest() : startDigest;
         offset += entry.byteCount();
         index.addRecord(entry.edits(), offset);
         edits.addAll(entry.edits());
@@ -90,6 +95,7 @@ public record LogContent(
     if (durableOffset > offset) {
       throw createCorrupt(format, offset);
     }
-    return new LogContent(index, composition, edits, replies, offset, false, durableOffset);
+    return new LogContent(
+        index, composition, edits, replies, offset, false, durableOffset, startDigest);
   }
 }

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link #SYNC_MARKER}: the offset (8 bytes) up to which a finished fsync covered the file.
  *   <li>{@link #END}: nothing; the log continues in the next file.
  * </ul>
+ *
+ * <p>The first record with edits or a composition may have {@link #START_DIGEST_FLAG} in its type.
+ * The digest of the version before the log then follows that byte, so that a log of another copy of
+ * the directory is not replayed on this one's state.
  */
 public record LogFormat(int deviceId, long sequence) {
   public static final int FRAME_BYTES = 8;
@@ -42,6 +46,7 @@ public record LogFormat(int deviceId, long sequence) {
   static final int SYNC_MARKER = 3;
   public static final int END = 4;
   static final int COMPOSITION = 5;
+  private static final int START_DIGEST_FLAG = 0x40;
   private static final int MARKER_PAYLOAD_BYTES = 9;
   public static final int MARKER_BYTES = FRAME_BYTES + MARKER_PAYLOAD_BYTES;
   public static final int END_BYTES = FRAME_BYTES + 1;
@@ -51,6 +56,7 @@ public record LogFormat(int deviceId, long sequence) {
    *
    * @param dependencies null unless the record is a local edit
    * @param durableOffset 0 unless the record is a sync marker
+   * @param startDigest 0 unless the record has one
    */
   public record Entry(
       int type,
@@ -59,6 +65,7 @@ public record LogFormat(int deviceId, long sequence) {
       byte @Nullable [] dependencies,
       byte @Nullable [] reply,
       long durableOffset,
+      long startDigest,
       @Nullable LoggedComposition composition) {}
 
   public String getFileName() {
@@ -94,6 +101,19 @@ public record LogFormat(int deviceId, long sequence) {
     Encodings.writeField(writer, composition.gained());
     Encodings.writeField(writer, composition.bytes());
     return writer.toByteArray();
+  }
+
+  static byte[] addStartDigest(byte[] payload, long startDigest) {
+    ByteWriter writer = new ByteWriter(payload.length + Long.BYTES);
+    writer.writeByte(payload[0] | START_DIGEST_FLAG);
+    writer.writeLong(startDigest);
+    writer.writeBytes(payload, 1, payload.length - 1);
+    return writer.toByteArray();
+  }
+
+  /** Returns the type of the result of {@link #encodeRecord}. */
+  static int getType(byte[] record) {
+    return record[FRAME_BYTES] & ~START_DIGEST_FLAG;
   }
 
   public static byte[] encodeMarker(long durableOffset) {
@@ -139,7 +159,9 @@ public record LogFormat(int deviceId, long sequence) {
       return null;
     }
     ByteReader reader = new ByteReader(bytes, start, start + length);
-    int type = reader.readByte();
+    int typeByte = reader.readByte();
+    int type = typeByte & ~START_DIGEST_FLAG;
+    long startDigest = type == typeByte ? 0 : reader.readLong();
     byte[] dependencies = type == LOCAL_EDIT ? Encodings.readField(reader) : null;
     byte[] replyField = type == LOCAL_EDIT ? Encodings.readField(reader) : null;
     byte[] reply = replyField == null || replyField.length == 0 ? null : replyField;
@@ -160,7 +182,14 @@ public record LogFormat(int deviceId, long sequence) {
     long durableOffset =
         type == SYNC_MARKER && length == MARKER_PAYLOAD_BYTES ? buffer.getLong(start + 1) : 0;
     return new Entry(
-        type, FRAME_BYTES + length, edits, dependencies, reply, durableOffset, composition);
+        type,
+        FRAME_BYTES + length,
+        edits,
+        dependencies,
+        reply,
+        durableOffset,
+        startDigest,
+        composition);
   }
 
   /** Returns the size of the valid record at {@code offset}, or 0 if there is none. */

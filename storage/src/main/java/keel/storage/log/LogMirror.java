@@ -139,10 +139,10 @@ public final class LogMirror {
     }
     extents.getLast().records.add(record);
     collectedBytes += record.length;
-    if (record[LogFormat.FRAME_BYTES] == LogFormat.LOCAL_EDIT) {
+    if (LogFormat.getType(record) == LogFormat.LOCAL_EDIT) {
       localEditEnd = new LogOffset(sequence, offset + record.length);
     }
-    hasEndRecord |= record[LogFormat.FRAME_BYTES] == LogFormat.END;
+    hasEndRecord |= LogFormat.getType(record) == LogFormat.END;
   }
 
   /** Returns whether the log should be synced, so that the collected records leave the heap. */

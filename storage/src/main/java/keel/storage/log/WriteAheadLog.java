@@ -35,8 +35,9 @@ public final class WriteAheadLog {
   /** A sync is repeated once a second. */
   private static final int MAX_FAILED_OPEN_COUNT = 30;
 
-  /** Keeps room for the markers of two syncs, and for the end record. */
-  private static final int SLACK_BYTES = 2 * LogFormat.MARKER_BYTES + LogFormat.END_BYTES;
+  /** Keeps room for the start digest, the markers of two syncs, and the end record. */
+  private static final int SLACK_BYTES =
+      Long.BYTES + 2 * LogFormat.MARKER_BYTES + LogFormat.END_BYTES;
 
   private final Disk disk;
   private final StorageEnvironment environment;
@@ -50,6 +51,7 @@ public final class WriteAheadLog {
 
   private LogFile file;
   private LogIndex index;
+  private long startDigest;
   private long position;
   private long allocatedBytes;
 
@@ -67,16 +69,21 @@ public final class WriteAheadLog {
   private boolean isClosing;
   private boolean isClosed;
 
-  /** Continues the last recovered log: cuts its torn tail, durably. {@code runId} is random. */
+  /**
+   * Continues the last recovered log: cuts its torn tail, durably. {@code runId} is random, and
+   * {@code startDigest} is as for {@link #rotate} if that log is empty.
+   */
   public WriteAheadLog(
       Disk disk,
       StorageEnvironment environment,
       List<LogContent> logs,
+      long startDigest,
       int runId,
       LongConsumer durabilityListener,
       Consumer<StorageException> failureListener)
       throws IOException {
     this.disk = disk;
+    this.startDigest = startDigest;
     this.environment = environment;
     this.durabilityListener = durabilityListener;
     this.failureListener = failureListener;
@@ -172,7 +179,7 @@ public final class WriteAheadLog {
     for (int start = 0, end; start < edits.size(); start = end) {
       end = Encodings.findRunEnd(edits, start, RECORD_BYTES);
       List<Edit> run = edits.subList(start, end);
-      writeRecord(LogFormat.encodeEdits(run, localFields));
+      writeRecord(addDigestIfFirst(LogFormat.encodeEdits(run, localFields)));
       index.addRecord(run, position);
     }
     lastTicket++;
@@ -183,14 +190,25 @@ public final class WriteAheadLog {
 
   /** Appends the first record of a new file, for which space is reserved. A failure is final. */
   public void appendComposition(byte[] payload) {
-    writeRecord(payload);
+    writeRecord(addDigestIfFirst(payload));
     index.addComposition(position);
     lastTicket++;
     requestSync();
   }
 
-  /** Seals the file and starts the next. An {@link IOException} changes nothing. */
-  public LogIndex.Segment rotate() throws IOException {
+  private byte[] addDigestIfFirst(byte[] payload) {
+    return index.hasEdits() || startDigest == 0
+        ? payload
+        : LogFormat.addStartDigest(payload, startDigest);
+  }
+
+  /**
+   * Seals the file and starts the next. An {@link IOException} changes nothing.
+   *
+   * @param nextStartDigest the digest of the version on which the next log is replayed, or 0 if a
+   *     checkpoint of another version may replace that state
+   */
+  public LogIndex.Segment rotate(long nextStartDigest) throws IOException {
     reserveSpace(List.of(), 0);
     LogFormat next = new LogFormat(index.getFormat().deviceId(), getSequence() + 1);
     DiskFile created = disk.createFile(next.getFileName());
@@ -208,6 +226,7 @@ public final class WriteAheadLog {
     sealedFiles.add(file);
     mirror.sealFile(getSequence(), position);
     file = nextFile;
+    startDigest = nextStartDigest;
     index = new LogIndex(next);
     index.setOpenFile(file);
     position = FileFormat.HEADER_BYTES;

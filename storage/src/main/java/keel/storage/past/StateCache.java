@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import keel.core.FixedVersion;
@@ -81,6 +82,22 @@ public final class StateCache {
     return store == null
         ? null
         : addOpenState(key, new PastState(StateFiles.openDocument(store), store));
+  }
+
+  /**
+   * Applies {@code reader} to the state {@code key} without keeping it open; null if it is not
+   * stored.
+   */
+  public <T> @Nullable T readState(String key, Function<DocumentSnapshot, T> reader) {
+    TableStore store = files.openStore(key);
+    if (store == null) {
+      return null;
+    }
+    try {
+      return reader.apply(StateFiles.openDocument(store).createSnapshot());
+    } finally {
+      StateFiles.closeDescriptors(store.listTables());
+    }
   }
 
   /** Returns whether {@code history} has the edits that {@link #buildState} needs. */

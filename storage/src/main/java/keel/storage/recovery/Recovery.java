@@ -241,6 +241,11 @@ public record Recovery(
   }
 
   private static void replayLog(Document document, EditHistory history, LogContent log) {
+    if (log.startDigest() != 0 && log.startDigest() != document.getVersion().getDigest()) {
+      throw Failures.createCorrupt(
+          log.index().getFormat().getFileName(),
+          "it follows other edits than this directory holds");
+    }
     List<Edit> edits = log.edits();
     try {
       keepComposition(history.getCompositions(), log).ifPresent(document::merge);

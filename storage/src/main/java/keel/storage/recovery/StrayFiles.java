@@ -72,9 +72,7 @@ public final class StrayFiles {
     }
     List<Numbered> stray =
         new ArrayList<>(copies.stream().filter(checkpoint::isOlderThan).toList());
-    if (copies.size() > 1) {
-      stray.addAll(CheckpointCopy.listDiverged(disk, checkpoint, copies));
-    }
+    stray.addAll(CheckpointCopy.listDiverged(disk, checkpoint, copies));
     boolean isMixed =
         isKnownMixed
             || !stray.isEmpty()
@@ -84,7 +82,8 @@ public final class StrayFiles {
       isMixed |=
           file.kind() == Kind.EDITS || (file.kind() == Kind.MIRROR && isOfOtherCopyThanLog(file));
     }
-    if (isMixed || copies.size() > 1 || hasRivalFiles(covered)) {
+    boolean hasOtherCopy = copies.stream().anyMatch(copy -> copy.part() != checkpoint.generation());
+    if (isMixed || hasOtherCopy || hasRivalFiles(covered)) {
       HistorySelection history = new HistorySelection(disk, deviceId, checkpoint, covered);
       isMixed |= !history.listUnselected().stream().allMatch(history::isRedundant);
       stray.addAll(history.listUnselected());

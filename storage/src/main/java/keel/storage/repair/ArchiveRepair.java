@@ -194,8 +194,7 @@ final class ArchiveRepair {
   }
 
   private static Piece createPiece(Checkpoint.Gap gap) {
-    Position position = new Position(gap.sequence(), Integer.MAX_VALUE);
-    Piece piece = new Piece(position, position);
+    Piece piece = new Piece(gap.getPosition(), gap.getPosition());
     piece.gap = gap;
     piece.ranges = SiteRanges.decode(gap.ranges()).toEditRange();
     return piece;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.Version;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
@@ -32,7 +33,14 @@ final class LogSalvage {
   /** The records in order, with null for a damaged range. */
   private final List<LogFormat.@Nullable Entry> records = new ArrayList<>();
 
-  LogSalvage(Disk disk, int deviceId, long firstLog) throws IOException {
+  /** The digest of the version after {@link #records}, or 0 if it is unknown. */
+  private long endDigest;
+
+  private final SiteRanges intactEdits = new SiteRanges();
+
+  /** {@code version} holds the edits before {@code firstLog}; it is null if they are unknown. */
+  LogSalvage(Disk disk, int deviceId, long firstLog, @Nullable Version version) throws IOException {
+    endDigest = version == null ? 0 : version.getDigest();
     long expectedSequence = firstLog;
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.LOG)) {
       if (file.number() >= firstLog) {
@@ -49,6 +57,23 @@ final class LogSalvage {
   /** Reads the one log or mirror that has the content {@code bytes}. */
   LogSalvage(byte[] bytes, LogFormat format) {
     readLog(bytes, format);
+  }
+
+  /** Returns the digest of the version before the first log, or 0 if it names none. */
+  long getStartDigest() {
+    return records.stream()
+        .mapToLong(record -> record == null ? 0 : record.startDigest())
+        .filter(digest -> digest != 0)
+        .findFirst()
+        .orElse(0);
+  }
+
+  boolean isCoveredBy(Version version) {
+    return intactEdits.isCoveredBy(version);
+  }
+
+  long getEndDigest() {
+    return endDigest;
   }
 
   boolean hasLocalEdit() {
@@ -116,6 +141,23 @@ final class LogSalvage {
     return reversed.reversed();
   }
 
+  /** Treats the unknown predecessors of another copy's log as a damaged range. */
+  private void advanceDigest(LogFormat.Entry record) {
+    if (record.startDigest() != 0) {
+      if (endDigest != 0 && endDigest != record.startDigest()) {
+        records.add(null);
+      }
+      endDigest = record.startDigest();
+    }
+    SiteRanges added =
+        record.composition() == null
+            ? new SiteRanges()
+            : SiteRanges.decode(record.composition().gained());
+    record.edits().forEach(added::addEdit);
+    added.forEachRange(intactEdits::addRange);
+    endDigest = endDigest == 0 ? 0 : added.addToDigest(endDigest);
+  }
+
   private void readLog(byte[] bytes, LogFormat format) {
     boolean isInDamage = false;
     for (int offset = FileFormat.HEADER_BYTES; offset < bytes.length; ) {
@@ -132,6 +174,7 @@ final class LogSalvage {
       if (record.type() == LogFormat.END) {
         return;
       }
+      advanceDigest(record);
       records.add(record);
       if (record.reply() != null) {
         replies.add(record.reply());

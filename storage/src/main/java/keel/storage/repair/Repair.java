@@ -29,6 +29,7 @@ import keel.storage.recovery.Recovery;
 import keel.storage.repair.SalvageFile.Barrier;
 import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
+import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
@@ -137,11 +138,7 @@ public final class Repair {
     restoreLostCheckpoint();
     new StrayFileSalvage(disk, manifest).salvageFiles();
     Checkpoint checkpoint = readCheckpoint();
-    boolean isIncomplete =
-        checkpoint != null
-            && !nodeProblems.isEmpty()
-            && !Document.open(checkpoint.store(), 0, new SplittableRandom(0)).isComplete();
-    if (isIncomplete) {
+    if (checkpoint != null && !damagedTables.isEmpty()) {
       checkpoint = correctTables();
     }
     Version version = checkpoint == null ? null : checkpoint.readVersion();
@@ -170,14 +167,17 @@ public final class Repair {
       quarantine.addNote(
           "`keel rejoin` set the manual aside; it is fetched from another peer, and the stored edits are reapplied");
     }
-    if (store == null && isIncomplete) {
+    if (store == null
+        && checkpoint != null
+        && !Document.open(checkpoint.store(), 0, new SplittableRandom(0)).isComplete()) {
       quarantine.addNote(
           "this directory was incomplete, and only a complete peer serves a join; if none has the"
               + " edits of its first join, restore a `keel backup` of another incomplete peer to a"
               + " new directory, and copy the salvage- files there before you start it");
     }
     if (store == null || isDiscarding) {
-      prepareRejoin(manifest, archive, firstLog, replyTables);
+      LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog, version);
+      prepareRejoin(manifest, archive, logs, replyTables, store);
       return;
     }
     addNotes(nodeProblems, "rebuilt from the edit archive");
@@ -256,18 +256,19 @@ public final class Repair {
   }
 
   /**
-   * As {@link #readCheckpoint}, after correcting flipped bits. The tables of an incomplete state
-   * can be neither replayed nor fetched.
+   * As {@link #readCheckpoint}, after correcting flipped bits. The tables may be all that exists of
+   * the edits in a history gap.
    */
   private @Nullable Checkpoint correctTables() throws IOException {
     for (String name : damagedTables) {
       BitErrorCorrector.correctFile(disk, name);
     }
+    boolean hadNodeProblem = !nodeProblems.isEmpty();
     nodeProblems.clear();
     replyProblems.clear();
     damagedTables.clear();
     Checkpoint checkpoint = readCheckpoint();
-    if (checkpoint != null && nodeProblems.isEmpty()) {
+    if (checkpoint != null && hadNodeProblem && nodeProblems.isEmpty()) {
       // Wider damage can have the syndrome of one bit.
       String problem = Failures.findDamage(() -> Scrubber.checkTreeHash(checkpoint.store()));
       if (problem != null) {
@@ -314,9 +315,10 @@ public final class Repair {
     }
     quarantine.addNote(
         problem + "; intact edits are salvaged, and a damaged one is lost unless a peer has it");
-    LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
+    Version version = Checkpoint.read(disk, _ -> List.of()).readVersion();
+    LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog, version);
     List<Step> steps = new ArrayList<>(logs.listSteps());
-    steps.addFirst(new Barrier(Checkpoint.read(disk, _ -> List.of()).readVersion()));
+    steps.addFirst(new Barrier(version));
     new SalvageFile(manifest.manualId(), logs.replies, steps).write(disk);
     // The mirrors go first, or they would be restored into the new log.
     quarantine.moveFiles(
@@ -330,21 +332,32 @@ public final class Repair {
     disk.syncDirectory();
   }
 
-  /** Salvages all stored edits, and leaves a directory that {@link DataDirectory#join} can fill. */
+  /**
+   * Salvages all stored edits, and leaves a directory that {@link DataDirectory#join} can fill.
+   *
+   * @param store the intact tables, or null
+   */
   private void prepareRejoin(
-      Manifest manifest, ArchiveRepair archive, long firstLog, List<RecordTable> replyTables)
+      Manifest manifest,
+      ArchiveRepair archive,
+      LogSalvage logs,
+      List<RecordTable> replyTables,
+      @Nullable TableStore store)
       throws IOException {
     addNotes(
         nodeProblems,
         "the edit archive is incomplete, so the manual is fetched from another peer and the"
             + " intact edits are reapplied");
-    LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog);
     SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
     archive.forEachBlock(salvage::addSteps);
+    SiteRanges unstoredEdits = salvage.copyUnstoredEdits();
     salvage.addSteps(logs.listSteps());
     List<byte[]> replies = ReplyIndex.readReplies(replyTables);
     replies.addAll(logs.replies);
     salvage.finish(replies);
+    if (store != null) {
+      new StateSalvage(disk, manifest.manualId()).writeState(store, unstoredEdits);
+    }
     DiskFiles.commitRename(disk, FileNames.MANIFEST, FileNames.PENDING_MANIFEST);
     removeManualFiles();
   }

@@ -20,6 +20,7 @@ final class SalvageWriter {
   private final Disk disk;
   private final UUID manualId;
   private final SiteRanges earlierEdits = new SiteRanges();
+  private final SiteRanges unstoredEdits = new SiteRanges();
   private final List<Step> steps = new ArrayList<>();
   private long byteCount;
 
@@ -38,13 +39,28 @@ final class SalvageWriter {
       }
       steps.add(step);
       switch (step) {
-        case Barrier barrier -> earlierEdits.addEncoded(barrier.required().encode());
+        case Barrier barrier -> {
+          earlierEdits.addEncoded(barrier.required().encode());
+          if (barrier.composition().length == 0) {
+            unstoredEdits.addEncoded(barrier.required().encode());
+          }
+        }
         case Salvaged salvaged -> {
           earlierEdits.addEdit(salvaged.edit());
           byteCount += salvaged.edit().bytes().length;
         }
       }
     }
+  }
+
+  /** Returns the edits of the barriers so far that have no composition. */
+  SiteRanges copyUnstoredEdits() {
+    return SiteRanges.decode(unstoredEdits.encode());
+  }
+
+  /** Returns whether a replica that has passed the steps so far holds {@code edits}. */
+  boolean coversEdits(SiteRanges edits) {
+    return edits.isCoveredBy(earlierEdits.toEditRange().to());
   }
 
   /** Writes steps that follow all earlier ones, and for which no later step waits. */

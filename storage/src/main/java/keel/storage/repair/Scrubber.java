@@ -96,6 +96,13 @@ public final class Scrubber {
   }
 
   static void checkSpares(Disk disk) throws IOException {
+    for (FileNames.Numbered copy : FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY)) {
+      // The next checkpoint of a running peer deletes it.
+      byte[] bytes = DiskFiles.readFileIfPresent(disk, copy.toString());
+      if (bytes != null) {
+        FileFormat.CHECKPOINT.decodeTwice(copy.toString(), bytes);
+      }
+    }
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.SPARE)) {
       checkArchiveFile(disk, file.toString());
     }

@@ -5,20 +5,20 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Version;
-import keel.core.document.Document;
 import keel.storage.Manifest;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ReplyIndex;
-import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -47,8 +47,13 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     Quarantine quarantine = new Quarantine(disk);
     if (!disk.listFiles().contains(PENDING_LIST)) {
       List<Checkpoint> checkpoints = new ArrayList<>();
-      if (Failures.findDamage(() -> checkpoints.add(Checkpoint.read(disk, _ -> List.of()))) != null
-          || StrayFiles.findFiles(disk, manifest.deviceId(), checkpoints.getFirst()).isEmpty()) {
+      if (Failures.findDamage(() -> checkpoints.add(Checkpoint.read(disk, _ -> List.of())))
+          != null) {
+        return;
+      }
+      Map<FileNames.Numbered, Checkpoint> copies = readIntactCopies();
+      if (StrayFiles.findFiles(disk, manifest.deviceId(), checkpoints.getFirst()).isEmpty()
+          && (copies.isEmpty() || hasAllTables())) {
         return;
       }
       quarantine.addNote(StrayFiles.PROBLEM + "; the edits of both are kept");
@@ -57,7 +62,11 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         disk.deleteFile(file.toString());
       }
       disk.syncDirectory();
-      Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints);
+      // Its tables are salvaged even if its copy is damaged.
+      Failures.findDamage(() -> checkpoints.set(0, Checkpoint.read(disk)));
+      Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints.getFirst(), copies);
+      checkpoints.addAll(copies.values());
+      checkpoints.removeIf(other -> other.store().liveTables().isEmpty());
       List<FileNames.Numbered> files = StrayFiles.listFiles(disk, manifest.deviceId(), checkpoint);
       writeSalvageFiles(files, checkpoint, checkpoints);
       String names = files.stream().map(Object::toString).collect(Collectors.joining(" "));
@@ -75,24 +84,45 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     disk.syncDirectory();
   }
 
-  /** Adds the intact copies to {@code checkpoints}, and makes the latest of all the current one. */
-  private Checkpoint restoreLatestCheckpoint(List<Checkpoint> checkpoints) throws IOException {
-    Checkpoint latest = checkpoints.getFirst();
+  /** Returns the copies of checkpoints whose tables can be opened, the oldest first. */
+  private Map<FileNames.Numbered, Checkpoint> readIntactCopies() throws IOException {
+    Map<FileNames.Numbered, Checkpoint> copies = new LinkedHashMap<>();
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY)) {
-      String name = file.toString();
-      if (Failures.findDamage(
-                  () ->
-                      checkpoints.add(
-                          Checkpoint.read(
-                              disk, name, table -> List.of(RecordTable.open(disk, table)))))
-              == null
-          && latest.isOlderThan(file)) {
-        latest = checkpoints.getLast();
-        DiskFiles.replaceFile(disk, FileNames.CHECKPOINT, DiskFiles.readFile(disk, name));
-        disk.syncDirectory();
+      Checkpoint.TableOpener opener = table -> List.of(RecordTable.open(disk, table));
+      Failures.findDamage(() -> copies.put(file, Checkpoint.read(disk, file.toString(), opener)));
+    }
+    return copies;
+  }
+
+  /** An interrupted copy may have replaced the current checkpoint, and not brought its tables. */
+  private boolean hasAllTables() throws IOException {
+    List<String> tableNames = new ArrayList<>();
+    Checkpoint.read(
+        disk,
+        name -> {
+          tableNames.add(name);
+          return List.of();
+        });
+    return disk.listFiles().containsAll(tableNames);
+  }
+
+  /** Makes the latest checkpoint that has its tables the current one, and returns it. */
+  private Checkpoint restoreLatestCheckpoint(
+      Checkpoint current, Map<FileNames.Numbered, Checkpoint> copies) throws IOException {
+    FileNames.Numbered latest = null;
+    for (FileNames.Numbered file : copies.keySet()) {
+      if (latest == null
+          ? current.isOlderThan(file) || !hasAllTables()
+          : copies.getOrDefault(latest, current).isOlderThan(file)) {
+        latest = file;
       }
     }
-    return latest;
+    if (latest == null) {
+      return current;
+    }
+    DiskFiles.replaceFile(disk, FileNames.CHECKPOINT, DiskFiles.readFile(disk, latest.toString()));
+    disk.syncDirectory();
+    return copies.getOrDefault(latest, current);
   }
 
   private void writeSalvageFiles(
@@ -103,6 +133,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     Queue<Checkpoint.Gap> gaps =
         new PriorityQueue<>(Comparator.comparing(Checkpoint.Gap::getPosition));
     checkpoints.forEach(checkpoint -> gaps.addAll(checkpoint.gaps()));
+    List<Version> intactVersions = checkpoints.stream().map(Checkpoint::readVersion).toList();
     SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
     salvage.addSteps(List.of(new SalvageFile.Barrier(version)));
     Failures.IoConsumer<List<Step>> addSteps =
@@ -120,6 +151,8 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
       Failures.findDamage(() -> replies.addAll(ReplyIndex.readReplies(checkpoint.replyTables())));
     }
     Set<Long> completeLogs = new HashSet<>();
+    // The digests of versions that a replica holds once it has passed the steps so far.
+    Set<Long> heldDigests = new HashSet<>(List.of(version.getDigest()));
     for (FileNames.Numbered file : files) {
       while (!gaps.isEmpty()
           && gaps.element().getPosition().compareTo(new Position(file.number(), file.part())) < 0) {
@@ -127,58 +160,98 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
             List.of(new SalvageFile.Barrier(SiteRanges.decode(gaps.remove().ranges()))));
       }
       if (file.kind() == FileNames.Kind.EDITS) {
-        String problem =
-            Failures.findDamage(
-                () -> BlockSalvage.readSegment(disk, ArchiveSegment.fromName(file), addSteps));
-        if (problem == null) {
-          completeLogs.add(file.lastNumber());
-        }
-        addLossNote(problem);
+        ArchiveSegment segment = ArchiveSegment.fromName(file);
+        Failures.IoAction salvageSegment =
+            () -> {
+              SiteRanges predecessors =
+                  SiteRanges.decode(segment.openBlocks(disk).readPredecessors(disk));
+              if (salvage.coversEdits(predecessors)) {
+                BlockSalvage.readSegment(disk, segment, addSteps);
+                completeLogs.add(file.lastNumber());
+                predecessors.addEncoded(segment.openBlocks(disk).getSummary());
+                heldDigests.add(predecessors.addToDigest(0));
+              } else {
+                writeWaitingSegment(segment, predecessors);
+              }
+            };
+        addLossNote(Failures.findDamage(salvageSegment));
       } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
         LogSalvage log = readLog(file);
+        List<Step> steps = new ArrayList<>(log.listStepsAfterBarrier());
+        Version base = findBaseVersion(log, intactVersions);
         boolean isContinuation =
-            file.number() <= latest.firstLog() || completeLogs.contains(file.number() - 1);
-        // Without a local edit, nothing names the edits that a log depends on.
+            log.getStartDigest() == 0
+                ? file.number() <= latest.firstLog() || completeLogs.contains(file.number() - 1)
+                : heldDigests.contains(log.getStartDigest());
+        if (!isContinuation && !log.hasLocalEdit() && base != null) {
+          steps.addFirst(new SalvageFile.Barrier(base));
+          isContinuation = true;
+        }
+        // Without a local edit, nothing names the edits that any other log depends on.
         if (log.hasLocalEdit()
             || (isContinuation && (file.kind() == FileNames.Kind.MIRROR || log.hasSyncMarker()))) {
-          if (log.isComplete()) {
-            addSteps.accept(log.listStepsAfterBarrier());
+          if (log.isComplete() && !startsWithUncoveredBarrier(steps, salvage)) {
+            addSteps.accept(steps);
             completeLogs.add(file.number());
+            heldDigests.add(log.getEndDigest());
           } else {
-            salvage.writeBranch(log.listStepsAfterBarrier());
+            salvage.writeBranch(steps);
           }
           replies.addAll(log.replies);
         }
       }
     }
     salvage.finish(replies);
+    Set<Long> salvagedDigests = new HashSet<>();
     for (Checkpoint checkpoint : checkpoints) {
-      salvageState(checkpoint, version);
+      if (salvagedDigests.add(checkpoint.readVersion().getDigest())) {
+        salvageState(checkpoint, version, salvage);
+      }
     }
   }
 
-  /** The edits in a gap of the other copy's history exist only in that copy's tables. */
-  private void salvageState(Checkpoint other, Version version) throws IOException {
-    if (other.store().liveTables().isEmpty()
-        || other.gaps().stream()
-            .allMatch(gap -> SiteRanges.decode(gap.ranges()).isCoveredBy(version))) {
-      return;
+  /**
+   * Returns the edits for which {@code log} must wait if it starts at one of the checkpoints'
+   * {@code versions}, none if one of them holds it, or else null.
+   */
+  private static @Nullable Version findBaseVersion(LogSalvage log, List<Version> versions) {
+    for (Version version : versions) {
+      if (version.getDigest() == log.getStartDigest()) {
+        return version;
+      }
     }
-    Document state = Document.open(other.store(), 0, new SplittableRandom(0));
-    if (!state.isComplete()) {
-      return;
+    return versions.stream().anyMatch(log::isCoveredBy) ? FixedVersion.EMPTY : null;
+  }
+
+  private static boolean startsWithUncoveredBarrier(List<Step> steps, SalvageWriter salvage) {
+    return !steps.isEmpty()
+        && steps.getFirst() instanceof SalvageFile.Barrier barrier
+        && barrier.composition().length == 0
+        && !salvage.coversEdits(barrier.required());
+  }
+
+  /** Writes edits that wait for {@code predecessors}, and hold back those of no other file. */
+  private void writeWaitingSegment(ArchiveSegment segment, SiteRanges predecessors)
+      throws IOException {
+    SalvageWriter branch = new SalvageWriter(disk, manifest.manualId());
+    branch.addSteps(List.of(new SalvageFile.Barrier(predecessors)));
+    BlockSalvage.readDamagedFile(disk, segment, branch::addSteps);
+    branch.finish(List.of());
+  }
+
+  /**
+   * The edits in a gap of the other copy's history, or in a missing file, exist only in its tables.
+   */
+  private void salvageState(Checkpoint other, Version version, SalvageWriter salvage)
+      throws IOException {
+    SiteRanges required = SiteRanges.subtract(other.readVersion(), version);
+    boolean isStoredAsEdits =
+        salvage.coversEdits(required)
+            && other.gaps().stream()
+                .allMatch(gap -> SiteRanges.decode(gap.ranges()).isCoveredBy(version));
+    if (!isStoredAsEdits) {
+      new StateSalvage(disk, manifest.manualId()).writeState(other.store(), required);
     }
-    String problem =
-        Failures.findDamage(
-            () -> {
-              byte[] composition =
-                  CompositionCodec.compress(state.createSnapshot().composeState()).bytes();
-              Step step =
-                  new SalvageFile.Barrier(
-                      SiteRanges.subtract(state.getVersion(), version), composition);
-              new SalvageFile(manifest.manualId(), List.of(), List.of(step)).write(disk);
-            });
-    addLossNote(problem);
   }
 
   private void addLossNote(@Nullable String problem) throws IOException {

@@ -134,6 +134,7 @@ public final class Verifier {
     EditSegment.Blocks blocks = segment.openBlocks(disk);
     if (blocks instanceof ArchiveFile file) {
       file.forEachPair(disk, (_, _) -> {});
+      var _ = file.readPredecessors(disk);
     }
     int blockCount = blocks.readSummaries(disk).size();
     for (int index = 0; index < blockCount; index++) {

@@ -182,7 +182,7 @@ final class Checkpointer {
             throw new StorageException(
                 Code.HISTORY_UNAVAILABLE, "recent history is stored after the memory area");
           }
-          return history.fillGap(environment, edits);
+          return history.fillGap(environment, checkpoint, edits);
         });
   }
 
@@ -223,7 +223,7 @@ final class Checkpointer {
 
   private CompletableFuture<Void> archiveLogs() {
     return history
-        .archiveLogs(environment, checkpoint.firstLog())
+        .archiveLogs(environment, checkpoint)
         .thenRun(() -> mayHaveUnarchivedLogs = false);
   }
 
@@ -239,8 +239,11 @@ final class Checkpointer {
   }
 
   private CompletableFuture<Void> startCheckpoint(TableStore base, long maxMergeBytes) {
-    Cut cut = cutLog(log.getIndex().hasEdits());
     Document document = replica.getDocument();
+    if (log.getIndex().hasEdits()) {
+      rotateLog(DurableReplica.computeStartDigest(document, new SiteRanges()));
+    }
+    Cut cut = createCut();
     DocumentSnapshot snapshot = document.createSnapshot();
     return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, maxMergeBytes))
         .thenCompose(
@@ -270,7 +273,8 @@ final class Checkpointer {
     RandomGenerator random = new SplittableRandom(environment.random().nextLong());
     Document document = Document.open(received, replica.getManifest().deviceId(), random);
     requireRebasePossible(document.getVersion());
-    Cut cut = cutLog(true);
+    rotateLog(0);
+    Cut cut = createCut();
     Version own = replica.getDocument().getVersion();
     cut.gaps()
         .add(
@@ -337,10 +341,11 @@ final class Checkpointer {
     return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot, 0));
   }
 
-  private Cut cutLog(boolean isRotationNeeded) {
-    if (isRotationNeeded) {
-      history.addSegment(Failures.call(log::rotate));
-    }
+  private void rotateLog(long startDigest) {
+    history.addSegment(Failures.call(() -> log.rotate(startDigest)));
+  }
+
+  private Cut createCut() {
     return new Cut(
         log.getSequence(),
         logBytes,
@@ -362,7 +367,8 @@ final class Checkpointer {
       Checkpoint next =
           new Checkpoint(
               writer.writeNodes(base, snapshot),
-              writer.writeReplies(cut.replyTables(), cut.replies(), cut.nowMillis()),
+              writer.writeReplies(
+                  cut.replyTables(), cut.replies(), cut.firstLog(), cut.nowMillis()),
               cut.firstLog(),
               cut.gaps());
       writer.commit(next);

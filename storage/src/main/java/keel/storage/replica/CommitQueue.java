@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.Version;
 import keel.storage.StorageException;
+import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ final class CommitQueue implements Version {
     }
   }
 
+  private record UnsyncedEdits(long ticket, SiteRanges ranges) {}
+
   private final Supplier<Version> documentVersion;
+  private final ArrayDeque<UnsyncedEdits> unsyncedRemoteEdits = new ArrayDeque<>();
   private final ArrayDeque<Waiter<?>> waiters = new ArrayDeque<>();
 
   /** The last durable counter of each site that has a waiting edit. */
@@ -47,8 +51,24 @@ final class CommitQueue implements Version {
     return future;
   }
 
+  /** Records received edits that are durable once {@code ticket} is. */
+  void addRemoteEdits(long ticket, SiteRanges ranges) {
+    unsyncedRemoteEdits.add(new UnsyncedEdits(ticket, ranges));
+  }
+
+  /** Implements {@link keel.storage.Replica#getDurableCounter}. */
+  int getDurableCounter(long site) {
+    for (UnsyncedEdits edits : unsyncedRemoteEdits) {
+      if (edits.ranges().getLastCounter(site) > 0) {
+        return edits.ranges().getFirstCounter(site) - 1;
+      }
+    }
+    return getCounter(site);
+  }
+
   /** Reports the edits up to {@code ticket} as sendable, then completes their futures. */
   void completeWaiters(long ticket, Consumer<List<Edit>> sendableListener) {
+    unsyncedRemoteEdits.removeIf(unsynced -> unsynced.ticket() <= ticket);
     List<Waiter<?>> durable = new ArrayList<>();
     List<Edit> edits = new ArrayList<>();
     while (!waiters.isEmpty() && waiters.getFirst().ticket() <= ticket) {

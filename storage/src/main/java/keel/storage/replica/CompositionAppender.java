@@ -176,6 +176,7 @@ final class CompositionAppender {
     edits.checkAcceptsRemoteEdits();
     List<Request> requests = new ArrayList<>();
     List<SiteRanges> gains = new ArrayList<>();
+    List<Long> startDigests = new ArrayList<>();
     SiteRanges earlierGains = new SiteRanges();
     for (Request request : batch) {
       SiteRanges gained =
@@ -185,6 +186,7 @@ final class CompositionAppender {
       if (!gained.isEmpty()) {
         requests.add(request);
         gains.add(gained);
+        startDigests.add(DurableReplica.computeStartDigest(replica.getDocument(), earlierGains));
         earlierGains.addEncoded(gained.encode());
       }
     }
@@ -193,6 +195,7 @@ final class CompositionAppender {
         logComposition(
             requests.get(index),
             gains.get(index),
+            startDigests.get(index),
             index == requests.size() - 1 ? merge::commit : () -> {});
       }
     } catch (RuntimeException e) {
@@ -219,12 +222,13 @@ final class CompositionAppender {
   }
 
   /** Logs nothing if there is no space, or if {@code beforeAppend} throws. */
-  private void logComposition(Request request, SiteRanges gained, Runnable beforeAppend) {
+  private void logComposition(
+      Request request, SiteRanges gained, long startDigest, Runnable beforeAppend) {
     // The history of these edits will be stored between two logs, which keeps the order causal.
     long sequence = log.getSequence();
     LoggedComposition logged = new LoggedComposition(gained.encode(), request.bytes);
     byte[] payload = LogFormat.encodeComposition(logged);
-    history.addSegment(Failures.call(log::rotate));
+    history.addSegment(Failures.call(() -> log.rotate(startDigest)));
     Failures.run(() -> log.reserveSpace(List.of(), payload.length));
     beforeAppend.run();
     try {
@@ -234,6 +238,7 @@ final class CompositionAppender {
       throw e;
     }
     request.isMerged = true;
+    edits.addUnsyncedEdits(gained);
     EncodedComposition encoded = request.composition.join();
     history.addGap(new Checkpoint.Gap(sequence, logged.gained()));
     history

@@ -111,6 +111,7 @@ public final class DurableReplica implements Replica {
             disk,
             environment,
             recovery.readAllLogs(disk),
+            computeStartDigest(document, new SiteRanges()),
             (int) recovery.lastFileNumber(),
             this::completeCommits,
             this::fail);
@@ -146,6 +147,13 @@ public final class DurableReplica implements Replica {
                   reportedDamage = cause;
                   notifyListeners(listener -> listener.onDamageFound(cause));
                 });
+  }
+
+  /**
+   * Returns the argument of {@link WriteAheadLog#rotate} once {@code state} holds {@code added}.
+   */
+  static long computeStartDigest(Document state, SiteRanges added) {
+    return state.isComplete() ? added.addToDigest(state.getVersion().getDigest()) : 0;
   }
 
   SalvageQueue getSalvage() {
@@ -252,6 +260,11 @@ public final class DurableReplica implements Replica {
       }
     }
     return required.build();
+  }
+
+  @Override
+  public int getDurableCounter(long site) {
+    return commits.getDurableCounter(site);
   }
 
   @Override

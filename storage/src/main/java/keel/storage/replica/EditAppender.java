@@ -290,9 +290,16 @@ final class EditAppender {
       replica.fail(e);
       throw e;
     }
+    SiteRanges ranges = new SiteRanges();
+    edits.forEach(ranges::addEdit);
+    addUnsyncedEdits(ranges);
     countEdits(edits);
-
     replica.notifyListeners(listener -> listener.onEditsSendable(edits, false));
+  }
+
+  /** Records the received edits of the latest log record. */
+  void addUnsyncedEdits(SiteRanges ranges) {
+    commits.addRemoteEdits(log.getLastTicket(), ranges);
   }
 
   void checkAcceptsRemoteEdits() {

@@ -140,6 +140,12 @@ public final class SiteRanges {
     return range != null && range.from < edit.lastCounter() && edit.lastCounter() <= range.to;
   }
 
+  /** Returns the first counter of {@code site}, or 0. */
+  public int getFirstCounter(long site) {
+    Range range = ranges.get(site);
+    return range == null ? 0 : range.from + 1;
+  }
+
   /** Returns the last counter of {@code site}, or 0. */
   public int getLastCounter(long site) {
     Range range = ranges.get(site);
@@ -161,6 +167,17 @@ public final class SiteRanges {
     other.ranges.forEach((site, range) -> removePrefix(site, range.to));
   }
 
+  /** Removes the counters of each site from the first one in {@code other} on. */
+  public void removeSuffixes(SiteRanges other) {
+    other.forEachRange(
+        (site, from, _) -> {
+          Range range = ranges.remove(site);
+          if (range != null) {
+            addRange(site, range.from, Math.min(range.to, from));
+          }
+        });
+  }
+
   /** Removes and returns the counters that {@code version} holds. */
   public SiteRanges takePrefixes(Version version) {
     SiteRanges taken = new SiteRanges();
@@ -168,6 +185,15 @@ public final class SiteRanges {
         (site, from, to) -> taken.addRange(site, from, Math.min(to, version.getCounter(site))));
     removePrefixes(taken);
     return taken;
+  }
+
+  /** Returns the digest after these edits of a version that has {@code digest} before them. */
+  public long addToDigest(long digest) {
+    long[] sum = {digest};
+    forEachRange(
+        (site, from, to) ->
+            sum[0] += Version.hashComponent(site, to) - Version.hashComponent(site, from));
+    return sum[0];
   }
 
   public long countCounters() {

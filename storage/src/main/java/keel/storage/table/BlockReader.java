@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the bytes of a table through a descriptor, which reports an unreadable page as an error.
  * In a mapping, such a page raises SIGBUS, and that ends the process if it is computing a checksum.
- * Only a table whose file is deleted is copied from its mapping.
+ * So a block of the mapping is copied before it is checked.
  *
  * <p>Lookups use the descriptor while they are few. A page fault maps 64 KB, so the scattered
  * lookups of ordinary editing would otherwise make the whole table resident within seconds. A merge
- * exceeds the quota and searches the mapping, which is three times as fast. Thread-safe; a race
- * only miscounts the quota. See journal/history-memory.md.
+ * exceeds the quota and copies from the mapping, which is faster. Thread-safe; a race only
+ * miscounts the quota. See journal/history-memory.md.
  */
 final class BlockReader {
   private static final int MAX_READS_PER_INTERVAL = 4096;
@@ -61,14 +61,28 @@ final class BlockReader {
 
   /** Returns a checked block that is valid until this thread's next call. */
   ByteBuffer readBlock(int index) {
-    int length = file.getLength(index);
-    ByteBuffer block =
-        length <= BUFFER_BYTES
-            ? BUFFERS.get().clear().limit(length)
-            : ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer block = reserveBuffer(file.getLength(index));
     readFully(file.getOffset(index), block);
     file.checkBlock(index, block.flip());
     return block;
+  }
+
+  /** As {@link #readBlock}, but from the mapping. */
+  ByteBuffer copyMappedBlock(int index) {
+    ByteBuffer block = reserveBuffer(file.getLength(index));
+    try {
+      block.put(0, mapping, (int) file.getOffset(index), block.limit());
+      file.checkBlock(index, block);
+    } catch (InternalError e) {
+      throw reportFault(e);
+    }
+    return block;
+  }
+
+  private static ByteBuffer reserveBuffer(int length) {
+    return length <= BUFFER_BYTES
+        ? BUFFERS.get().clear().limit(length)
+        : ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Fills {@code target}, whose position is 0, with unchecked bytes from {@code offset} on. */
@@ -85,7 +99,7 @@ final class BlockReader {
   }
 
   /** Reports the error into which the JVM turns a SIGBUS in a plain read of the mapping. */
-  StorageException reportFault(InternalError fault) {
+  private StorageException reportFault(InternalError fault) {
     return MonitoredDisk.reportDamage(
         disk,
         new StorageException(

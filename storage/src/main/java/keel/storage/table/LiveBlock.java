@@ -127,13 +127,13 @@ public final class LiveBlock {
   }
 
   /**
-   * Returns the record with {@code key} in the block that begins at {@code start} of {@code bytes},
-   * or null. The key must lie between the block's first and last, at {@code fraction} of the way.
+   * Returns the record with {@code key} in the block {@code bytes}, or null. The key must lie
+   * between the block's first and last, at {@code fraction} of the way.
    */
-  static byte @Nullable [] findRecord(
-      ByteBuffer bytes, int start, int recordCount, long key, double fraction) {
+  static byte @Nullable [] findRecord(ByteBuffer bytes, long key, double fraction) {
+    int recordCount = bytes.getInt(0);
     // Keys are nearly evenly spaced, so interpolation usually hits the slot.
-    int firstSlot = start + Integer.BYTES;
+    int firstSlot = Integer.BYTES;
     int slot = firstSlot + ((int) (fraction * (recordCount - 1) + 0.5)) * SLOT_BYTES;
     long slotKey = bytes.getLong(slot);
     while (slotKey < key) {
@@ -150,9 +150,9 @@ public final class LiveBlock {
     int bodyStart =
         slot == firstSlot
             ? firstSlot + recordCount * SLOT_BYTES
-            : start + bytes.getInt(slot - Integer.BYTES);
+            : bytes.getInt(slot - Integer.BYTES);
     bodyStart += getHeaderLength(bytes.get(bodyStart));
-    byte[] body = new byte[start + bytes.getInt(slot + Long.BYTES) - bodyStart];
+    byte[] body = new byte[bytes.getInt(slot + Long.BYTES) - bodyStart];
     bytes.get(bodyStart, body);
     return body;
   }

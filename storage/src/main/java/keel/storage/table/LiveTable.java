@@ -11,14 +11,17 @@ import keel.storage.file.FileFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table of uncompressed {@link LiveBlock}s that are searched in the mapping itself, or one at a
- * time through a {@link BlockReader}.
+ * A table of uncompressed {@link LiveBlock}s. Each lookup searches a checked copy of its block,
+ * from a {@link BlockReader}.
  */
 public final class LiveTable extends RecordTable {
   public static final int BLOCK_BYTES = 4 << 10;
 
-  /** The record count of each block whose checksum has passed, else 0. Races only repeat work. */
-  private final int[] recordCounts;
+  /**
+   * Whether each block was recently read through the descriptor, so that its pages in the mapping
+   * are readable. Races only repeat work.
+   */
+  private final boolean[] isReadable;
 
   /** Whether a lookup has used the mapping since its pages were released. */
   private boolean hasResidentPages;
@@ -26,12 +29,12 @@ public final class LiveTable extends RecordTable {
   LiveTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.LIVE_TABLE);
     mapping.order(ByteOrder.LITTLE_ENDIAN);
-    recordCounts = new int[firstKeys.length];
+    isReadable = new boolean[firstKeys.length];
   }
 
   @Override
   public void expireChecks() {
-    Arrays.fill(recordCounts, 0);
+    Arrays.fill(isReadable, false);
   }
 
   @Override
@@ -45,11 +48,7 @@ public final class LiveTable extends RecordTable {
   /** As {@link #findRecord}, but never uses the mapping, so that no page becomes resident. */
   public byte @Nullable [] readRecord(long key) {
     int blockIndex = findBlock(key);
-    if (blockIndex < 0) {
-      return null;
-    }
-    ByteBuffer block = reader.readBlock(blockIndex);
-    return searchSlots(block, 0, block.getInt(0), blockIndex, key);
+    return blockIndex < 0 ? null : searchSlots(reader.readBlock(blockIndex), blockIndex, key);
   }
 
   @Override
@@ -78,18 +77,13 @@ public final class LiveTable extends RecordTable {
 
   @Override
   byte @Nullable [] searchBlock(int blockIndex, long key) {
-    int recordCount = recordCounts[blockIndex];
-    if (reader.admitLookup() || recordCount == 0) {
+    if (reader.admitLookup() || !isReadable[blockIndex]) {
       ByteBuffer block = reader.readBlock(blockIndex);
-      recordCounts[blockIndex] = block.getInt(0);
-      return searchSlots(block, 0, block.getInt(0), blockIndex, key);
+      isReadable[blockIndex] = true;
+      return searchSlots(block, blockIndex, key);
     }
     hasResidentPages = true;
-    try {
-      return searchSlots(mapping, (int) file.getOffset(blockIndex), recordCount, blockIndex, key);
-    } catch (InternalError e) {
-      throw reader.reportFault(e);
-    }
+    return searchSlots(reader.copyMappedBlock(blockIndex), blockIndex, key);
   }
 
   /** Returns a checked copy of a block at the start of {@code buffer}, or of a larger array. */
@@ -99,11 +93,9 @@ public final class LiveTable extends RecordTable {
     return block;
   }
 
-  /** Searches the block that begins at {@code start} in {@code bytes}. */
-  private byte @Nullable [] searchSlots(
-      ByteBuffer bytes, int start, int recordCount, int blockIndex, long key) {
+  private byte @Nullable [] searchSlots(ByteBuffer block, int blockIndex, long key) {
     long firstKey = firstKeys[blockIndex];
     double fraction = (key - firstKey) / (double) Math.max(1, lastKeys[blockIndex] - firstKey);
-    return LiveBlock.findRecord(bytes, start, recordCount, key, fraction);
+    return LiveBlock.findRecord(block, key, fraction);
   }
 }

@@ -62,7 +62,7 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
   /** Visits the block at the start of {@code block}; returns false if the visitor has ended. */
   abstract boolean visitBlock(byte[] block, NodeStore.RecordVisitor visitor);
 
-  /** Has each block checked again at its next use, since its pages may be read again from disk. */
+  /** Has each block read through the descriptor at its next use, which reports a failed page. */
   public void expireChecks() {}
 
   /** Is called once a second on the tables of a replica, until {@link #closeDescriptor}. */

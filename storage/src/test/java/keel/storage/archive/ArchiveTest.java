@@ -109,6 +109,26 @@ class ArchiveTest {
   }
 
   @Test
+  void searchContinuesInAFileThatWasMergedAcrossItsGap() {
+    Id chapter = getChapter(replica, 2);
+    save(runtime, replica, new Operation.Relabel(chapter, "in the gap"));
+    Replica joined = join(runtime, replica, new MemoryDisk());
+    Id expected = save(runtime, joined, new Operation.Relabel(chapter, "after the gap")).edit();
+    runtime.await(joined.writeCheckpoint());
+    saveCheckpoints(joined, 14);
+    StoredEdits edits = joined.getStoredEdits();
+    runtime.await(joined.appendHistory(readMissing(runtime, replica, FixedVersion.EMPTY)));
+
+    List<Id> before = new ArrayList<>();
+    List<Id> after = new ArrayList<>();
+    edits.forEachEditOfNodes(List.of(chapter), edit -> after.add(edit.getId()));
+    edits.forEachEditBeforeGaps(List.of(chapter), edit -> before.add(edit.getId()));
+
+    assertThat(after).containsExactly(expected);
+    assertThat(before).isEmpty();
+  }
+
+  @Test
   void decodesOnlyTheSlicesOfABlockThatNameNode() {
     Id chapter = getChapter(replica, 2);
     List<Id> expected = new ArrayList<>();

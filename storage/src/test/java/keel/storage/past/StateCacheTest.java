@@ -327,9 +327,6 @@ class StateCacheTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a mapped block is checked once between two maintenance runs",
-      withExceptions = AssertionError.class)
   void damageToAnOpenStateIsNoticedAtOnce(@TempDir Path directory) throws IOException {
     assertDamageIsNoticed(directory, /* runsMaintenance= */ false);
   }

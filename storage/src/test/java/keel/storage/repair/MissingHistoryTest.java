@@ -21,7 +21,6 @@ import keel.storage.segment.SiteRanges;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A joiner that has not fetched its history. */
 class MissingHistoryTest {
@@ -55,7 +54,6 @@ class MissingHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("the edit follows one that neither peer stores")
   void secondJoinFromAPeerThatIsBehindShowsOwnEdits() {
     Replica behind = join(runtime, origin, new MemoryDisk());
     saveInserts(runtime, origin, 1);

@@ -43,7 +43,6 @@ import keel.storage.file.RepairRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repair keeps whatever is intact, since no other peer may have it. */
 class OnlyCopyTest {
@@ -212,9 +211,6 @@ class OnlyCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rejoin discards the state of the first join, on which the saved edit depends",
-      withExceptions = AssertionError.class)
   void rejoinFromAPeerThatIsBehindShowsTheSavedEdits() {
     Replica behind = join(runtime, origin, new MemoryDisk());
     saveInserts(runtime, origin, 1);

@@ -212,6 +212,8 @@ class RepairTest {
     runtime.await(joiner.writeCheckpoint());
     saveInserts(runtime, joiner, 2);
     MemoryDisk damaged = joinerDisk.copyAfterKill();
+    // One flipped bit would be corrected.
+    flipBitInText(damaged, ".live", "Inspect valve");
     flipBitInText(damaged, ".live", "Inspect valve");
 
     OpenedManual opened = new DataDirectory(damaged).openOrRepair(runtime.createEnvironment());
@@ -219,6 +221,39 @@ class RepairTest {
     assertThat(opened.manifest().secret()).isEqualTo(replica.getManifest().secret());
     Replica rejoined = join(runtime, replica, damaged);
     assertThat(dump(rejoined.getDocument())).isEqualTo(dump(joiner.getDocument()));
+  }
+
+  @Test
+  void joinerCorrectsFlippedBitsAloneAndKeepsItsUndo() throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, replica, joinerDisk);
+    EditReceipt receipt = runtime.await(submitInsert(joiner, "a", "first key"));
+    runtime.await(joiner.writeCheckpoint());
+    MemoryDisk damaged = joinerDisk.copyAfterKill();
+    flipBitInText(damaged, ".live", "Inspect valve");
+    flipBitInText(damaged, ".replies", "first key");
+    RepairRequest.create(damaged);
+
+    Replica repaired = openOrRepair(damaged);
+
+    assertThat(repaired).isNotNull();
+    assertThat(dump(repaired.getDocument())).isEqualTo(dump(joiner.getDocument()));
+    save(runtime, repaired, new Operation.Undo(receipt.edit()));
+    assertThat(repaired.getDocument().getNodeCount())
+        .isEqualTo(replica.getDocument().getNodeCount());
+  }
+
+  @Test
+  void damagedCopyOfTheCheckpointFailsVerificationUntilTheNextStart() throws IOException {
+    String name =
+        FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY).getFirst().toString();
+    MemoryDisk damaged = disk.copyAfterKill();
+    damaged.flipBit(name, 20 * 8);
+
+    assertThat(new DataDirectory(damaged).verify().problems())
+        .anyMatch(problem -> problem.contains(name));
+    openOrRepair(damaged);
+    assertVerifies(damaged);
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobExchangeTest {
   private final Map<String, Blob> contents = new HashMap<>();
@@ -174,7 +173,6 @@ class BlobExchangeTest {
   }
 
   @Test
-  @ExpectedToFail
   void urgentBlobComesFromTheNeighborWithoutARateLimit() {
     for (int unlimitedIndex = 0; unlimitedIndex < 3; unlimitedIndex++) {
       contents.clear();

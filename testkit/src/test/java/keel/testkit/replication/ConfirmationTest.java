@@ -24,6 +24,18 @@ class ConfirmationTest {
   }
 
   @Test
+  void editIsUnsentUntilANeighborHasSyncedIt() {
+    cluster.peers.getFirst().replica.isSyncing = false;
+    author.makeEdit(30);
+    cluster.awaitConvergence();
+    cluster.network.runFor(10_000);
+    assertThat(getCount(author)).isEqualTo(1);
+
+    cluster.peers.getFirst().replica.isSyncing = true;
+    cluster.network.runUntil(() -> getCount(author) == 0, 3000);
+  }
+
+  @Test
   void hundredsOfSitesAreConfirmedTogether() {
     author.replicator.setOnline(false);
     for (int site = 1; site <= 700; site++) {

@@ -3,6 +3,7 @@ package keel.testkit.replication;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -162,6 +163,42 @@ class DeliveryTest {
 
     cluster.heal();
     cluster.awaitHistory();
+  }
+
+  @Test
+  void eachDeliveryBehindLostHistoryDoesNotDelayTheNext() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 1);
+    SimulatedPeer source = cluster.peers.getFirst();
+    List<SimulatedPeer> authors = new ArrayList<>();
+    for (int count = 0; count < 8; count++) {
+      SimulatedPeer author = cluster.joinPeer(source);
+      author.replica.isHistoryWritable = false;
+      cluster.network.runUntil(() -> author.replica.hasManual, 5000);
+      source.replicator.setOnline(false);
+      author.makeEdits(2, 30);
+      authors.add(author);
+      source = author;
+    }
+    SimulatedPeer collector = authors.removeLast();
+    for (SimulatedPeer author : authors) {
+      author.replicator.addAddress(collector.address);
+      author.replicator.setOnline(true);
+    }
+    cluster.network.runFor(20_000);
+    authors.forEach(author -> author.replicator.setOnline(false));
+
+    collector.replica.isHistoryWritable = true;
+    for (SimulatedPeer author : authors.reversed()) {
+      author.replicator.setOnline(true);
+      long site = author.replica.localSites.iterator().next();
+      // Only the first delivery waits for the 3 s after which a source may skip edits.
+      cluster.network.runUntil(
+          () ->
+              collector.replica.listHistoryGaps().stream()
+                  .allMatch(gap -> gap.to().getCounter(site) <= gap.from().getCounter(site)),
+          author.equals(authors.getLast()) ? 10_000 : 2900);
+      author.replicator.setOnline(false);
+    }
   }
 
   @Test

@@ -53,6 +53,7 @@ final class FakeReplica implements Replica {
   SimulatedPeer peer;
   boolean hasManual;
   boolean isSalvagingHistory;
+  boolean isSyncing = true;
   boolean isDiskFull;
   boolean servesInvalidCompositions;
   boolean isHistoryWritable = true;
@@ -162,6 +163,11 @@ final class FakeReplica implements Replica {
   @Override
   public int getDeviceId() {
     return deviceId;
+  }
+
+  @Override
+  public int getDurableCounter(long site) {
+    return isSyncing ? version.getCounter(site) : 0;
   }
 
   @Override
