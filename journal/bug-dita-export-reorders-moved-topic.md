@@ -10,6 +10,6 @@ rejected, as it restarts lists.
 
 A comparison of randomly edited manuals with their imported archives then showed more changes of order, which are fixed
 too: a topic that was moved out of its entry, content before a `shortdesc`, and content in a `simpletable`. A paragraph
-in a `prolog` still moves to the body.
+in a `prolog` moved to the body, and so into print; it is now wrapped in `data` (`FlatteningTest.paragraphInAPrologStaysOutOfPrint`).
 
 **Test.** `SourceScopeTest.archiveHasTheOrderOfMovedEntries`, `entryDoesNotPrintATopicThatWasMovedOutOfIt`.

@@ -1,8 +1,12 @@
-# An import with a mistyped position stored its pictures
+# A refused import stored its pictures
 
-- **Found by:** an independent tester of the operator's tools (a model).
-- **Symptom:** The command failed, but its pictures were due to reach every peer.
-- **Cause:** They were stored before the position was checked.
-- **Fix:** The position is checked first, by `GET /import` if the peer runs.
-- **Test:** `CommandTargetTest.importAtAnInvalidPositionStoresNoPicture`.
-- **Cost and limits:** Pictures must be durable before the edit, so a later failure, such as a full disk, still leaves them.
+- **Found by** an independent tester of the operator's tools (a model).
+- **Showed as** pictures that were due to reach every peer, although the command had failed.
+- **Cause.** They were stored before the position, the author and the size were checked. A new manual adopted those of a failed
+  `keel init`.
+- **Fix.** The staged file is written and checked first, by `GET /import` if the peer runs. `keel init` refuses a directory with
+  the pictures of another import.
+- **Test.** `CommandTargetTest.importAtAnInvalidPositionStoresNoPicture`, `LimitsTest.oversizedImportStoresNoPicture`,
+  `ImportTest.newManualRefusesThePicturesOfAFailedImport`.
+- **Cost and limits.** Pictures must be durable before the edit, so a crash or a full disk after the check still leaves them.
+  Deleting them then could lose one: the edit may exist, or a client may have stored the same file.

@@ -1,6 +1,7 @@
 package keel.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,17 +70,17 @@ final class ImportCommand implements Callable<Integer> {
       }
       manuals.add(manual);
     }
-    if (!parent.equals("root") || after != null) {
-      checkTarget();
-    }
     sources.reportSaving();
-    manuals.forEach(manual -> Manuals.storePictures(data.directory, manual));
     List<NodeContent> subtrees = manuals.stream().map(ImportedManual::root).toList();
     int nodeCount = countNodes(subtrees);
     Path stagedFile = StagedImport.createFile(data.directory);
     // A failed deletion must not make a saved import fail.
     stagedFile.toFile().deleteOnExit();
     StagedImport.writeSubtrees(stagedFile, subtrees);
+    if (manuals.stream().anyMatch(manual -> !manual.pictures().listHashes().isEmpty())) {
+      checkImport(Files.size(stagedFile));
+      manuals.forEach(manual -> Manuals.storePictures(data.directory, manual));
+    }
     PeerQuery.runRequest(
         data.directory,
         "/import?file="
@@ -99,10 +100,12 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   /** Comes before the pictures are stored, because nothing removes a picture. */
-  private void checkTarget() throws IOException, InterruptedException {
+  private void checkImport(long byteCount) throws IOException, InterruptedException {
     PeerQuery.runQuery(
         data.directory,
-        "/import?"
+        "/import?byteCount="
+            + Math.min(byteCount, Integer.MAX_VALUE)
+            + PeerQuery.formatParameter("author", author.name)
             + PeerQuery.formatParameter("parent", parent)
             + PeerQuery.formatParameter("after", after),
         _ -> {},

@@ -44,6 +44,12 @@ public final class ImportedPictures {
     return List.copyOf(warnings);
   }
 
+  public Set<String> listHashes() {
+    Set<String> hashes = new LinkedHashSet<>(embeddedBlobs.keySet());
+    hashes.addAll(hashesByFile.values());
+    return hashes;
+  }
+
   /** Passes each picture to {@code consumer}. */
   public void forEachBlob(Consumer<Blob> consumer) throws IOException {
     embeddedBlobs.values().forEach(consumer);

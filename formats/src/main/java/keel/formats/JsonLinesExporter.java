@@ -8,7 +8,9 @@ import java.util.List;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeView;
+import keel.core.document.CachingView;
 import keel.formats.xml.ConflictNotes;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,11 @@ final class JsonLinesExporter {
       throws IOException {
     // Listed first, so that a memory area that is not fetched fails before any output.
     List<Id> memoryRoots = scope == ExportScope.ALL ? document.listMemoryRoots() : List.of();
-    // A release records the hash of the visible manual, so that export can get no new field.
-    PositionJson positions = scope == ExportScope.ALL ? new PositionJson(document) : null;
+    // A release records the hash of its export, so one of format 2 can get no new field.
+    PositionJson positions =
+        scope != ExportScope.ALL && new CachingView(document).getRules() == MergeRules.FORMAT_2
+            ? null
+            : new PositionJson(document);
     try (JsonGenerator json = Json.createGenerator(output)) {
       // The first line has no parent, so that a subtree can be imported too.
       document.walkWithConflicts(
@@ -71,7 +76,10 @@ final class JsonLinesExporter {
         node.state());
   }
 
-  /** The text of a joined node is written only in the line of its {@code host}. */
+  /**
+   * The text of a joined node is written only in the line of its {@code host}. Without {@code
+   * positions}, the line has only the fields of format 2.
+   */
   private static void writeLine(
       JsonGenerator json,
       NodeView node,
@@ -82,7 +90,10 @@ final class JsonLinesExporter {
       json.writeStartObject();
       NodeJson.writeFields(json, host.equals(node.id()) ? node : removeText(node));
       NodeJson.writeHost(json, node, host);
-      DisputeJson.writeDisputes(json, ConflictNotes.listDisputes(conflicts));
+      DisputeJson.writeDisputes(
+          json,
+          ConflictNotes.listDisputes(conflicts),
+          positions != null && hasMarks(node, conflicts));
       if (positions != null) {
         positions.writePosition(json, node);
       }
@@ -92,5 +103,13 @@ final class JsonLinesExporter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean hasMarks(NodeView node, List<Conflict> conflicts) {
+    return !conflicts.isEmpty()
+        && (!node.marks().isEmpty()
+            || conflicts.stream()
+                .flatMap(conflict -> conflict.sides().stream())
+                .anyMatch(side -> !side.marks().isEmpty()));
   }
 }

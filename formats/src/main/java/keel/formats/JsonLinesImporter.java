@@ -21,6 +21,7 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeState;
+import keel.formats.presentation.Grids;
 import keel.formats.presentation.Role;
 import keel.formats.xml.ConflictNotes;
 import keel.formats.xml.InlineContent;
@@ -33,12 +34,16 @@ import org.jspecify.annotations.Nullable;
  * as their parent.
  */
 final class JsonLinesImporter {
-  private static final String COLUMN_ATTRIBUTE = Reserved.PREFIX + "column";
+  private static final int MAX_EMPTY_COLUMN_COUNT = 9999;
   private static final String FIELDS =
-      "id, key, parent, type, label, text, attributes, marks, state, joinedTo, conflicts, index, column";
+      "id, key, parent, type, label, text, attributes, marks, state, joinedTo, conflicts, index, column, emptyColumnCount";
 
   private record Line(
-      @Nullable String id, @Nullable String parent, @Nullable String column, Node node) {}
+      @Nullable String id,
+      @Nullable String parent,
+      @Nullable String column,
+      int emptyColumnCount,
+      Node node) {}
 
   private record Node(
       NodeContent content, int lineNumber, NodeState state, boolean isJoined, int index) {
@@ -60,6 +65,8 @@ final class JsonLinesImporter {
   private final Deque<Node> ancestors = new ArrayDeque<>();
 
   private final Set<NodeContent> deletedRoots = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<NodeContent> retainedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Deque<NodeContent> retainedRoots = new ArrayDeque<>();
   private int lineNumber = 1;
 
   private JsonLinesImporter(Path file) {
@@ -97,6 +104,7 @@ final class JsonLinesImporter {
       List<NodeContent> siblings = child.parent.children();
       siblings.add(Math.clamp(child.node.index, 0, siblings.size()), child.node.content);
     }
+    markRetainedSubtrees();
     assignAliases();
     NodeContent root = ancestors.getLast().content;
     return new ImportedManual(root, listDeletedIndexes(root));
@@ -111,10 +119,11 @@ final class JsonLinesImporter {
     String text = "";
     Map<String, String> attributes = Map.of();
     List<Mark> marks = List.of();
-    List<ConflictNotes.Dispute> disputes = List.of();
+    List<DisputeJson.ParsedDispute> parsedDisputes = List.of();
     NodeState state = NodeState.LIVE;
     int index = Integer.MAX_VALUE;
     String column = null;
+    int emptyColumnCount = 0;
     boolean isJoined = false;
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       switch (name) {
@@ -130,10 +139,12 @@ final class JsonLinesImporter {
         case "text" -> text = reader.readOptionalString();
         case "attributes" -> attributes = NodeJson.readAttributes(reader);
         case "marks" -> marks = NodeJson.readMarks(reader);
-        case "conflicts" -> disputes = DisputeJson.readDisputes(reader);
+        case "conflicts" -> parsedDisputes = DisputeJson.readDisputes(reader);
         case "state" -> state = readState(reader);
         case "index" -> index = reader.readClampedInt();
         case "column" -> column = reader.readString();
+        case "emptyColumnCount" ->
+            emptyColumnCount = Math.clamp(reader.readClampedInt(), 0, MAX_EMPTY_COLUMN_COUNT);
         case "joinedTo" -> isJoined = !reader.readOptionalString().isEmpty();
         default -> throw reader.createUnknownFieldError(FIELDS);
       }
@@ -141,8 +152,15 @@ final class JsonLinesImporter {
     for (Mark mark : marks) {
       checkMark(mark, text);
     }
-    if (!disputes.isEmpty()) {
+    if (!parsedDisputes.isEmpty()) {
+      List<ConflictNotes.Dispute> disputes =
+          parsedDisputes.stream().map(DisputeJson.ParsedDispute::dispute).toList();
       for (ConflictNotes.Dispute dispute : disputes) {
+        for (InlineContent value : dispute.values()) {
+          for (Mark mark : value.marks()) {
+            checkMark(mark, value.text());
+          }
+        }
         if (!isBoundary(text, dispute.from())
             || !isBoundary(text, dispute.to())
             || dispute.from() > dispute.to()) {
@@ -154,7 +172,7 @@ final class JsonLinesImporter {
       InlineContent shown = new InlineContent(text, marks);
       InlineContent annotated =
           ConflictNotes.annotateText(
-              shown, disputes.stream().map(dispute -> dispute.inheritMarks(shown)).toList());
+              shown, parsedDisputes.stream().map(dispute -> dispute.resolveMarks(shown)).toList());
       text = annotated.text();
       marks = annotated.marks();
       label = ConflictNotes.annotateLabel(label, disputes);
@@ -167,7 +185,12 @@ final class JsonLinesImporter {
             new TreeMap<>(attributes),
             marks,
             new ArrayList<>());
-    return new Line(id, parent, column, new Node(content, lineNumber, state, isJoined, index));
+    return new Line(
+        id,
+        parent,
+        column,
+        emptyColumnCount,
+        new Node(content, lineNumber, state, isJoined, index));
   }
 
   private static NodeState readState(JsonReader reader) throws IOException {
@@ -205,12 +228,14 @@ final class JsonLinesImporter {
       throw createError("the line has neither \"id\" nor \"key\"");
     }
     if (line.parent != null) {
-      attachNode(node, line.parent, line.column);
+      attachNode(line, line.parent);
     } else if (!ancestors.isEmpty()) {
       throw createError(
           "parent is null, but line " + ancestors.getLast().lineNumber + " is the root");
     } else if (node.isDeleted()) {
       throw createError("the root has the state \"deleted\"");
+    } else if (node.state == NodeState.RETAINED) {
+      retainedRoots.add(node.content);
     }
     Node earlier = nodesById.putIfAbsent(line.id, node);
     if (earlier != null) {
@@ -223,8 +248,8 @@ final class JsonLinesImporter {
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal content does not make two lines one node.
-  private void attachNode(Node node, String parentId, @Nullable String column)
-      throws ImportException {
+  private void attachNode(Line line, String parentId) throws ImportException {
+    Node node = line.node;
     Node parent = nodesById.get(parentId);
     if (parent == null) {
       throw createError(
@@ -247,11 +272,16 @@ final class JsonLinesImporter {
         }
       }
     }
-    if (parent.state == NodeState.RETAINED
-        && Role.fromType(parent.content.type()) == Role.ROW
+    if (Role.fromType(parent.content.type()) == Role.ROW
         && Role.fromType(node.content.type()) == Role.ENTRY
         && !node.isDeleted()) {
-      keepColumn(node.content, parent.content.children(), column);
+      keepColumn(line, parent);
+    }
+    if (node.state == NodeState.RETAINED) {
+      retainedNodes.add(node.content);
+      if (parent.state != NodeState.RETAINED) {
+        retainedRoots.add(node.content);
+      }
     }
     if (node.isDeleted()) {
       deletedChildren.add(new DeletedChild(parent.content, node));
@@ -260,24 +290,29 @@ final class JsonLinesImporter {
     }
   }
 
-  /**
-   * A retained row becomes live without its deleted cells, which decided the column of {@code
-   * cell}.
-   */
-  private static void keepColumn(
-      NodeContent cell, List<NodeContent> earlierCells, @Nullable String column) {
-    if (!Collections.disjoint(
-        cell.attributes().keySet(), Set.of(COLUMN_ATTRIBUTE, "colname", "namest", "spanname"))) {
-      return;
+  /** The deleted cells that decided the column of {@code cell} no longer do. */
+  private void keepColumn(Line cell, Node row) {
+    NodeContent content = cell.node.content;
+    if (cell.column != null) {
+      boolean isTableLive =
+          ancestors.stream()
+              .filter(ancestor -> !Grids.holdsCells(ancestor.content.type()))
+              .limit(1)
+              .allMatch(table -> table.state == NodeState.LIVE);
+      RetainedImport.pinColumn(content, cell.column, isTableLive);
+      row.content.children().addAll(RetainedImport.createFillers(content, cell.emptyColumnCount));
+    } else if (row.state == NodeState.RETAINED) {
+      RetainedImport.markUnknownColumn(content);
     }
-    if (column == null) {
-      cell.children()
-          .add(NodeContent.of("para", "", "[INCOMPLETE: the column of this cell is unknown.]"));
-    } else if (cell.type().startsWith("entry")) {
-      cell.attributes().put(COLUMN_ATTRIBUTE, column);
-    } else if (column.matches("[0-9]{1,4}") && !cell.type().startsWith("prop")) {
-      while (earlierCells.size() + 1 < Integer.parseInt(column)) {
-        earlierCells.add(NodeContent.of(cell.type().replace("chdesc", "choption"), "", ""));
+  }
+
+  private void markRetainedSubtrees() {
+    while (!retainedRoots.isEmpty()) {
+      NodeContent node = retainedRoots.pop();
+      if (RetainedImport.canHoldNotice(node)) {
+        RetainedImport.markIncomplete(node);
+      } else {
+        node.children().stream().filter(retainedNodes::contains).forEach(retainedRoots::add);
       }
     }
   }

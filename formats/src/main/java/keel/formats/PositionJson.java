@@ -19,14 +19,18 @@ import keel.formats.presentation.Role;
 
 /**
  * The fields of JSON Lines for a position that the order of the lines does not tell: {@code index}
- * for a deleted subtree, and {@code column} for a cell of a retained row. Owned by one export.
+ * for a deleted subtree, and {@code column} and {@code emptyColumnCount} for a cell whose column
+ * deleted cells decide. Owned by one export.
  */
 final class PositionJson {
+  /** {@code emptyColumnCount} counts the columns directly before the cell that no entry covers. */
+  private record CellPosition(String column, int emptyColumnCount) {}
+
   private final ManualTree tree;
   private final Set<Id> deletedNodes = new HashSet<>();
   private final Map<Id, Integer> indexes = new HashMap<>();
   private final Set<Id> readTables = new HashSet<>();
-  private final Map<Id, String> columnsByEntry = new HashMap<>();
+  private final Map<Id, CellPosition> columnsByEntry = new HashMap<>();
 
   PositionJson(DocumentView document) {
     tree = new ManualTree(document);
@@ -39,10 +43,15 @@ final class PositionJson {
       if (node.parent() != null && !deletedNodes.contains(node.parent())) {
         writeIndex(json, node.id(), node.parent());
       }
-    } else if (node.state() == NodeState.RETAINED && Role.fromType(node.type()) == Role.ROW) {
+    } else if (node.state() == NodeState.RETAINED
+        && (Grids.holdsCells(node.type()) || Role.fromType(node.type()) == Role.TABLE)) {
       readColumns(node);
     } else if (columnsByEntry.containsKey(node.id())) {
-      json.writeStringField("column", columnsByEntry.get(node.id()));
+      CellPosition position = columnsByEntry.get(node.id());
+      json.writeStringField("column", position.column);
+      if (position.emptyColumnCount > 0 && !node.type().matches("(entry|prop).*")) {
+        json.writeNumberField("emptyColumnCount", position.emptyColumnCount);
+      }
     }
   }
 
@@ -56,19 +65,38 @@ final class PositionJson {
     json.writeNumberField("index", Objects.requireNonNull(indexes.get(node)));
   }
 
-  private void readColumns(NodeView row) {
-    NodeView table = Grids.findTable(tree, row);
+  private void readColumns(NodeView part) {
+    NodeView table = Grids.findTable(tree, part);
     if (!readTables.add(table.id())) {
       return;
     }
     Grid grid = Grids.readGrid(tree, table);
-    for (Grid.Row gridRow : grid.rows()) {
+
+    Map<Integer, Integer> firstFreeRows = new HashMap<>();
+    for (int rowIndex = 0; rowIndex < grid.rows().size(); rowIndex++) {
+      Grid.Row row = grid.rows().get(rowIndex);
+      boolean needsPositions =
+          row.node().state() == NodeState.RETAINED || table.state() == NodeState.RETAINED;
+      int column = 0;
       for (Grid.Cell cell :
-          gridRow.node().state() == NodeState.RETAINED ? gridRow.cells() : List.<Grid.Cell>of()) {
-        cell.entries()
-            .forEach(
-                entry ->
-                    columnsByEntry.put(entry.id(), grid.columns().get(cell.columnIndex()).id()));
+          row.cells().stream().filter(other -> !other.entries().isEmpty()).toList()) {
+        int emptyColumnCount = 0;
+        for (; column < cell.columnIndex(); column++) {
+          emptyColumnCount += firstFreeRows.getOrDefault(column, 0) <= rowIndex ? 1 : 0;
+        }
+        needsPositions |= emptyColumnCount > 0;
+        for (; column < cell.columnIndex() + cell.columnSpan(); column++) {
+          // The span of a pinned CALS entry displaces no cell, so those beside it need positions
+          // too.
+          firstFreeRows.put(
+              column,
+              needsPositions && row.node().type().equals("row") ? 0 : rowIndex + cell.rowSpan());
+        }
+        if (needsPositions) {
+          CellPosition position =
+              new CellPosition(grid.columns().get(cell.columnIndex()).id(), emptyColumnCount);
+          cell.entries().forEach(entry -> columnsByEntry.put(entry.id(), position));
+        }
       }
     }
   }

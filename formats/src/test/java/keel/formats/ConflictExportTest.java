@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every export marks a text with an open conflict, and keeps the side that the manual hides. */
 class ConflictExportTest {
@@ -145,9 +144,6 @@ class ConflictExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "JSON Lines have no marks of a hidden side",
-      withExceptions = AssertionError.class)
   void jsonLinesKeepAnExponentThatOnlyTheHiddenSideHas() throws IOException {
     second.integrate(
         List.of(

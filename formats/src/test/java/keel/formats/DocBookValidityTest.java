@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever edits do to a tree, its export validates against the official schema. */
 class DocBookValidityTest {
@@ -181,9 +180,6 @@ class DocBookValidityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the label of an info becomes a second title of its parent",
-      withExceptions = AssertionError.class)
   void relabeledInfoIsExportedAsValidDocBook() throws Exception {
     Document document =
         SourceFixture.importSources(
@@ -200,9 +196,6 @@ class DocBookValidityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the export keeps the DOCTYPE, but is repaired to DocBook 4.5",
-      withExceptions = AssertionError.class)
   void editedManualOfAnOlderDocBookIsValidUnderItsOwnDtd() throws Exception {
     Path dtd = Path.of("/usr/share/xml/docbook/schema/dtd/4.1.2/docbookx.dtd");
     assumeTrue(Files.exists(dtd), dtd + " is not installed");

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No reading or repair of markup fuses numbers, or changes the number of a step. */
 class FlatteningTest {
@@ -236,7 +235,6 @@ KEY 2 times | 3 times | 40 3 times
   }
 
   @Test
-  @ExpectedToFail("the repair moves a paragraph out of a prolog, into the body")
   void paragraphInAPrologStaysOutOfPrint() throws IOException {
     Document document =
         importSources(directory, "a.dita", "<topic id='a'><title>A</title><prolog/></topic>");

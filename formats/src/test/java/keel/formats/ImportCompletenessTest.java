@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import holds everything that its source names, or says what it lacks. */
 class ImportCompletenessTest {
@@ -242,9 +241,6 @@ class ImportCompletenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the encoding of the main file decides whether U+FFFD is an error",
-      withExceptions = AssertionError.class)
   void invalidByteOfAnEntityInALegacyEncodingIsRefused() throws IOException {
     Path file =
         SourceFixture.writeSources(
@@ -256,5 +252,20 @@ class ImportCompletenessTest {
         "<?xml version='1.0' encoding='windows-1252'?>5 \u0081m",
         StandardCharsets.ISO_8859_1);
     assertThatThrownBy(() -> Formats.importFile(file)).hasMessageContaining("not valid");
+  }
+
+  @Test
+  void replacementCharacterThatALegacyFileNamesIsKept() throws IOException {
+    assertThat(
+            SourceFixture.printText(
+                SourceFixture.importSources(
+                    directory,
+                    "a.xml",
+                    "<?xml version='1.0' encoding='windows-1252' standalone='no'?><!DOCTYPE para [<!ENTITY gap SYSTEM 'gap.xml'><!ENTITY none SYSTEM 'none.xml'>]><para>&#xFFFD; &none;&gap;</para>",
+                    "gap.xml",
+                    "<?xml encoding='UTF-8'?>\uFFFD",
+                    "none.xml",
+                    "")))
+        .endsWith("\uFFFD \uFFFD");
   }
 }

@@ -20,16 +20,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import keel.core.EmptyNodeStore;
+import keel.core.MergeRules;
 import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.document.CachingView;
 import keel.core.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value stays under its column in every table model. */
 class TableModelTest {
@@ -96,20 +97,37 @@ class TableModelTest {
       applyEdit(copy, new Operation.Delete(nodes.get(index).id()));
     }
     assertThat(findCellIndex(exportText(copy, ExportFormat.HTML), "85 Nm")).isEqualTo(2);
+    CachingView release = new CachingView(document);
+    release.setRules(MergeRules.FORMAT_2);
     assertThat(
-            printText(
-                importSources(directory, "a.jsonl", exportText(document, ExportFormat.JSONL))))
+            printText(importSources(directory, "a.jsonl", exportText(release, ExportFormat.JSONL))))
         .contains("the column of this cell is unknown");
   }
 
   @Test
-  @ExpectedToFail("JSON Lines of the visible manual lack the deleted cells of a retained row")
   void visibleManualInJsonLinesKeepsTheColumnsOfARetainedRow() throws IOException {
     Document document =
         createRetainedRow(
             "<simpletable><strow><stentry>M8</stentry><stentry/></strow></simpletable>");
     Document copy = importSources(directory, "a.jsonl", exportText(document, ExportFormat.JSONL));
     assertThat(findCellIndex(exportText(copy, ExportFormat.HTML), "85 Nm")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<table><tr><td rowspan='2'>M8</td><td/><td>9 Nm</td></tr><tr><td/><td id='kept'/></tr></table>",
+        "<table><tr><td rowspan='2'>M8</td><td/><td id='kept'/></tr><tr><td/><td>9 Nm</td></tr></table>",
+        "<table><tgroup cols='3'><tbody><row><entry morerows='1'>M8</entry><entry/><entry id='kept'/></row><row><entry/><entry>9 Nm</entry></row></tbody></tgroup></table>"
+      })
+  void jsonLinesKeepColumnsBesideARowSpanAndMarkRetainedContent(String table) throws IOException {
+    Document document = createRetainedRow(table);
+    Document copy = importSources(directory, "a.jsonl", exportText(document, ExportFormat.JSONL));
+    String actual = exportText(copy, ExportFormat.HTML);
+    // Only the span of a live row remains, and it takes the position of one cell.
+    assertThat(findCellIndex(actual, "85 Nm")).isEqualTo(actual.contains("rowspan=") ? 1 : 2);
+    assertThat(findCellIndex(actual, "9 Nm")).isEqualTo(2);
+    assertThat(actual).contains("content may be missing").doesNotContain("is unknown");
   }
 
   private Document createRetainedRow(String table) throws IOException {
@@ -120,7 +138,12 @@ class TableModelTest {
                 writeSources(directory, "a.dita", formatTopic("a", "<p>85 Nm</p>" + table)))
             .root();
     second.integrate(List.of(applyEdit(first, new Operation.Insert(null, Position.LAST, root))));
-    NodeView cell = XmlFixture.listNodes(first).getLast();
+    List<NodeView> nodes = XmlFixture.listNodes(first);
+    NodeView cell =
+        nodes.stream()
+            .filter(node -> "kept".equals(node.attributes().get("id")))
+            .findFirst()
+            .orElse(nodes.getLast());
     applyEdit(first, new Operation.Delete(cell.parent()));
     first.integrate(
         List.of(

@@ -33,6 +33,7 @@ import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
 import keel.storage.Manifest;
 import keel.storage.Replica;
+import keel.storage.StorageException;
 import keel.storage.StoredManual;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the commands do with a data directory whose peer is not running. Storage reports its
- * failures by {@link keel.storage.StorageException}.
+ * failures by {@link StorageException}.
  */
 public final class Manuals {
   /** Generous, since no rule tells for certain which interface is on the local network. */
@@ -62,6 +63,15 @@ public final class Manuals {
   /** Creates the manual of {@code key}, with a new secret; returns its number of visible nodes. */
   public static int createManual(Path dataDirectory, ImportedManual manual, AdminKey key) {
     new BlobStore(dataDirectory).checkOwner(key.getManualId());
+    if (!manual
+        .pictures()
+        .listHashes()
+        .containsAll(new BlobStore(dataDirectory).listBlobs().hashes())) {
+      throw new StorageException(
+          StorageException.Code.MANUAL_EXISTS,
+          dataDirectory.resolve(BlobStore.DIRECTORY_NAME)
+              + " holds the pictures of another import; move it away, or name an empty data directory");
+    }
     storePictures(dataDirectory, manual);
     DataDirectory directory = new DataDirectory(dataDirectory);
     directory.create(

@@ -15,6 +15,7 @@ import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.formats.ImportedManual;
 import keel.formats.StagedImport;
+import keel.formats.importer.PictureImporter;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,19 @@ class ImportTest {
     assertThat(after.getChildren(after.getRootId()))
         .extracting(id -> after.getNode(id).label())
         .containsExactly("A", "B", "C", "D");
+  }
+
+  @Test
+  void newManualRefusesThePicturesOfAFailedImport() throws IOException {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    ImportedManual picture =
+        PictureImporter.importPicture(Files.writeString(directory.resolve("a.svg"), "<svg/>"));
+    Manuals.storePictures(data, picture);
+
+    assertThatThrownBy(
+            () -> Manuals.createManual(data, new ImportedManual(NodeContent.of("book", "", ""))))
+        .hasMessageContaining("pictures of another import");
+    assertThat(Manuals.createManual(data, picture)).isOne();
   }
 
   @Test

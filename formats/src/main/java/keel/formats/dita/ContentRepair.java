@@ -220,6 +220,10 @@ final class ContentRepair {
           groupNames.contains(openContainer.name)
               ? List.of(child)
               : Translator.wrapInlineRuns(child.getChildren(), "p"));
+    } else if (element.name.matches("prolog|titlealts|topicmeta|bookmeta")
+        && !child.name.equals("data")) {
+      XmlNode data = createElement("data", takeRun(child)); // It keeps the content out of print.
+      pending.push(data);
     } else if (element.name.matches("simpletable|strow|sthead") && !child.name.equals("sthead")) {
       wrapChildren(child, element.name.equals("simpletable") ? "strow" : "stentry");
     } else if (requiredName.equals("cmd") && child.isInline) {
@@ -336,6 +340,11 @@ final class ContentRepair {
   }
 
   private void wrapChildren(XmlNode first, String wrapperName) {
+    acceptChild(createElement(wrapperName, takeRun(first)));
+  }
+
+  /** Returns {@code first} and the pending siblings of its kind that follow it. */
+  private List<XmlNode> takeRun(XmlNode first) {
     List<XmlNode> content = new ArrayList<>(List.of(first));
     while (!pending.isEmpty()
         && (first.isInline
@@ -343,7 +352,7 @@ final class ContentRepair {
             : pending.getFirst().name.equals(first.name))) {
       content.add(pending.pop());
     }
-    acceptChild(createElement(wrapperName, content));
+    return content;
   }
 
   /** Returns what stands for {@code child} where it is not allowed but its content may be. */

@@ -305,7 +305,12 @@ final class ElementFactory {
     if (titleNode != null) {
       override = new TitleOverride(titleNode, label);
     } else if (!label.isEmpty()) {
-      children.add(XmlNode.createElement(Titles.DEFAULT_NAME, List.of(XmlNode.createText(label))));
+      // A title in the metadata of DocBook would be that of the parent.
+      String name =
+          targetVocabulary.isDocBook() && targetVocabulary.titleWrappers.contains(node.type())
+              ? "bibliomisc"
+              : Titles.DEFAULT_NAME;
+      children.add(XmlNode.createElement(name, List.of(XmlNode.createText(label))));
     }
     if (spellsOutNotices) {
       children.addAll(presented.createNotices(presenter.presentNode(node), element.scope));

@@ -49,6 +49,10 @@ public final class XmlExporter {
       "PUBLIC \"-//OASIS//DTD DocBook XML V4.5//EN\""
           + " \"http://www.oasis-open.org/docbook/xml/4.5/docbookx.dtd\"";
 
+  /** The repair follows DocBook 4.5, which also accepts the documents of these versions. */
+  private static final Pattern OLDER_DOCBOOK_ID =
+      Pattern.compile("PUBLIC \"-//OASIS//DTD DocBook XML V4\\.[0-4]");
+
   /** Fixed, and entries are not compressed, so that an archive depends on the edits alone. */
   private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
@@ -189,7 +193,9 @@ public final class XmlExporter {
 
   private void appendDoctype(StringBuilder buffer, XmlNode root, boolean inlinesFiles) {
     String externalId = inlinesFiles ? null : root.attributes.get(Reserved.DOCTYPE);
-    if (vocabulary == Vocabulary.DOCBOOK4 && Vocabulary.findDeclared(root.attributes) == null) {
+    if (vocabulary == Vocabulary.DOCBOOK4
+        && (Vocabulary.findDeclared(root.attributes) == null
+            || (externalId != null && OLDER_DOCBOOK_ID.matcher(externalId).lookingAt()))) {
       externalId = DOCBOOK4_EXTERNAL_ID;
     }
     List<String> declarations =

@@ -11,9 +11,11 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.xml.stream.Location;
@@ -62,7 +64,7 @@ final class DocumentReader {
   private @Nullable XMLStreamReader2 openReader;
   private @Nullable Path declaredBase;
   private boolean keepsDefaultAttributes;
-  private boolean isUnicode = true;
+  private final Set<Path> decodedFiles = new HashSet<>();
   private long fileSize;
 
   /** {@code includes} is shared with the documents that include this one. */
@@ -83,7 +85,6 @@ final class DocumentReader {
           (XMLStreamReader2)
               createFactory().createXMLStreamReader(TextFiles.createSource(file, content));
       openReader = reader;
-      isUnicode = Objects.requireNonNullElse(reader.getEncoding(), "UTF-8").startsWith("UTF");
       boolean hasRoot = false;
       while (reader.hasNext()) {
         switch (reader.next()) {
@@ -276,9 +277,13 @@ final class DocumentReader {
   }
 
   /** The parser decodes an invalid byte of a legacy encoding as U+FFFD, without an error. */
-  private String checkDecoded(String text) throws ImportException {
-    if (!isUnicode && text.indexOf('\uFFFD') >= 0) {
-      throw createError("a byte before this point is not valid in the declared encoding");
+  private String checkDecoded(String text) throws IOException {
+    if (text.indexOf('\uFFFD') >= 0) {
+      for (Path source : entities.getFiles()) {
+        if (decodedFiles.add(source) && Files.isRegularFile(source)) {
+          TextFiles.checkDeclaredEncoding(source, source.equals(file));
+        }
+      }
     }
     return text;
   }

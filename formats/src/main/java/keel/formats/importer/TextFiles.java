@@ -3,10 +3,15 @@ package keel.formats.importer;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ctc.wstx.api.ReaderConfig;
+import com.ctc.wstx.cfg.XmlConsts;
+import com.ctc.wstx.io.InputBootstrapper;
+import com.ctc.wstx.io.StreamBootstrapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PushbackInputStream;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -14,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Objects;
+import javax.xml.stream.XMLStreamException;
 import javax.xml.transform.stream.StreamSource;
 import keel.formats.ImportException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +45,25 @@ final class TextFiles {
           1 + (int) prefix.chars().filter(unit -> unit == '\n').count(),
           "the byte 0x%02X is not valid %s; declare the file's encoding, or save it as %s"
               .formatted(bytes[input.position()], charset, charset));
+    }
+  }
+
+  /**
+   * Throws at the first invalid byte of an XML document or, unless {@code isDocument}, an entity.
+   */
+  static void checkDeclaredEncoding(Path file, boolean isDocument) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    if (findMarkedCharset(bytes) != null) {
+      return; // createSource has decoded it strictly.
+    }
+    InputBootstrapper declaration =
+        StreamBootstrapper.getInstance(null, null, bytes, 0, bytes.length);
+    try (Reader _ =
+        declaration.bootstrapInput(
+            ReaderConfig.createFullDefaults(), isDocument, XmlConsts.XML_V_11)) {
+      decodeText(file, bytes, Charset.forName(declaration.getInputEncoding()));
+    } catch (XMLStreamException e) {
+      throw new ImportException(file, 1, String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,12 +1,14 @@
 package keel.testkit.cli;
 
 import static keel.testkit.cli.Workspace.KEEL;
+import static keel.testkit.cli.Workspace.assertFailure;
 import static keel.testkit.cli.Workspace.createInsert;
 import static keel.testkit.cli.Workspace.queryPeer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import keel.storage.blob.BlobStore;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
@@ -53,6 +56,20 @@ class LimitsTest {
     for (Socket socket : sockets) {
       socket.close();
     }
+  }
+
+  @Test
+  void oversizedImportStoresNoPicture() throws Exception {
+    Path picture = Files.writeString(directory.resolve("pump.svg"), "<svg/>");
+    Path text =
+        Files.writeString(
+            directory.resolve("pump.xml"), "<para>" + "a".repeat(11 << 20) + "</para>");
+    Path data = directory.resolve("first");
+
+    assertFailure(
+        KEEL.runCommand("import", "--data", data, picture, text), 1, "import it in parts");
+
+    assertThat(new BlobStore(data).listBlobs().hashes()).isEmpty();
   }
 
   @Test

@@ -55,10 +55,25 @@ public final class ImportResource implements Handler {
         });
   }
 
-  /** {@code GET /import}: fails as an import at that position would. */
+  /** {@code GET /import}: fails as an import with that position, author and file size would. */
   public void checkTarget(Exchange exchange) {
     parseTarget(exchange).createOperations(context.replica().getDocument(), List.of());
+    parseAuthor(exchange);
+    checkSize(exchange.getIntParameter("byteCount", 0, 0, Integer.MAX_VALUE));
     exchange.sendJson(_ -> {});
+  }
+
+  private static String parseAuthor(Exchange exchange) {
+    return EditRequest.checkAuthor(
+        Objects.requireNonNullElse(exchange.getQueryParameter("author"), ""));
+  }
+
+  private static void checkSize(long byteCount) {
+    if (byteCount > MemoryLimits.MAX_IMPORT_BYTES) {
+      throw HttpException.createTooLarge(
+          "the import has %d bytes, and the heap of the running peer allows %d; import it in parts, or stop the peer first"
+              .formatted(byteCount, MemoryLimits.MAX_IMPORT_BYTES));
+    }
   }
 
   private static ImportTarget parseTarget(Exchange exchange) {
@@ -69,11 +84,7 @@ public final class ImportResource implements Handler {
   private List<NodeContent> readSubtrees(String fileName) throws IOException {
     try {
       Path file = dataDirectory.resolve(fileName);
-      if (Files.size(file) > MemoryLimits.MAX_IMPORT_BYTES) {
-        throw HttpException.createTooLarge(
-            "the import has %d bytes, and the heap of the running peer allows %d; import it in parts, or stop the peer first"
-                .formatted(Files.size(file), MemoryLimits.MAX_IMPORT_BYTES));
-      }
+      checkSize(Files.size(file));
       return StagedImport.readSubtrees(file);
     } catch (NoSuchFileException e) {
       throw HttpException.createBadRequest("the data directory has no file " + fileName);
@@ -83,9 +94,7 @@ public final class ImportResource implements Handler {
   }
 
   private void submitEdit(Exchange exchange, ImportTarget target, List<NodeContent> subtrees) {
-    String author =
-        EditRequest.checkAuthor(
-            Objects.requireNonNullElse(exchange.getQueryParameter("author"), ""));
+    String author = parseAuthor(exchange);
     List<Operation> operations = target.createOperations(context.replica().getDocument(), subtrees);
     sendReceipt(
         exchange,
