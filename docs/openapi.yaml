@@ -388,8 +388,10 @@ paths:
   /api/v1/import:
     get:
       operationId: checkImportTarget
-      summary: Fail as an import at this position would, and change nothing
+      summary: Fail as an import with this position, author and file size would, and change nothing
       parameters:
+        - { name: byteCount, in: query, schema: { type: integer } }
+        - { name: author, in: query, schema: { type: string } }
         - { name: parent, in: query, schema: { type: string, default: root } }
         - { name: after, in: query, schema: { type: string } }
       responses:
@@ -1127,7 +1129,8 @@ components:
       properties:
         conflicts: { type: array, items: { $ref: "#/components/schemas/ExportedConflict" } }
         index: { type: integer, description: Of a deleted subtree among all children of its parent }
-        column: { type: string, description: The column id of a cell in a retained row; only with scope=all }
+        column: { type: string, description: The column id of a cell whose column depends on deleted cells }
+        emptyColumnCount: { type: integer, description: The empty columns directly before such a cell; not in CALS tables }
     ExportedConflict:
       type: object
       required: [kind, values]
@@ -1137,6 +1140,10 @@ components:
         from: { type: integer }
         to: { type: integer }
         values: { type: array, items: { type: string } }
+        sides:
+          description: One for each value, if the text or a value has marks
+          type: array
+          items: { type: object, properties: { marks: { type: array, items: { $ref: "#/components/schemas/Mark" } } } }
     Node:
       allOf: [{ $ref: "#/components/schemas/ExportedNode" }]
       type: object
@@ -1590,6 +1597,9 @@ components:
         marks: { type: array, items: { $ref: "#/components/schemas/MarkPresentation" } }
         titleFootnotes: { type: array, items: { $ref: "#/components/schemas/Footnote" } }
         footnotes: { type: array, items: { $ref: "#/components/schemas/Footnote" } }
+        copyScopes:
+          description: The `keel-scope` that a copy of the node or of a mark must get if it has none, by type
+          $ref: "#/components/schemas/Attributes"
         reusedNode: { type: string }
         reused: { type: array }
     MarkPresentation:

@@ -10,10 +10,6 @@ the cause. No fix was built.
 | `imported-markup.spec.ts` (Enter, indent) | To know on the page that an id is reused; a DITA entry's body as the target of a move |
 | `KnownMergeFaultsTest.changesOfTwoCopies…` | A conflict between the copies of one cell |
 | `KnownMergeFaultsTest.runStaysWhole…`, `TextPruningTest.numberThatTwo…` | More of a list's or text's past than its record keeps |
-| `ConflictExportTest.jsonLinesKeepAnExponent…` | Marks in `conflicts`, except in stored releases |
-| `ReuseTest.referenceFollows…` | Targets that follow a join |
-| `ReuseTest.replacedPicture…`, `SourceScopeTest.stepThat…` | A migration of earlier imports |
-| `DocBookValidityTest` (two), `ImportCompletenessTest.invalidByte…` | Older schemas, and a rule for two titles; the encoding of each entity |
 | `StorageFaultTest.interruptedDeletion…` | A table command as one edit |
 | `ChangeListingApiTest.pagesOfAComparison…`, `ReviewApiTest.groupCursorSkipsNoMember…` | Cursors that identify the listed items |
 | `ReviewPropertiesTest.historyGivesTheEarlierTextOfEachNode` | A diagnosis |

@@ -27,3 +27,10 @@ Random commands on small maps and on four real ones, checked with xmllint, found
 - Entries moved into a topic that only content references reach were not written at all.
 - Such a topic became a printed one after an export and import. A processing instruction now keeps
   the distinction.
+
+## Counting words in `DitaValidityTest`
+
+The test once required each stored word exactly once. Five of its seven cases then failed, because an export spells out a content
+reference that DITA cannot express, and an entry whose topic was moved away reads "See" and its title. The manual prints both, so the
+assertion was wrong for them. The test bounds each word by its count in print, then unlinks those two kinds of reference, and
+requires the exact count again. That showed no further fault.

@@ -191,6 +191,12 @@ KEY 2 times | 3 times | 40 3 times
 <book><segmentedlist><segtitle>Min</segtitle><segtitle>Max</segtitle><seglistitem><seg/><seg>20</seg></seglistitem></segmentedlist></book> | Max: 20
 <dmodule><mainProcedure><proceduralStepAlts><proceduralStep/><proceduralStep/></proceduralStepAlts><proceduralStep/></mainProcedure></dmodule> | 1. 1. 2.
 <dmodule><para>5<footnote id='f'><para>Cold</para></footnote>, 6<footnoteRef internalRefId='f'/></para></dmodule> | 6^[1] [1] Cold
+<book><para><phrase revision='A'>50</phrase><phrase revision='B'>80</phrase> Nm</para></book> | 50 [revision: A] 80 [revision: B] Nm
+<book><para>Shims <simplelist type='inline'><member>1</member><member>250</member></simplelist> um</para></book> | 1, 250 um
+<book><para>Gap <inlineequation><math><mn>1</mn><mo>,</mo><mn>5</mn></math></inlineequation> mm</para></book> | 1,5 mm
+<book><para>Use <atict:del xmlns:atict='urn:a'>45</atict:del> 55</para></book> | Use [deleted: 45] 55
+<dmodule><para>Bore <quantity><quantityGroup quantityUnitOfMeasure='mm'><quantityValue>40</quantityValue><quantityTolerance quantityUnitOfMeasure='um'>5</quantityTolerance></quantityGroup></quantity></para></dmodule> | 40 mm ±5 um
+<book><para>Use<footnote><informaltable><row><entry>2</entry><entry/><entry>500</entry></row></informaltable><warning><para>Hot</para></warning></footnote></para></book> | "| 2 | | 500 |; Warning: Hot"
 """)
   void markupKeepsItsMeaningInPrint(String source, String expected) throws IOException {
     assertThat(printText(importSources(directory, "a.xml", source))).endsWith(expected);

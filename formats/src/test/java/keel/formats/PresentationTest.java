@@ -63,7 +63,6 @@ class PresentationTest {
       From <low>20</low><high>2</high> to<limit unit='bar' margin='0.5'>7</limit>. | From 20 2 to 7 bar [margin: 0.5].
       <whole>20</whole><tenths>.5</tenths> | 20 .5
       Set <phrase revisionflag='added'>50</phrase><phrase revisionflag='deleted'>45</phrase>. | Set 50 [deleted: 45].
-      Set <emphasis role='strikethrough'>45</emphasis>50 | Set 45 50
       Set <relief pressure='12'/> | Set [relief – pressure: 12]
       <phrase condition='diesel'>Bleed</phrase> it | Bleed [condition: diesel] it
       """)
@@ -255,6 +254,18 @@ class PresentationTest {
       parent = document.getChildren(parent).getFirst();
     }
     assertThat(listPrintedLines()).contains("level0", "level5999");
+  }
+
+  @Test
+  void struckOutValueIsMarkedWithAndWithoutStyles() throws IOException {
+    document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            "<book><para>Set <emphasis role='strikethrough'>45</emphasis>50</para></book>");
+    assertThat(createPresenter().presentNode(XmlFixture.listNodes(document).getLast()).formatText())
+        .isEqualTo("Set [deleted: 45] 50");
+    assertThat(XmlFixture.exportText(document, ExportFormat.HTML)).contains("Set <s>45</s> 50");
   }
 
   private void assertLines(String... expected) throws IOException {

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DITA content references read as DITA defines them. */
 class ReuseTest {
@@ -129,9 +128,6 @@ class ReuseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an earlier release did not record which picture is the fallback",
-      withExceptions = AssertionError.class)
   void replacedPictureOverridesTheKeyThatAnEarlierReleaseImported() throws IOException {
     Document document =
         importSources(
@@ -150,9 +146,6 @@ class ReuseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a joined paragraph counts as a deleted target",
-      withExceptions = AssertionError.class)
   void referenceFollowsAJoinedParagraph() throws IOException {
     Document document =
         importSources(
@@ -163,6 +156,8 @@ class ReuseTest {
     List<Id> paragraphs = listIds(document, "para");
     applyEdit(document, new Operation.JoinText(paragraphs.get(1), paragraphs.get(0)));
     assertThat(printText(document)).doesNotContain("[");
+    assertThat(SourceFixture.extractText(exportText(document, ExportFormat.XML)))
+        .endsWith("See Stop.Vent.");
   }
 
   @Test
@@ -181,5 +176,27 @@ class ReuseTest {
                 "<p conaction='pushreplace' conref='a.dita#a/torque'>65 Nm</p><p conaction='pushbefore'>Isolate</p><p conaction='mark' conref='a.dita#a/open'/>"));
     assertThat(printText(document))
         .endsWith("1 a Replaced by (conaction): 65 Nm 50 Nm Before this (conaction): Isolate Open");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<step conref='b.dita#b/tighten' conrefend='b.dita#b/repeat'/>",
+        "<step conref='b.dita#b/tighten'/><step conref='b.dita#b/repeat'/>"
+      })
+  void reusedStepsHaveTheNumbersOfTheirTask(String references) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            SourceFixture.formatTask(
+                "a", "<steps><step><cmd>Drain<fn>Cold</fn></cmd></step>" + references + "</steps>"),
+            "b.dita",
+            SourceFixture.formatTask(
+                "b",
+                "<steps><step id='tighten'><cmd>Tighten<fn>Dry</fn></cmd><substeps><substep id='turn'><cmd>Turn</cmd></substep></substeps></step>"
+                    + "<step id='repeat'><cmd>Repeat <xref href='#./tighten'/> from <xref href='#b/turn'/> to <xref href='#./repeat'/></cmd></step></steps>"));
+    assertThat(printText(document))
+        .endsWith("[1] Cold 2. Tighten (Dry) a. Turn 3. Repeat Step 2 from Step 2.a to Step 3");
   }
 }

@@ -35,6 +35,7 @@ import keel.formats.presentation.MovedScopes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -363,9 +364,6 @@ class SourceScopeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the move of an earlier release has bound no scope",
-      withExceptions = AssertionError.class)
   void stepThatAnEarlierReleaseMovedKeepsItsWarning() throws IOException {
     Document document = createUnboundModules();
     applyEdit(
@@ -423,7 +421,6 @@ class SourceScopeTest {
   }
 
   @Test
-  @ExpectedToFail("a map entry holds and prints the whole file of its topic")
   void entryPrintsOnlyTheTopicThatItNames() throws IOException {
     Document document =
         importSources(
@@ -433,5 +430,51 @@ class SourceScopeTest {
             "a.dita",
             "<dita><topic id='ferry'><title>Ferry</title></topic><topic id='tug'><title>Tug</title></topic></dita>");
     assertThat(printText(document)).contains("Tug").doesNotContain("Ferry");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "<topicref href='a.dita#tug'/><topicref href='a.dita#ferry'/>, 80 50",
+        "<topicref keyref='k'/><keydef keys='k' href='a.dita#tug'/>, 80",
+        "<topicref href='a.dita#tug'/><topicref href='a.dita'/>, 20 50 80",
+        "<topicref href='a.dita#all'/>, 20 50 80"
+      })
+  void entriesPrintEachTopicThatTheyNameOnce(String entries, String expected) throws IOException {
+    String topic = "<topic id='%1$s'><title>%1$s</title><body><p>%2$d</p></body>%3$s</topic>";
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(entries),
+            "a.dita",
+            topic.formatted(
+                "all", 20, topic.formatted("ferry", 50, "") + topic.formatted("tug", 80, "")));
+    for (Document manual :
+        List.of(
+            document,
+            reimportArchive(document, directory, "a.ditamap"),
+            importSources(directory, "a.xml", XmlFixture.exportText(document, ExportFormat.XML)))) {
+      assertThat(printText(manual).split(" ", -1))
+          .filteredOn(word -> word.endsWith("0"))
+          .containsExactly(expected.split(" ", -1));
+    }
+  }
+
+  @Test
+  void stepThatIsWrittenInMovedContentNamesAWarningOfItsNewModule() throws IOException {
+    Document document = createUnboundModules();
+    Id step = findNode(document, "Panel step").id();
+    applyEdit(document, new Operation.SetAttribute(step, "warningRefs", null));
+    applyEdit(
+        document, new Operation.Move(step, listIds(document, "dmodule").getLast(), Position.LAST));
+    applyEdit(
+        document,
+        new Operation.Insert(
+            step,
+            Position.LAST,
+            new NodeContent("para", "", "New", Map.of("warningRefs", "w"), List.of(), List.of())));
+    assertThat(printText(document)).endsWith("Deck hazard New");
   }
 }

@@ -189,4 +189,30 @@ class TableModelTest {
     assertThat(result).contains("rowspan=\"2\"", "lbf-ft");
     assertThat(extractText(result)).containsSubsequence("1.", "Repeat", "Step 1");
   }
+
+  @Test
+  void nodeBetweenRowsTakesNoRowOfASpan() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            formatBook(
+                "<table><tgroup cols='2'><tbody><row><entry morerows='1'>M8</entry><entry>25</entry></row><warning>Hot</warning><row><entry>19</entry></row></tbody></tgroup></table>"));
+    assertThat(printText(document)).endsWith("Hot M8 25 19");
+  }
+
+  @Test
+  void rowThatSpansCoverIsOmittedFromXml() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            formatBook(
+                "<table><tgroup cols='1'><tbody><row><entry morerows='1'>M8</entry></row><row/><row><entry>M10</entry></row></tbody></tgroup></table>"));
+    applyEdit(
+        document, new Operation.SetAttribute(findNode(document, "M10").id(), "keel-column", "1"));
+    assertThat(exportText(document, ExportFormat.XML).split("<row", -1))
+        .hasSize(3)
+        .noneMatch(part -> part.contains("morerows=\"1"));
+  }
 }

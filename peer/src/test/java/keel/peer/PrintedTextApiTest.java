@@ -101,6 +101,28 @@ class PrintedTextApiTest {
   }
 
   @Test
+  void searchFindsAWarningWhereItIsReused() throws Exception {
+    importFile(
+        "pump.dita",
+        "<topic id='a'><title>Pump</title><body><note id='w' type='warning'><p>Isolate 440 V.</p></note><section><title>Seals</title><note conref='#a/w'/></section></body></topic>");
+
+    assertThat(peer.sendGet("/search?q=isolate").getJson().get("items")).hasSize(2);
+  }
+
+  @Test
+  void pageStatesTheConditionsOfItsAncestors() throws Exception {
+    importChapter("<title>Pump</title>");
+    String section =
+        peer.insertNode(
+                "root",
+                "{'type':'chapter','attributes':{'condition':'tug'},'children':[{'type':'section','label':'Seals'}]}")
+            .getLast();
+
+    assertThat(peer.sendGet("/pages/" + section).getJson().findValue("notices").toString())
+        .contains("[condition: tug]");
+  }
+
+  @Test
   void searchCountsAFormattedTitleOnceAndIgnoresRepeatedSpaces() throws Exception {
     importChapter(
         "<title>No <emphasis>asbestos</emphasis></title>" + "<para>Has asbestos.</para>".repeat(5));

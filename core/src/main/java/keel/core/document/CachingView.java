@@ -11,10 +11,13 @@ import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeStore;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.tree.Deletions;
+import keel.core.tree.Joins;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +82,38 @@ public class CachingView extends StateView {
   /** Returns whether {@code id} stays deleted when an ancestor is restored. */
   public final boolean isDeletedDirectly(Id id) {
     return Deletions.isDeletedDirectly(lookUp(id));
+  }
+
+  /** Returns the node under which {@code id} was created, before any split; null for the root. */
+  public final @Nullable Id findInitialParent(Id id) {
+    return id.equals(getRootId())
+        ? null
+        : header.sites.unpack(lookUp(id).getInitialPlacement().family());
+  }
+
+  /** Returns the id of the move that is in effect for {@code id}, or null. */
+  public final @Nullable Id findMove(Id id) {
+    Entry.Placement placement = lookUp(id).placement;
+    return placement.kind() == EntryKind.INITIAL ? null : header.sites.unpack(placement.id());
+  }
+
+  /**
+   * Returns whether {@code id} shows a value of the attribute {@code name} that an edit set after
+   * its creation.
+   */
+  public final boolean isAttributeEdited(Id id, String name) {
+    return lookUp(id).getValues(EntryKind.ATTRIBUTE).stream()
+        .filter(value -> value.name().equals(name))
+        .limit(1)
+        .anyMatch(value -> !value.isInitial());
+  }
+
+  /** Returns the nodes whose text host is {@code id}, without itself. */
+  public final List<Id> listJoinedNodes(Id id) {
+    return Joins.listMembers(nodes, lookUp(id)).stream()
+        .skip(1)
+        .map(member -> header.sites.unpack(member.id))
+        .toList();
   }
 
   /** Returns the type of {@code id}, which must be a node, at a fraction of a view's cost. */

@@ -77,6 +77,9 @@ final class ElementFactory {
   private final ModuleReferences modules;
   private long remainingReusedCount;
 
+  /** The exported section, or its topic, which repeats the conditions of its ancestors. */
+  private @Nullable Id noticeHolder;
+
   ElementFactory(ManualIndex index, PictureElements pictures) {
     this.pictures = pictures;
     this.index = index;
@@ -105,6 +108,11 @@ final class ElementFactory {
                 parent,
                 new Context(null, warningPresenter.equals(presenter) ? 0 : 1, 0, warningPresenter),
                 nodes));
+    if (!tree.isSection(node) && !tree.isReferencedTopic(node)) {
+      nodes.addAll(0, presented.createNotices(presenter.listInheritedNotices(node), parent.scope));
+    } else {
+      noticeHolder = Objects.requireNonNullElse(tree.findTopic(node), node).id();
+    }
     appendNode(node, parent, new Context(presenter), nodes);
     parent.setChildren(nodes);
     return nodes.size() == 1 && id.equals(nodes.getFirst().nodeId) ? nodes.getFirst() : parent;
@@ -313,7 +321,8 @@ final class ElementFactory {
       children.add(XmlNode.createElement(name, List.of(XmlNode.createText(label))));
     }
     if (spellsOutNotices) {
-      children.addAll(presented.createNotices(presenter.presentNode(node), element.scope));
+      children.addAll(
+          presented.createNotices(presenter.presentNode(node).notices(), element.scope));
     }
     children.addAll(createInlineNodes(node, content, element));
     return normalizeChildren(
@@ -359,6 +368,11 @@ final class ElementFactory {
       Context context,
       List<XmlNode> children) {
     List<String> notes = new ArrayList<>(index.listConflictNotes(node));
+    if (node.id().equals(noticeHolder)) {
+      presenter
+          .listInheritedNotices(index.ancestors.getFirst())
+          .forEach(notice -> notes.add(notice.text()));
+    }
     boolean isRow = Role.fromType(node.type()) == Role.ROW;
     if (isRow && index.isRetained(node.id()) && !element.name.equals("row")) {
       appendRetainedCells(node, element, context, children);

@@ -117,9 +117,6 @@ final class PictureElements {
 
   /** Makes {@code element} valid for the repairs, which run before {@link #resolveUri}. */
   private void deferUri(XmlNode element, String hash) {
-    if (PictureReferences.overridesKey(element.attributes)) {
-      element.setAttribute("keyref", null);
-    }
     element.setAttribute(Blob.ATTRIBUTE, null);
     element.setAttribute(Reserved.BLOB, hash);
     index.blobHashes.add(hash); // Reused content may stand outside the subtree.

@@ -99,13 +99,13 @@ final class PresentedElements {
     if (!presentation.heading().isEmpty() && !presentation.heading().equalsIgnoreCase(name)) {
       nodes.add(createBoldParagraph(List.of(XmlNode.createText(presentation.heading())), scope));
     }
-    nodes.addAll(createNotices(presentation, scope));
+    nodes.addAll(createNotices(presentation.notices(), scope));
     return nodes;
   }
 
-  List<XmlNode> createNotices(Presentation presentation, String scope) {
+  List<XmlNode> createNotices(List<Presentation.Notice> notices, String scope) {
     List<XmlNode> nodes = new ArrayList<>();
-    for (Presentation.Notice notice : presentation.notices()) {
+    for (Presentation.Notice notice : notices) {
       String name = Json.getPublicName(notice.role());
       String paragraphName =
           Objects.requireNonNullElse(Translator.findTextWrapper(index.vocabulary, name), "para");

@@ -10,7 +10,6 @@ import keel.formats.presentation.Markup;
 import keel.formats.presentation.SourceScope;
 import keel.formats.presentation.Targets;
 import keel.formats.xml.DitaReferences;
-import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
@@ -49,6 +48,9 @@ final class ReferenceWriter {
               default -> rewriteIdReferences(source, element);
             }
             && writeNodeReference(element);
+    if (targets.overridesKey(source)) {
+      element.setAttribute("keyref", null);
+    }
     String xmlId = element.getXmlId();
     if (!isExpressible) {
       element.attributes = source.attributes();
@@ -93,7 +95,7 @@ final class ReferenceWriter {
         Targets.Target target = targets.findById(source, id);
         if (target == null
             ? mayNameOtherElement(source, id)
-            : !isReachable(target.node(), element)) {
+            : (target.isJoinedId(id) || !isReachable(target.node(), element))) {
           return false;
         }
         exportedIds.add(target == null ? id : layout.getExportedId(target.node(), id));
@@ -159,8 +161,7 @@ final class ReferenceWriter {
       }
       return true;
     }
-    return ((PictureReferences.overridesKey(source.attributes())
-                || rewriteUri(source, element, "keyref", "href"))
+    return ((targets.overridesKey(source) || rewriteUri(source, element, "keyref", "href"))
             && rewriteUri(source, element, "conkeyref", "conref"))
         || (isEntry && !tree.getOrigin(source.holder()).isPrinted());
   }
@@ -216,7 +217,9 @@ final class ReferenceWriter {
         definition != null ? key.substring(key.indexOf('/') + 1) : DitaReferences.getTargetId(uri);
     boolean hasLeftItsTopic =
         uri.startsWith("#./") && layout.isDisplaced(source.holder(), targets.findScope(source));
-    if (xmlId.isEmpty()) {
+    if (target.isJoinedId(xmlId)) {
+      return false;
+    } else if (xmlId.isEmpty()) {
       redirectUri(element, uriName, layout.findScope(target.node()));
     } else if (hasLeftItsTopic || layout.hasOtherUri(target.node(), xmlId)) {
       element.setAttribute(keyName, null);

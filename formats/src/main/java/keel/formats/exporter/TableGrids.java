@@ -62,7 +62,7 @@ public final class TableGrids {
         layOutRow(grid, gridRow, row);
       }
     }
-    List<XmlNode> result = new ArrayList<>(children);
+    List<XmlNode> result = removeCoveredRows(children);
     result.removeIf(TableGrids::isSpecification);
     for (XmlNode child : result) {
       if (child.name.matches("thead|tfoot")) {
@@ -79,6 +79,38 @@ public final class TableGrids {
       table.setAttribute("cols", Integer.toString(grid.columns().size()));
     }
     return result;
+  }
+
+  /** A row needs an entry, so one that spans cover entirely is omitted, and they are shortened. */
+  private static List<XmlNode> removeCoveredRows(List<XmlNode> siblings) {
+    List<XmlNode> result = new ArrayList<>();
+    Map<XmlNode, Integer> remainingRowCounts = new HashMap<>();
+    for (XmlNode node : siblings) {
+      if (node.name.matches("thead|tbody|tfoot")) {
+        node.setChildren(removeCoveredRows(node.getChildren()));
+      } else if (node.name.equals("row")) {
+        remainingRowCounts.values().removeIf(count -> count == 0);
+        remainingRowCounts.replaceAll((_, count) -> count - 1);
+        if (node.getChildren().isEmpty()
+            && node.getXmlId() == null
+            && !remainingRowCounts.isEmpty()) {
+          remainingRowCounts
+              .keySet()
+              .forEach(
+                  entry ->
+                      entry.setAttribute("morerows", Integer.toString(parseMoreRows(entry) - 1)));
+          continue;
+        }
+        node.getChildren().forEach(entry -> remainingRowCounts.put(entry, parseMoreRows(entry)));
+      }
+      result.add(node);
+    }
+    return result;
+  }
+
+  private static int parseMoreRows(XmlNode entry) {
+    String value = entry.attributes.getOrDefault("morerows", "");
+    return value.matches("[0-9]{1,9}") ? Integer.parseInt(value) : 0;
   }
 
   /** A node that was moved into a colspec keeps it in the table. */

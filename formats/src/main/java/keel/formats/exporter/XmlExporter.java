@@ -263,6 +263,9 @@ public final class XmlExporter {
           writer.addLeaf(XmlNode.createInstruction(Reserved.RESOURCE, ""));
         }
       }
+      if (!splitsFiles && isNested && element.attributes.containsKey(Reserved.UNSELECTED)) {
+        writer.addLeaf(XmlNode.createInstruction(Reserved.UNSELECTED, ""));
+      }
       ancestors.push(element);
     }
 

@@ -63,9 +63,11 @@ public final class BodyRenderer {
     }
   }
 
-  /** The layout of the enclosing table. */
-  private record Table(List<Grid.Column> columns, Map<Id, Grid.Row> rows) {
-    static final Table NONE = new Table(List.of(), Map.of());
+  /**
+   * The layout of the enclosing table. A cell of an earlier row reaches into {@code spannedRows}.
+   */
+  private record Table(List<Grid.Column> columns, Map<Id, Grid.Row> rows, Set<Id> spannedRows) {
+    static final Table NONE = new Table(List.of(), Map.of(), Set.of());
   }
 
   private interface Task {
@@ -308,13 +310,26 @@ public final class BodyRenderer {
     // Whatever else a row holds ends its last cell, so that the table stays a rectangle.
     Context restContext = cells.isEmpty() ? context : context.enterTag("td");
     List<Task> rest = new ArrayList<>();
+    // A notice or stray node would use up a row of a span, so it precedes the rows that spans
+    // connect.
+    List<Task> connectedRows = new ArrayList<>();
+    List<Task> asides = new ArrayList<>();
     for (Id child : children) {
       if (!laidOut.contains(child)) {
-        addAlert(rest, page.findGapNotice(node.id(), child), restContext);
-        addRemovalNotice(rest, node.id(), child, restContext);
-        rest.add(() -> renderNode(tree.getNode(child), restContext));
+        addAlert(asides, page.findGapNotice(node.id(), child), restContext);
+        addRemovalNotice(asides, node.id(), child, restContext);
+        boolean isRow = context.table.rows.containsKey(child);
+        if (isRow) {
+          if (!context.table.spannedRows.contains(child)) {
+            moveTasks(connectedRows, rest);
+          }
+          moveTasks(asides, rest);
+        }
+        (isRow ? connectedRows : asides).add(() -> renderNode(tree.getNode(child), restContext));
       }
     }
+    moveTasks(connectedRows, rest);
+    moveTasks(asides, rest);
     addAlert(rest, page.findGapNotice(node.id(), null), restContext);
     addRemovalNotice(rest, node.id(), null, restContext);
     if (context.parentTag.equals("tr") && hasOwnContent(node, presentation)) {
@@ -329,6 +344,11 @@ public final class BodyRenderer {
       boolean isLast = cell.columnIndex() == cells.getLast().columnIndex();
       tasks.push(() -> renderCell(node, cell, context, isLast ? rest : List.of()));
     }
+  }
+
+  private static void moveTasks(List<Task> source, List<Task> target) {
+    target.addAll(source);
+    source.clear();
   }
 
   private void addAlert(List<Task> next, @Nullable String text, Context context) {
@@ -353,7 +373,17 @@ public final class BodyRenderer {
     Grid grid = Grids.readGrid(tree, table);
     Map<Id, Grid.Row> rows = new HashMap<>();
     grid.rows().forEach(row -> rows.put(row.node().id(), row));
-    return new Table(grid.columns(), rows);
+    Set<Id> spannedRows = new HashSet<>();
+    int remainingRowCount = 0;
+    for (Grid.Row row : grid.rows()) {
+      if (--remainingRowCount > 0) {
+        spannedRows.add(row.node().id());
+      }
+      for (Grid.Cell cell : row.cells()) {
+        remainingRowCount = Math.max(remainingRowCount, cell.rowSpan());
+      }
+    }
+    return new Table(grid.columns(), rows, spannedRows);
   }
 
   /** Reused rows have the layout of the table that they stand in. */

@@ -10,10 +10,12 @@ import keel.formats.comparison.ChangeBars;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
 import keel.formats.xml.TextOutput;
+import keel.formats.xml.XmlSyntax;
 import org.jspecify.annotations.Nullable;
 
 /** The anchors, notices and change bars of a page that shows an indexed subtree. */
@@ -40,6 +42,10 @@ class IndexedPage implements BodyRenderer.Page {
   final void renderBody(TextOutput output, BlobSource blobs) throws IOException {
     BodyRenderer renderer =
         new BodyRenderer(presenter, this, new HtmlWriter(output, blobs), index.getMaxReusedCount());
+    for (Presentation.Notice notice : presenter.listInheritedNotices(root)) {
+      XmlSyntax.appendEscaped(output.buffer.append("<p class=\"note\">"), notice.text(), true);
+      output.buffer.append("</p>\n");
+    }
     for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
       renderer.renderExcerpt(warning.getKey(), warning.getValue());
     }

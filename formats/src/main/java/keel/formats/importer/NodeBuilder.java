@@ -128,6 +128,8 @@ final class NodeBuilder implements XmlHandler {
       siblings.getLast().text += leaf.text;
     } else if (leaf.isInstruction(Reserved.RESOURCE)) {
       ancestors.getLast().setAttribute(Reserved.RESOURCE, "");
+    } else if (leaf.isInstruction(Reserved.UNSELECTED)) {
+      ancestors.getLast().setAttribute(Reserved.UNSELECTED, "");
     } else if (leaf.isInstruction(Reserved.FILE)) {
       restoreFile(ancestors.getLast(), leaf.text);
     } else if (!leaf.isInstruction(Reserved.CONFLICT_INSTRUCTION)

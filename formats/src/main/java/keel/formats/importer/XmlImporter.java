@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keel.core.NodeContent;
@@ -60,6 +62,7 @@ public final class XmlImporter {
       Use use,
       String subject,
       FileLocator locator,
+      Supplier<String> uri,
       Path sourceFile,
       int lineNumber,
       SourceScope keyScope) {}
@@ -74,9 +77,13 @@ public final class XmlImporter {
   /** A file is read once for each key scope that prints it, as its keys may differ there. */
   private final Map<Path, Set<SourceScope>> keyScopesByFile = new HashMap<>();
 
+  /** The topic id that each printed reference to a file names, by the index of the reference. */
+  private final Map<Map.Entry<Path, SourceScope>, Map<Integer, String>> topicIdsByFile =
+      new HashMap<>();
+
   private final Map<String, NodeContent> filesByReference = new HashMap<>();
 
-  private final Map<String, FileLocator> keyDefinitions = new HashMap<>();
+  private final Map<String, Reference> keyDefinitions = new HashMap<>();
   private Vocabulary vocabulary = Vocabulary.GENERIC;
   private @Nullable ModuleCatalog modules;
 
@@ -161,6 +168,11 @@ public final class XmlImporter {
         }
       }
     }
+    for (Map<Integer, String> topicIds : topicIdsByFile.values()) {
+      filesByReference.computeIfPresent(
+          topicIds.keySet().iterator().next().toString(),
+          (_, file) -> TopicSelection.selectTopic(file, List.copyOf(topicIds.values())));
+    }
     List<NodeContent> roots = new ArrayList<>(List.of(copyNode(root)));
     roots.getFirst().children().addAll(resources);
     Deque<List<NodeContent>> pending = new ArrayDeque<>(List.of(roots));
@@ -180,6 +192,11 @@ public final class XmlImporter {
   private @Nullable NodeContent readReferencedFile(Reference reference) throws IOException {
     try {
       Path file = reference.locator.findFile();
+      if (file != null && reference.use == Use.PRINTED) {
+        topicIdsByFile
+            .computeIfAbsent(Map.entry(file, reference.keyScope), _ -> new LinkedHashMap<>())
+            .put(reference.index, DitaReferences.parseTopicId(reference.uri.get()));
+      }
       Set<SourceScope> keyScopes = reference.use == Use.PRINTED ? keyScopesByFile.get(file) : null;
       if (file == null
           || !(keyScopes != null ? keyScopes.add(reference.keyScope) : loadedFiles.add(file))) {
@@ -240,16 +257,19 @@ public final class XmlImporter {
     return file;
   }
 
+  private @Nullable Reference findKeyDefinition(SourceScope keyScope, String key) {
+    return keyScope.listKeyNames(key).stream()
+        .map(keyDefinitions::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** A missing file is reported at the definition of {@code key}. */
   private @Nullable Path findKeyedFile(SourceScope keyScope, String key) throws IOException {
-    FileLocator definition =
-        keyScope.listKeyNames(key).stream()
-            .map(keyDefinitions::get)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    Reference definition = findKeyDefinition(keyScope, key);
     try {
-      return definition == null ? null : definition.findFile();
+      return definition == null ? null : definition.locator.findFile();
     } catch (SourceTree.UnavailableException e) {
       return null;
     }
@@ -299,15 +319,18 @@ public final class XmlImporter {
         String key = attributes.get("keyref");
         if (isLocal) {
           markReference(element);
-          FileLocator locator = addFileReference(isPrinted ? Use.PRINTED : Use.RESOURCE, uri);
+          addFileReference(isPrinted ? Use.PRINTED : Use.RESOURCE, uri);
           Whitespace.splitWords(attributes.getOrDefault("keys", ""))
-              .forEach(name -> keyDefinitions.putIfAbsent(keyScope.keyScope() + name, locator));
+              .forEach(
+                  name ->
+                      keyDefinitions.putIfAbsent(keyScope.keyScope() + name, references.getLast()));
         } else if (isPrinted && key != null && uri.isEmpty()) {
           markReference(element);
           addReference(
               Use.PRINTED,
               "the topic of the key \"" + key + "\"",
-              () -> findKeyedFile(keyScope, key));
+              () -> findKeyedFile(keyScope, key),
+              () -> Objects.requireNonNull(findKeyDefinition(keyScope, key)).uri.get());
         }
       }
       if (isLocal && !renameMarkdown(uri).equals(uri)) {
@@ -344,7 +367,8 @@ public final class XmlImporter {
                         identity.extension(),
                         identity.issue(),
                         identity.language())),
-            () -> findModule(identity));
+            () -> findModule(identity),
+            () -> "");
       }
     }
 
@@ -390,20 +414,20 @@ public final class XmlImporter {
       element.setAttribute(REFERENCE_INDEX, Integer.toString(references.size()));
     }
 
-    private FileLocator addFileReference(Use use, String uri) {
+    private void addFileReference(Use use, String uri) {
       Path baseFile = reader.getCurrentFile();
       FileLocator locator = () -> sources.resolveFile(baseFile, uri);
-      addReference(use, "the referenced file \"" + uri + "\"", locator);
-      return locator;
+      addReference(use, "the referenced file \"" + uri + "\"", locator, () -> uri);
     }
 
-    private void addReference(Use use, String subject, FileLocator locator) {
+    private void addReference(Use use, String subject, FileLocator locator, Supplier<String> uri) {
       references.add(
           new Reference(
               references.size(),
               use,
               subject,
               locator,
+              uri,
               reader.getCurrentFile(),
               reader.getLineNumber(),
               keyScopes.getFirst()));

@@ -38,6 +38,9 @@ public final class InlineBuilder implements PresentedText.Visitor {
   public void startExponent() {}
 
   @Override
+  public void delimitDeletion(boolean isStart) {}
+
+  @Override
   public void startSpan(PresentedText.Span span) {
     List<XmlNode> elements = elementFactory.apply(span);
     elements.forEach(collector::startElement);

@@ -60,6 +60,7 @@ public final class ManualTree {
   private final Map<Id, List<Id>> children = createCache();
   private final Map<Id, Origin> origins = createCache();
   private final Map<Id, List<NodeView>> splitPartsByParent = createCache();
+  final InitialScopes initialScopes;
   private long remainingReadCount;
 
   private ManualTree(
@@ -71,6 +72,7 @@ public final class ManualTree {
     this.annotator = annotator;
     this.sectionTypes = sectionTypes;
     remainingReadCount = readLimit;
+    initialScopes = new InitialScopes(this, this.document);
   }
 
   /** Reading more than {@code readLimit} nodes throws {@link ReadLimitException}. */
@@ -97,7 +99,7 @@ public final class ManualTree {
     };
   }
 
-  public DocumentView getDocument() {
+  public CachingView getDocument() {
     return document;
   }
 
@@ -203,7 +205,7 @@ public final class ManualTree {
       path.push(step);
     }
     for (NodeView step : path) {
-      origin = origin.enterNode(step);
+      origin = initialScopes.enterNode(origin, step);
       origins.put(step.id(), origin);
     }
     return origin;

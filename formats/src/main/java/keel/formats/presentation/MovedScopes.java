@@ -18,6 +18,7 @@ public final class MovedScopes {
 
   /**
    * Returns {@code operations}, and a scope for each subtree that one of them moves out of its own.
+   * Content that leaves its topic is no longer {@link Reserved#UNSELECTED}.
    */
   public static List<Operation> bindMovedNodes(DocumentView document, List<Operation> operations) {
     if (operations.stream().noneMatch(Operation.Move.class::isInstance)) {
@@ -29,6 +30,11 @@ public final class MovedScopes {
       if (operation instanceof Operation.Move move) {
         NodeView node = tree.findNode(move.node());
         NodeView parent = tree.findNode(move.parent());
+        if (node != null
+            && node.attributes().containsKey(Reserved.UNSELECTED)
+            && !move.parent().equals(node.parent())) {
+          result.add(new Operation.SetAttribute(node.id(), Reserved.UNSELECTED, null));
+        }
         if (node != null && parent != null && losesScope(tree, node, parent)) {
           result.add(
               new Operation.SetAttribute(

@@ -89,7 +89,8 @@ public record Origin(
   static boolean isOmitted(NodeView node, @Nullable Vocabulary vocabulary) {
     if (vocabulary == Vocabulary.DITA
         && (DitaReferences.isResourceOnly(node.type(), node.attributes())
-            || node.attributes().containsKey(Reserved.RESOURCE))) {
+            || node.attributes().containsKey(Reserved.RESOURCE)
+            || node.attributes().containsKey(Reserved.UNSELECTED))) {
       return true;
     }
     return Profile.isUnprinted(node.type(), vocabulary);

@@ -22,7 +22,7 @@ public record PresentedText(String source, List<Span> spans) {
 
   static final PresentedText EMPTY = fromString("");
 
-  private static final Pattern EXPONENT_START = Pattern.compile("\\d[-+−–]?\\d");
+  private static final Pattern EXPONENT_START = Pattern.compile("\\d[-+−–]?[.,]?\\d");
 
   /**
    * How one mark reads.
@@ -55,6 +55,11 @@ public record PresentedText(String source, List<Span> spans) {
      */
     default void startExponent() {
       addText("^", true);
+    }
+
+    /** Encloses struck-out text, which would read as valid in a text without styles. */
+    default void delimitDeletion(boolean isStart) {
+      addText(isStart ? "[deleted: " : "]", true);
     }
   }
 
@@ -189,6 +194,9 @@ public record PresentedText(String source, List<Span> spans) {
       offset = span.content != null ? span.to : Math.max(offset, boundary.offset);
       if (boundary.isStart && omittedCount == 0) {
         visitor.addText(span.generated.before(), true);
+      }
+      if (omittedCount == 0 && span.style.equals("deleted")) {
+        visitor.delimitDeletion(boundary.isStart);
       }
       if (!span.isPrinted() && (!includesUnprinted || span.content != null)) {
         omittedCount += boundary.isStart ? 1 : -1;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Mark;
@@ -53,12 +54,16 @@ public final class Presenter {
   /** The instance that resolves each key in the key scope of its own element. */
   final Presenter base;
 
-  private final Map<String, Presenter> presentersByKeyScope = new HashMap<>();
+  /** Null outside reused content. */
+  final @Nullable ReusedNumbers reusedNumbers;
+
+  private final Map<String, ItemNumbers> itemsByKeyScope = new HashMap<>();
 
   /** {@code index} is called only for an imported reference, and for each. */
   public Presenter(ManualTree tree, Supplier<TargetIndex> index) {
     this.tree = tree;
     base = this;
+    reusedNumbers = null;
     titles = new TitleFinder(tree);
     sections = new SectionNumbers(tree, titles);
     items = new ItemNumbers(tree, this::countItems);
@@ -67,12 +72,15 @@ public final class Presenter {
     texts = new TextPresenter(tree, references);
   }
 
-  private Presenter(Presenter base, String reuseKeyScope) {
+  private Presenter(Presenter base, String reuseKeyScope, ReusedNumbers reusedNumbers) {
     this.base = base;
+    this.reusedNumbers = reusedNumbers;
     tree = base.tree;
     titles = base.titles;
     sections = base.sections;
-    items = new ItemNumbers(tree, this::countItems);
+    items =
+        base.itemsByKeyScope.computeIfAbsent(
+            reuseKeyScope, _ -> new ItemNumbers(tree, this::countItems));
     targets = new Targets(base.targets, reuseKeyScope);
     references = new ReferencePresenter(this, tree, targets, sections);
     texts = new TextPresenter(tree, references);
@@ -87,9 +95,10 @@ public final class Presenter {
   }
 
   Presenter enterReuse(Markup reference) {
-    return base.presentersByKeyScope.computeIfAbsent(
+    return new Presenter(
+        base,
         targets.findKeyResolutionScope(reference).keyScope(),
-        keyScope -> new Presenter(base, keyScope));
+        new ReusedNumbers(this, reference.holder(), reusedNumbers));
   }
 
   /**
@@ -361,23 +370,50 @@ public final class Presenter {
             return false;
           }
           Presentation presentation = presentNode(node);
-          text.append(' ')
-              .append(presentation.title().formatPrinted())
-              .append(' ')
-              .append(presentation.formatText());
-          Stream.concat(
-                  Stream.ofNullable(presentation.reusedNode()),
-                  listFurtherReusedNodes(node).stream())
-              .forEach(
-                  id ->
-                      text.append(' ')
-                          .append(
-                              enterReuse(node)
-                                  .references
-                                  .formatContent(new Targets.Target(tree.getNode(id), null))));
+          text.append(' ').append(presentation.title().formatPrinted());
+          presentation.notices().forEach(notice -> text.append(" [" + notice.text() + "]"));
+          text.append(' ').append(presentation.formatText());
+          for (PresentedText.Span footnote : presentation.text().listFootnotes()) {
+            text.append(
+                " (" + Objects.requireNonNull(footnote.note()).formatPrinted().strip() + ")");
+          }
+          text.append(' ').append(formatReusedNodes(node));
           return true;
         });
     return Whitespace.normalizeText(text.toString());
+  }
+
+  /** Returns the printed content of the nodes that {@code node} reuses, as one line. */
+  public String formatReusedNodes(NodeView node) {
+    return listReusedNodes(node).stream()
+        .map(source -> enterReuse(node).references.formatContent(new Targets.Target(source, null)))
+        .collect(Collectors.joining(" "));
+  }
+
+  List<NodeView> listReusedNodes(NodeView node) {
+    return Stream.concat(
+            Stream.ofNullable(findReusedNode(node)),
+            listFurtherReusedNodes(node).stream().map(tree::getNode))
+        .toList();
+  }
+
+  /** Returns the conditions and deletion flags that the ancestors of {@code node} state. */
+  public List<Presentation.Notice> listInheritedNotices(NodeView node) {
+    List<Presentation.Notice> notices = new ArrayList<>();
+    List<NodeView> path = tree.listPath(node);
+    for (NodeView ancestor : path.subList(0, path.size() - 1)) {
+      Markup element = new Markup(ancestor.type(), ancestor.attributes(), ancestor, false);
+      references.listNotices(element).stream()
+          .filter(notice -> notice.role() == Role.NOTE)
+          .forEach(notices::add);
+      String conditions = Wording.formatApplicability(ancestor.attributes());
+      if (!conditions.isEmpty()) {
+        notices.add(
+            new Presentation.Notice(
+                Role.NOTE, "Part of content marked" + conditions, Link.toNode(ancestor)));
+      }
+    }
+    return notices;
   }
 
   private PresentedText presentTitle(NodeView node) {
@@ -548,6 +584,7 @@ public final class Presenter {
     } else if (reference.attributes().containsKey("conrefend") && findReusedRange(node) == null) {
       conditions += targets.describeMissing(reference.getAttribute("conrefend")) + " ";
     }
+    conditions += references.formatKeyConditions(reference, "conkeyref");
     return node.text().isEmpty()
         ? new Presentation.Generated(conditions, "", null)
         : new Presentation.Generated(conditions + "[replaced by reused content: ", "]", null);

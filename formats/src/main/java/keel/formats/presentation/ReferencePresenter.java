@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import keel.core.Mark;
 import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
@@ -136,7 +137,18 @@ final class ReferencePresenter {
     for (Targets.Target part : tree.listSplitParts(target)) {
       text = text.appendGenerated(" " + presentReusedTarget(part, reusePresenter).formatPrinted());
     }
-    return text;
+    return text.appendGenerated(formatKeyConditions(reference, "conkeyref"));
+  }
+
+  /**
+   * Returns the conditions under which the key in {@code attribute} has the definition in effect.
+   */
+  String formatKeyConditions(Markup reference, String attribute) {
+    return targets.listKeyDefinitions(reference, attribute).stream()
+        .flatMap(definition -> tree.listPath(definition).stream().skip(1))
+        .map(node -> Wording.formatApplicability(node.attributes()))
+        .distinct()
+        .collect(Collectors.joining());
   }
 
   private PresentedText presentReusedTarget(Targets.Target target, Presenter reusePresenter) {
@@ -155,7 +167,8 @@ final class ReferencePresenter {
    */
   String numberMark(NodeView holder, Mark mark) {
     boolean isFootnote = Profile.FOOTNOTES.contains(mark.type());
-    if (!isFootnote && !mark.type().equals("co")) {
+    // The number of a reused footnote would repeat one of the section that shows it.
+    if (isFootnote ? presenter.reusedNumbers != null : !mark.type().equals("co")) {
       return "";
     }
     List<Mark> marks =
@@ -258,10 +271,14 @@ final class ReferencePresenter {
   }
 
   /**
-   * A printed {@code target} is named as it reads at its own position, also from reused content.
+   * A printed {@code target} is named as it reads at its own position, also from reused content,
+   * unless it is an item that may be reused with the reference.
    */
   private ReferencePresenter selectPresenter(Targets.Target target) {
-    return tree.getOrigin(target.node()).isPrinted() ? presenter.base.references : this;
+    return tree.getOrigin(target.node()).isPrinted()
+            && Role.fromType(target.node().type()) != Role.ITEM
+        ? presenter.base.references
+        : this;
   }
 
   /** Returns whether {@code code} names a module that a publication lists as its content. */
@@ -287,13 +304,22 @@ final class ReferencePresenter {
 
   /** Returns the text that the definition of the key of {@code reference} gives it, or "". */
   private String formatKeyText(Markup reference) {
-    NodeView node = targets.findKeyDefinition(reference, "keyref");
-    NodeView metadata = node == null ? null : tree.findChild(node, "topicmeta"::equals);
+    for (NodeView definition : targets.listKeyDefinitions(reference, "keyref")) {
+      String text = formatDefinedText(definition);
+      if (!text.isEmpty()) {
+        return text + formatKeyConditions(reference, "keyref");
+      }
+    }
+    return "";
+  }
+
+  private String formatDefinedText(NodeView definition) {
+    NodeView metadata = tree.findChild(definition, "topicmeta"::equals);
     if (metadata == null) {
       return "";
     }
     NodeView keywords = tree.findChild(metadata, "keywords"::equals);
-    node = keywords == null ? null : tree.findChild(keywords, "keyword"::equals);
+    NodeView node = keywords == null ? null : tree.findChild(keywords, "keyword"::equals);
     node = node != null ? node : tree.findChild(metadata, type -> type.matches("keytext|linktext"));
     return node == null
         ? ""
@@ -332,7 +358,15 @@ final class ReferencePresenter {
   }
 
   private String describeNode(NodeView node) {
-    String name = presenter.numberNode(node).name();
+    Numeral number = presenter.numberNode(node);
+    String name = number.name();
+    if (presenter.reusedNumbers != null
+        && Role.fromType(node.type()) == Role.ITEM
+        && !number.isEmpty()) {
+      name =
+          name.substring(0, name.length() - number.path().length())
+              + presenter.reusedNumbers.relocatePath(node, number.path());
+    }
     String title = presenter.formatTitle(node);
     if (!name.isEmpty() || !title.isEmpty()) {
       return name.isEmpty() || title.isEmpty() ? name + title : name + ", “" + title + "”";

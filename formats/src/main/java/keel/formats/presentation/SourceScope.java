@@ -5,6 +5,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import keel.core.Mark;
+import keel.core.NodeView;
+import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
 import keel.formats.xml.Vocabulary;
@@ -114,5 +119,27 @@ public record SourceScope(
   public static boolean dependsOnScope(Map<String, String> attributes) {
     return !Collections.disjoint(SCOPED_ATTRIBUTES, attributes.keySet())
         || !listReferencedIds(attributes).isEmpty();
+  }
+
+  /** Returns the types of {@code node} and its marks that depend on a scope and state none. */
+  public static Set<String> listUnboundTypes(NodeView node) {
+    if (node.attributes().isEmpty() && node.marks().isEmpty()) {
+      return Set.of();
+    }
+    Set<String> types = new TreeSet<>();
+    BiConsumer<String, Map<String, String>> collector =
+        (type, attributes) -> {
+          if (!attributes.containsKey(Reserved.SCOPE) && dependsOnScope(attributes)) {
+            types.add(type);
+          }
+        };
+    collector.accept(node.type(), node.attributes());
+    for (Mark mark : node.marks()) {
+      if (!mark.attributes().containsKey(Reserved.SCOPE)) {
+        InlineContent.forEachElement(
+            List.of(mark), attributes -> collector.accept(mark.type(), attributes));
+      }
+    }
+    return types;
   }
 }

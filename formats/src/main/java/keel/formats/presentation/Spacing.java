@@ -110,7 +110,9 @@ final class Spacing {
           FORMAT_STYLES.contains(previousStyle) || FORMAT_STYLES.contains(span.style());
       if (!hasFormat && separator != null) {
         addWords(separator);
-      } else if (!hasFormat && (isField(previousIndex) || isField(index))) {
+      } else if (!hasFormat
+          && (isField(previousIndex) || isField(index))
+          && !isDecimalSign(marks.get(previousIndex))) {
         gap = Gap.ALWAYS;
       }
     }
@@ -119,6 +121,13 @@ final class Spacing {
     if (span.content() != null) {
       passText(span.content().formatPrinted());
     }
+  }
+
+  /** Equation editors write 1,5 as two numbers and an operator. */
+  private boolean isDecimalSign(Mark mark) {
+    return mark.type().matches("(.*:)?mo")
+        && mark.from() > 0
+        && text.source().substring(mark.from() - 1, mark.to()).matches("\\d[.,]");
   }
 
   /** Returns whether the element is a value of its own, not a style of part of a sentence. */

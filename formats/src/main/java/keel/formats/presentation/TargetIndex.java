@@ -45,34 +45,43 @@ public final class TargetIndex {
     List<String> types = new ArrayList<>(List.of(""));
     List<Integer> fileDepths = new ArrayList<>(List.of(0));
     Map<String, Integer> keyDepths = new HashMap<>();
-    document.walkSubtree(
-        document.getRootId(),
-        (node, depth) -> {
-          while (origins.size() > depth + 1) {
-            origins.removeLast();
-            types.removeLast();
-            fileDepths.removeLast();
-          }
-          origins.add(origins.getLast().enterNode(node));
-          int fileDepth =
-              fileDepths.getLast() + (node.attributes().containsKey(Reserved.FILE) ? 1 : 0);
-          fileDepths.add(fileDepth);
-          for (String key : listKeys(node, origins.getLast(), types.getLast())) {
-            if (!key.startsWith(DITA_KEY_PREFIX)) {
-              index.nodesByKey.putIfAbsent(key, node.id());
-            } else if (fileDepth < keyDepths.getOrDefault(key, Integer.MAX_VALUE)) {
-              keyDepths.put(key, fileDepth);
-              index.nodesByKey.put(key, node.id());
-            }
-          }
-          if (origins.getLast().vocabulary() == Vocabulary.DITA
-              && node.attributes().getOrDefault("conaction", "").matches("pushreplace|mark")) {
-            index.pushes.add(node.id());
-          }
-          types.add(node.type());
-          observer.accept(node);
-          return true;
-        });
+    ManualTree tree = new ManualTree(document);
+    List<Id> joinedNodes = new ArrayList<>();
+    tree.getDocument()
+        .walkSubtree(
+            document.getRootId(),
+            (node, depth) -> {
+              while (origins.size() > depth + 1) {
+                origins.removeLast();
+                types.removeLast();
+                fileDepths.removeLast();
+              }
+              joinedNodes.addAll(tree.getDocument().listJoinedNodes(node.id()));
+              origins.add(tree.initialScopes.enterNode(origins.getLast(), node));
+              int fileDepth =
+                  fileDepths.getLast() + (node.attributes().containsKey(Reserved.FILE) ? 1 : 0);
+              fileDepths.add(fileDepth);
+              for (String key : listKeys(node, origins.getLast(), types.getLast())) {
+                if (!key.startsWith(DITA_KEY_PREFIX)) {
+                  index.nodesByKey.putIfAbsent(key, node.id());
+                } else if (fileDepth < keyDepths.getOrDefault(key, Integer.MAX_VALUE)) {
+                  keyDepths.put(key, fileDepth);
+                  index.nodesByKey.put(key, node.id());
+                }
+              }
+              if (origins.getLast().vocabulary() == Vocabulary.DITA
+                  && node.attributes().getOrDefault("conaction", "").matches("pushreplace|mark")) {
+                index.pushes.add(node.id());
+              }
+              types.add(node.type());
+              observer.accept(node);
+              return true;
+            });
+    for (Id id : joinedNodes) {
+      NodeView node = tree.getNode(id);
+      listKeys(node, tree.getOrigin(node), "")
+          .forEach(key -> index.nodesByKey.putIfAbsent(key, id));
+    }
     return index;
   }
 

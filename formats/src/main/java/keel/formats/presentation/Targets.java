@@ -15,7 +15,6 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.ModuleCodes;
-import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,17 @@ public final class Targets {
   private static final Pattern WEB_URL = Pattern.compile("(?i)(https?://|ftp://|mailto:).*");
 
   /** A node or, if {@code mark} is given, an element in its text. */
-  public record Target(NodeView node, @Nullable Mark mark) {}
+  public record Target(NodeView node, @Nullable Mark mark) {
+    /** Returns whether {@code xmlId}, by which this was found, is that of a node joined to this. */
+    public boolean isJoinedId(String xmlId) {
+      return mark == null
+          && !xmlId.isEmpty()
+          && !xmlId.equals(XmlNode.findXmlId(node.attributes()));
+    }
+  }
+
+  /** Ends a cycle of keys. */
+  private static final int MAX_KEY_DEPTH = 8;
 
   private final ManualTree tree;
   private final Supplier<TargetIndex> index;
@@ -135,7 +144,17 @@ public final class Targets {
   /** Returns the node whose id or alias is {@code name}. */
   public @Nullable NodeView findNamedNode(String name) {
     Id id = Id.parse(name);
-    return id != null ? tree.findNode(id) : findIndexed(TargetIndex.createAliasKey(name));
+    if (id == null) {
+      return findIndexed(TargetIndex.createAliasKey(name));
+    }
+    NodeView node = tree.findNode(id);
+    return node == null ? null : findTextHost(node);
+  }
+
+  private NodeView findTextHost(NodeView node) {
+    return node.state() == NodeState.DELETED
+        ? tree.getNode(tree.getDocument().findTextHost(node.id()))
+        : node;
   }
 
   /** Returns the element with {@code xmlId} in the scope of {@code reference}. */
@@ -174,9 +193,43 @@ public final class Targets {
                 .toArray(String[]::new));
   }
 
+  /** Returns the definition of a key, and those of the keys by which it is defined in turn. */
+  List<NodeView> listKeyDefinitions(Markup reference, String attribute) {
+    List<NodeView> definitions = new ArrayList<>();
+    NodeView next = findKeyDefinition(reference, attribute);
+    while (next != null && definitions.size() < MAX_KEY_DEPTH) {
+      definitions.add(next);
+      next =
+          base.findKeyDefinition(new Markup(next.type(), next.attributes(), next, true), "keyref");
+    }
+    return definitions;
+  }
+
+  private @Nullable NodeView resolveKey(Markup reference, String attribute) {
+    return listKeyDefinitions(reference, attribute).stream()
+        .reduce((outer, inner) -> inner.attributes().containsKey("href") ? inner : outer)
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether an edit gave {@code image} a picture, which then takes precedence over its key.
+   */
+  public boolean overridesKey(Markup image) {
+    String hash = Blob.findHash(image.attributes());
+    String fallback = image.findAttribute(Reserved.FALLBACK_BLOB);
+    if (hash == null || !image.attributes().containsKey("href")) {
+      return hash != null;
+    }
+    // An earlier release recorded no fallback.
+    return fallback != null
+        ? !hash.equals(fallback)
+        : image.attributes().containsKey("keyref")
+            && tree.getDocument().isAttributeEdited(image.holder().id(), Blob.ATTRIBUTE);
+  }
+
   /** Returns the URL of a link to the web. Any other scheme could run a script. */
   @Nullable String findWebUrl(Markup link) {
-    NodeView definition = findKeyDefinition(link, "keyref");
+    NodeView definition = resolveKey(link, "keyref");
     String uri =
         definition != null
             ? definition.attributes().get("href")
@@ -186,16 +239,14 @@ public final class Targets {
 
   /** Returns the hash that an image or the definition of its key names, or null. */
   @Nullable String findImageBlob(Markup image) {
-    NodeView definition = findKeyDefinition(image, "keyref");
+    NodeView definition = resolveKey(image, "keyref");
     return Blob.findHash(
-        definition != null && !PictureReferences.overridesKey(image.attributes())
-            ? definition.attributes()
-            : image.attributes());
+        definition != null && !overridesKey(image) ? definition.attributes() : image.attributes());
   }
 
   /** Returns the path of an image, relative to the imported file where that is known. */
   String findImagePath(Markup image) {
-    NodeView definition = findKeyDefinition(image, "keyref");
+    NodeView definition = resolveKey(image, "keyref");
     String uri = (definition != null ? definition.attributes() : image.attributes()).get("href");
     if (uri == null || DitaReferences.isAbsolute(uri)) {
       return uri != null
@@ -208,7 +259,7 @@ public final class Targets {
 
   /** Returns what the key of a DITA reference names or, if it has no definition, its URI. */
   public @Nullable Target findByUri(Markup reference, String keyAttribute, String uriAttribute) {
-    NodeView definition = findKeyDefinition(reference, keyAttribute);
+    NodeView definition = resolveKey(reference, keyAttribute);
     String uri =
         definition != null
             ? definition.attributes().get("href")
@@ -218,7 +269,7 @@ public final class Targets {
     }
     SourceScope scope = findUriScope(reference, definition);
     String[] keyParts = reference.getAttribute(keyAttribute).split("/", 2);
-    String topicId = uri.replaceFirst("^[^#]*#?", "").split("/", 2)[0];
+    String topicId = DitaReferences.parseTopicId(uri);
     String path = DitaReferences.resolvePath(scope.file(), uri);
     String qualifier = topicId.equals(".") ? scope.qualifier() : topicId;
     String xmlId =
@@ -265,14 +316,16 @@ public final class Targets {
             .orElse(null));
   }
 
-  /** Returns the visible node that has the first of {@code keys} that any has. */
+  /**
+   * Returns the visible node that has the first of {@code keys} that any has, or shows its text.
+   */
   @Nullable NodeView findIndexed(String... keys) {
     for (String key : keys) {
       NodeView node = tree.findNode(index.get().findNode(key));
-      if (node != null && node.state() != NodeState.DELETED) {
+      if (node != null && findTextHost(node).state() != NodeState.DELETED) {
         String parentType = node.parent() == null ? "" : tree.getType(node.parent());
         if (TargetIndex.listKeys(node, tree.getOrigin(node), parentType).contains(key)) {
-          return node;
+          return findTextHost(node);
         }
       }
     }

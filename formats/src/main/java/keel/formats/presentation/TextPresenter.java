@@ -1,10 +1,14 @@
 package keel.formats.presentation;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import keel.core.Mark;
 import keel.core.NodeView;
+import keel.formats.Json;
 import keel.formats.xml.Fragments;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.ModuleCodes;
@@ -13,9 +17,12 @@ import keel.formats.xml.TextRun;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
 import keel.formats.xml.XmlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a text with its marks and objects. */
 final class TextPresenter {
+  private static final String UNIT_ATTRIBUTE = "quantityUnitOfMeasure";
+
   private final ManualTree tree;
   private final ReferencePresenter references;
 
@@ -31,7 +38,7 @@ final class TextPresenter {
     }
     Vocabulary vocabulary = tree.getOrigin(parent.holder()).getVocabularyOrDefault();
     List<PresentedText.Span> spans = new ArrayList<>();
-    for (Mark mark : content.marks()) {
+    for (Mark mark : distributeUnits(content.marks())) {
       spans.add(
           content.isObject(mark)
               ? presentObject(parent.holder(), mark, vocabulary)
@@ -97,7 +104,7 @@ final class TextPresenter {
     } else if (Profile.FOOTNOTES.contains(mark.type())) {
       content =
           ReferencePresenter.isReuse(element) ? references.presentReusedText(element) : content;
-      if (number.isEmpty()) { // It is within another object.
+      if (number.isEmpty()) { // It is within another object, or reused.
         generated = generated.replaceWords(" (", ")");
       } else {
         note = content;
@@ -154,7 +161,58 @@ final class TextPresenter {
     Presentation.Generated generated = references.generateWords(element, false);
     StringBuilder notices = new StringBuilder();
     references.listNotices(element).forEach(notice -> notices.append(" [" + notice.text() + "] "));
-    return generated.replaceWords(notices + generated.before(), generated.after());
+    // The blocks in an object, such as a footnote, are on one line.
+    Role role = Role.fromType(element.type());
+    String lead =
+        switch (role) {
+          case ENTRY -> " | ";
+          case ITEM -> element.type().equals("member") ? "" : " • ";
+          case CAUTION, WARNING -> " " + Wording.capitalizeWord(Json.getPublicName(role)) + ": ";
+          case NOTE ->
+              " "
+                  + Wording.capitalizeWord(
+                      element.attributes().getOrDefault("type", element.type()))
+                  + ": ";
+          default -> "";
+        };
+    return generated.replaceWords(
+        lead + notices + generated.before(), generated.after() + (role == Role.ROW ? " |; " : ""));
+  }
+
+  /**
+   * Moves the unit of an S1000D group to its parts if one of them has its own, as in 40 mm ±5 um.
+   */
+  private static List<Mark> distributeUnits(List<Mark> marks) {
+    List<Mark> result = new ArrayList<>(marks);
+    for (Mark group : marks) {
+      String unit = group.attributes().get(UNIT_ATTRIBUTE);
+      List<Mark> parts =
+          unit == null || !group.type().equals("quantityGroup")
+              ? List.of()
+              : marks.stream()
+                  .filter(
+                      part ->
+                          group.from() <= part.from()
+                              && part.to() <= group.to()
+                              && part.type().matches("quantity(Value|Tolerance)"))
+                  .toList();
+      if (parts.stream().anyMatch(part -> part.attributes().containsKey(UNIT_ATTRIBUTE))) {
+        Collections.replaceAll(result, group, replaceUnit(group, null));
+        parts.forEach(
+            part ->
+                Collections.replaceAll(
+                    result,
+                    part,
+                    replaceUnit(part, part.attributes().getOrDefault(UNIT_ATTRIBUTE, unit))));
+      }
+    }
+    return result;
+  }
+
+  private static Mark replaceUnit(Mark mark, @Nullable String unit) {
+    Map<String, String> attributes = new TreeMap<>(mark.attributes());
+    attributes.compute(UNIT_ATTRIBUTE, (_, _) -> unit);
+    return new Mark(mark.from(), mark.to(), mark.type(), attributes);
   }
 
   private PresentedText presentFragment(NodeView holder, Mark object, Vocabulary vocabulary) {

@@ -83,6 +83,21 @@ final class Wording {
         : Presentation.Generated.NONE.replaceWords(before, after.toString());
   }
 
+  /** Returns each condition and deletion flag of {@code attributes}, in brackets after a space. */
+  static String formatApplicability(Map<String, String> attributes) {
+    StringBuilder text = new StringBuilder();
+    new TreeMap<>(attributes)
+        .forEach(
+            (name, value) -> {
+              if (Profile.DELETION_FLAGS.contains(name + "." + value)) {
+                text.append(" [deleted]");
+              } else if (Profile.CONDITION_ATTRIBUTES.contains(name) && !value.isBlank()) {
+                text.append(" [" + formatWords(name) + ": " + value + "]");
+              }
+            });
+    return text.toString();
+  }
+
   /** Returns the words that the attributes of a content reference put before the reused content. */
   static String formatConditions(String type, Markup reference) {
     Map<String, String> attributes = new TreeMap<>(reference.attributes());
@@ -144,6 +159,7 @@ final class Wording {
     }
     return declaration == null
         || !declaration.declaresAttribute(name)
+        || Profile.CONDITION_ATTRIBUTES.contains(name)
         || Profile.VALUE_ATTRIBUTES.contains(name)
         || Profile.VALUE_ATTRIBUTES.contains(type + "@" + name);
   }

@@ -106,6 +106,11 @@ public final class DitaReferences {
     }
   }
 
+  /** Returns the first id in the fragment of {@code uri}, or the empty string. */
+  public static String parseTopicId(String uri) {
+    return uri.replaceFirst("^[^#]*#?", "").split("/", 2)[0];
+  }
+
   /** Returns the last id in the fragment of {@code uri}, or the empty string. */
   public static String getTargetId(String uri) {
     int fragmentIndex = uri.indexOf('#');

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import keel.core.Blob;
 import org.jspecify.annotations.Nullable;
 
 /** The attributes by which each vocabulary names the file of a picture. */
@@ -34,14 +33,6 @@ public final class PictureReferences {
   /** Returns whether {@code path} has the extension of a supported picture. */
   public static boolean isPicturePath(String path) {
     return PICTURE_PATH.matcher(path).matches();
-  }
-
-  /** Returns whether an edit gave an image a picture, which then takes precedence over its key. */
-  public static boolean overridesKey(Map<String, String> attributes) {
-    String hash = Blob.findHash(attributes);
-    return hash != null
-        && (!attributes.containsKey("href")
-            || !hash.equals(attributes.getOrDefault(Reserved.FALLBACK_BLOB, hash)));
   }
 
   /** Returns the name of the attribute that holds the URI, or null. */

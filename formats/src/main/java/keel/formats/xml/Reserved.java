@@ -59,6 +59,11 @@ public final class Reserved {
   /** On the root of a DITA file that only content references reach. */
   public static final String RESOURCE = PREFIX + "resource";
 
+  /**
+   * On the content of a DITA file outside the topic that its map entry names. It is not printed.
+   */
+  public static final String UNSELECTED = PREFIX + "unselected";
+
   /** On a file's root: the external identifier of its DOCTYPE, which may be empty. */
   public static final String DOCTYPE = PREFIX + "doctype";
 

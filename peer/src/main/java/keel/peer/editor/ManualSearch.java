@@ -138,7 +138,9 @@ final class ManualSearch {
       text =
           (presentation.role().isAdmonition() ? "" : presentation.heading())
               + " "
-              + presentation.formatAllText();
+              + presentation.formatAllText()
+              + " "
+              + presenter.formatReusedNodes(node);
     }
     return new Hit(node, name, presenter.formatTitle(node), Whitespace.normalizeText(text));
   }

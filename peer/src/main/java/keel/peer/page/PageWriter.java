@@ -51,6 +51,7 @@ public final class PageWriter {
   private final Map<Id, NodeView> writtenNodes = new LinkedHashMap<>();
   private final Set<Id> parentNodes = new HashSet<>();
   private final Set<Id> collapsedNodes = new HashSet<>();
+  private @Nullable Id pageSection;
   private final Map<Id, Grid.Row> gridRows = new HashMap<>();
 
   /**
@@ -80,7 +81,11 @@ public final class PageWriter {
     PresentationWriter writer = new PresentationWriter(json, presenter);
     json.writeArrayFieldStart("presentations");
     for (NodeView node : writtenNodes.values()) {
-      writer.writeNode(node, parentNodes.contains(node.id()), collapsedNodes.contains(node.id()));
+      writer.writeNode(
+          node,
+          parentNodes.contains(node.id()),
+          collapsedNodes.contains(node.id()),
+          node.id().equals(pageSection));
     }
     json.writeEndArray();
   }
@@ -88,6 +93,7 @@ public final class PageWriter {
   /** Writes the section that holds {@code id}, and the nodes with text of {@code extraNodes}. */
   public void writePage(JsonGenerator json, Id id, List<Id> extraNodes) throws IOException {
     NodeView section = findSection(view.findTextHost(id));
+    pageSection = section.id();
     json.writeStringField("section", section.id().toString());
     json.writeArrayFieldStart("ancestors");
     for (Id ancestor = section.parent(); ancestor != null; ) {

@@ -2,9 +2,11 @@ package keel.peer.page;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import keel.core.NodeView;
 import keel.formats.Json;
 import keel.formats.html.BodyRenderer;
@@ -12,6 +14,7 @@ import keel.formats.presentation.Link;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
+import keel.formats.presentation.SourceScope;
 import keel.formats.xml.Whitespace;
 import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
@@ -33,10 +36,20 @@ final class PresentationWriter {
   }
 
   /** Writes an object, unless the type, label and text of {@code node} say everything. */
-  void writeNode(NodeView node, boolean hasChildren, boolean isCollapsed) throws IOException {
+  void writeNode(NodeView node, boolean hasChildren, boolean isCollapsed, boolean isRoot)
+      throws IOException {
     Presentation presentation = presenter.presentNode(node, hasChildren);
     boolean isPrinted = presenter.isPrintedContent(node);
-    if (isPrinted && presentation.equals(Presentation.createPlain(node))) {
+    List<Presentation.Notice> notices =
+        new ArrayList<>(isRoot ? presenter.listInheritedNotices(node) : List.of());
+    notices.addAll(presentation.notices());
+    SourceScope scope = presenter.tree.getOrigin(node).source();
+    Set<String> unboundTypes =
+        scope.file().isEmpty() ? Set.of() : SourceScope.listUnboundTypes(node);
+    if (isPrinted
+        && notices.isEmpty()
+        && unboundTypes.isEmpty()
+        && presentation.equals(Presentation.createPlain(node))) {
       return;
     }
     json.writeStartObject();
@@ -52,9 +65,16 @@ final class PresentationWriter {
       json.writeBooleanField("isPrinted", false);
     }
     writeTitle(node, presentation);
+    if (!unboundTypes.isEmpty()) {
+      json.writeObjectFieldStart("copyScopes");
+      for (String type : unboundTypes) {
+        json.writeStringField(type, scope.formatAttribute());
+      }
+      json.writeEndObject();
+    }
     writeList(
         "notices",
-        presentation.notices(),
+        notices,
         notice -> {
           json.writeStringField("role", Json.getPublicName(notice.role()));
           json.writeStringField("text", notice.text());

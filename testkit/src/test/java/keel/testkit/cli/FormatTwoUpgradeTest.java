@@ -56,8 +56,11 @@ class FormatTwoUpgradeTest {
 
     assertThat(FIXTURES.resolve("expected", name, "version.txt"))
         .hasContent(client.getStatus().get("version").asText());
-    // Format 2 exported no positions of deleted nodes or retained cells.
-    assertThat(Json.parseLines(client.getExport("all")))
+    // Format 2 exported no positions of deleted nodes or retained cells, and no marks of sides.
+    List<JsonNode> lines = Json.parseLines(client.getExport("all"));
+    lines.forEach(
+        line -> line.path("conflicts").forEach(item -> ((ObjectNode) item).remove("sides")));
+    assertThat(lines)
         .<JsonNode>map(line -> ((ObjectNode) line).remove(List.of("index", "column")))
         .containsExactlyElementsOf(readExpected(name, "export"));
     assertThat(client.getJson("/conflicts?limit=1000").findValuesAsText("node"))

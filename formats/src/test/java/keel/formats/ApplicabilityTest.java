@@ -1,0 +1,80 @@
+package keel.formats;
+
+import static keel.formats.SourceFixture.extractText;
+import static keel.formats.SourceFixture.formatKey;
+import static keel.formats.SourceFixture.formatMap;
+import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.SourceFixture.importSources;
+import static keel.formats.SourceFixture.listIds;
+import static keel.formats.SourceFixture.printText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import keel.core.document.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A value keeps its condition wherever it is shown. */
+class ApplicabilityTest {
+  @TempDir Path directory;
+
+  @Test
+  void keyedValueHasTheConditionsOfItsDefinitions() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(
+                "<topicgroup product='tug'>"
+                    + formatKey("m8", "50")
+                    + "<keydef keys='data' href='b.dita'/></topicgroup>"
+                    + formatKey("m8", "80")
+                    + "<keydef keys='cover' keyref='m8'/><keydef keys='loop' keyref='loop'/><topicref href='a.dita'/>"),
+            "a.dita",
+            formatTopic(
+                "a",
+                "<p><ph keyref='m8'/>, <ph keyref='cover'/>, <ph conkeyref='data/gap'/>, <ph keyref='loop'/></p><p conkeyref='data/all'/>"),
+            "b.dita",
+            formatTopic("b", "<p id='all'>Gap <ph id='gap'>2</ph></p>"));
+    assertThat(printText(document))
+        .endsWith(
+            "50 [product: tug], 50 [product: tug], 2 [product: tug], [missing: loop] [product: tug] Gap 2");
+  }
+
+  @Test
+  void referencedWarningKeepsItsApplicabilityFootnotesAndDeletions() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            "<dmodule><applic id='a'><displayText><simplePara>Hull 5</simplePara></displayText></applic>"
+                + "<warning id='w'><warningAndCautionPara applicRefId='a'>Max <emphasis emphasisType='em05'>4</emphasis> 500<footnote><para>Cold</para></footnote></warningAndCautionPara></warning>"
+                + "<para warningRefs='w'>Test</para></dmodule>");
+    assertThat(printText(document))
+        .endsWith("Warning: [Applicable to: Hull 5] Max [deleted: 4] 500[1] (Cold) Test");
+  }
+
+  @Test
+  void excerptHasTheConditionsOfItsAncestors() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(
+                "<topichead navtitle='Seals' product='tug' status='deleted'><topicref href='a.dita'/></topichead>"),
+            "a.dita",
+            formatTopic("a", "<ol><li>80 Nm</li></ol>"));
+    for (String type : List.of("topicref", "topic", "ol")) {
+      for (ExportFormat format : List.of(ExportFormat.HTML, ExportFormat.XML)) {
+        assertThat(
+                extractText(
+                    XmlFixture.exportSubtree(document, format, listIds(document, type).getFirst())))
+            .as("%s in %s", type, format)
+            .containsOnlyOnce("[product: tug] [deleted]")
+            .contains("80 Nm");
+      }
+    }
+  }
+}
