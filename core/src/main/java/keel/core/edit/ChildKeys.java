@@ -68,14 +68,20 @@ record ChildKeys(EditContext edit) {
   /**
    * As {@link #createKey}. A move that keeps the document order goes no further than it must, so it
    * does not pass what others put at the same index. It does not leave a run of its author's keys.
+   *
+   * @param limit an upper bound, which applies if it lies in the gap
    */
-  int[] createMoveKey(Node parent, int index, Node node, long keyId) {
+  int[] createMoveKey(Node parent, int index, Node node, long keyId, int @Nullable [] limit) {
     CrossedGaps path = CrossedGaps.find(edit.nodes, node, parent, index);
     if (path == null) {
       return createKey(parent, index, node.id, keyId);
     }
     ChildGap neighbours = findSeenGap(parent, index, node.id);
-    if (isOwn(node.placement.key()) && (isOwn(neighbours.left()) || isOwn(neighbours.right()))) {
+    if (limit != null
+        && new KeyRange(neighbours.left(), neighbours.right()).contains(limit, edit.sites)) {
+      neighbours = new ChildGap(neighbours.left(), limit);
+    } else if (isOwn(node.placement.key())
+        && (isOwn(neighbours.left()) || isOwn(neighbours.right()))) {
       return createKey(parent, index, node.id, keyId);
     }
     PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());

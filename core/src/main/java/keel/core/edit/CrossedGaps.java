@@ -24,13 +24,21 @@ record CrossedGaps(boolean isForward, List<Gap> gaps) {
 
   /** Returns null if a move of {@code node} to {@code index} in {@code parent} reorders content. */
   static @Nullable CrossedGaps find(NodeTable nodes, Node node, Node parent, int index) {
-    if (node.state != NodeState.LIVE || !parent.state.isVisible()) {
-      return null;
-    }
+    return node.state != NodeState.LIVE
+            || !parent.state.isVisible()
+            || nodes.getOwner(node.placement).id == parent.id
+        ? null
+        : findInEitherDirection(nodes, node, parent, index);
+  }
+
+  /** As {@link #find}, for a live {@code node} and any visible {@code parent}, also its own. */
+  static boolean passesContent(NodeTable nodes, Node node, Node parent, int index) {
+    return findInEitherDirection(nodes, node, parent, index) == null;
+  }
+
+  private static @Nullable CrossedGaps findInEitherDirection(
+      NodeTable nodes, Node node, Node parent, int index) {
     Node oldParent = nodes.getOwner(node.placement);
-    if (oldParent.id == parent.id) {
-      return null;
-    }
     int oldIndex = ChildLists.findChild(nodes, oldParent, node.id);
     Gap target = new Gap(parent, index);
     CrossedGaps backward = findPath(nodes, new Gap(oldParent, oldIndex), target, false);

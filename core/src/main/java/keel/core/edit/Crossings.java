@@ -1,10 +1,12 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.Entry.Crossing.Cause;
@@ -13,8 +15,11 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
+import keel.core.tree.Displacement;
 import keel.core.tree.Joins;
 import keel.core.tree.Regroupings;
+import keel.core.tree.TextEnds;
+import keel.core.tree.UndoneMoves;
 import keel.core.tree.UnseenCrossings;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +73,9 @@ record Crossings(EditContext edit) {
   void recordTextMove(Node host, Node member, boolean isSeparated) {
     KeyRange range =
         KeyRange.ofMember(edit.nodes.getNode(host.childFamily), EntryKind.CHILD_BOUNDARY, host.id);
-    if (!isSeparated) {
+    if (isSeparated) {
+      removeTextEnds(host);
+    } else {
       recordKnownChildren(host, member);
     }
     insertCrossings(
@@ -80,7 +87,49 @@ record Crossings(EditContext edit) {
     Node host = edit.nodes.findVisibleNode(Joins.findHost(edit.nodes, node));
     if (host != null && host.id != node.id && host.childFamily != node.placement.family()) {
       recordTextMove(host, node, true);
+    } else if (host != null && host.id != node.id) {
+      removeTextEnds(host);
     }
+  }
+
+  /** Call it when a request has split {@code part} off again, without a choice of its children. */
+  void removeKnownChildren(Node host, Node part) {
+    listCrossings(host, part).stream()
+        .filter(crossing -> crossing.cause() == Cause.KNOWN_CHILD)
+        .forEach(crossing -> edit.removeEntry(host.childFamily, crossing.id()));
+  }
+
+  private void removeTextEnds(Node host) {
+    TextEnds.listEnds(edit.nodes.getNode(host.childFamily))
+        .forEach(end -> edit.removeEntry(host.childFamily, end.id()));
+  }
+
+  /**
+   * Returns the record of the present {@linkplain TextEnds text end}, if {@code host} needs one.
+   */
+  private List<Entry.Crossing> recordTextEnd(Node host) {
+    if (!Joins.hasJoinInFamily(edit.nodes, host) || host.childFamily != host.id) {
+      return List.of();
+    }
+    Node last = Joins.listMembers(edit.nodes, host).getLast();
+    long nextMember = Joins.findNextMember(edit.nodes.getTextFamily(last), last.id);
+    List<Entry.Crossing> ends = TextEnds.listEnds(host);
+    if (!ends.isEmpty()
+        && ends.getLast().node() == last.id
+        && ends.getLast().placementId() == nextMember) {
+      return List.of(ends.getLast());
+    }
+    Entry.Crossing end =
+        new Entry.Crossing(
+            edit.createId(),
+            last.id,
+            PackedIds.NONE,
+            nextMember,
+            ends.isEmpty() ? 0 : ends.getLast().generation() + 1,
+            Cause.TEXT_END,
+            new KeyRange(null, null));
+    edit.insertEntry(host.id, end);
+    return List.of(end);
   }
 
   /**
@@ -118,11 +167,42 @@ record Crossings(EditContext edit) {
 
   /** Records that this author has chosen the position of {@code node} after the known crossings. */
   void markSeen(Node node) {
-    if (node.isPart() && node.state.isVisible()) {
+    if (!node.state.isVisible()) {
+      return;
+    }
+    if (node.isPart()) {
       extendContext(
           node, node.getBoundaryKey(), UnseenCrossings.listBoundaryCrossings(edit.nodes, node));
     }
-    extendContext(node, node.placement.key(), UnseenCrossings.listAll(edit.nodes, node));
+    List<Entry.Crossing> seen = new ArrayList<>(UnseenCrossings.listAll(edit.nodes, node));
+    seen.addAll(recordTextEnd(edit.nodes.getOwner(node.placement)));
+    extendContext(node, node.placement.key(), seen);
+  }
+
+  /**
+   * Returns an open displacement of the outermost ancestor that a move of {@code node} leaves
+   * without passing content, or null. The author has then chosen no order, so it applies to {@code
+   * node} too.
+   */
+  @Nullable Displacement findInheritedDisplacement(Node node, Node parent, int index) {
+    CrossedGaps path = CrossedGaps.find(edit.nodes, node, parent, index);
+    if (path == null || !path.isForward()) {
+      return null;
+    }
+    Node ancestor = path.gaps().get(path.gaps().size() - 2).parent();
+    try {
+      Displacement displacement =
+          ancestor.placement.family() == parent.childFamily
+              ? Displacement.find(edit.nodes, ancestor)
+              : null;
+      return displacement == null
+              || displacement.crossing().node() == node.id
+              || displacement.isDismissed(edit.nodes)
+          ? null
+          : displacement;
+    } catch (ArchiveUnavailableException e) {
+      return null; // Such a conflict is not listed on this peer yet.
+    }
   }
 
   /**
@@ -154,13 +234,14 @@ record Crossings(EditContext edit) {
   }
 
   /**
-   * Call it when {@code host} has got a text whose end was split off before, as this author knows.
+   * Call it when {@code host} has got a text. This author knows its end, and earlier splits there.
    */
   void markEarlierSplitsSeen(Node host) {
-    List<Entry.Crossing> splits =
-        host.getChildCount() == 0
-            ? List.of()
-            : UnseenCrossings.listSplitsOfEarlierMember(edit.nodes, host);
+    if (host.getChildCount() == 0) {
+      return;
+    }
+    List<Entry.Crossing> splits = new ArrayList<>(recordTextEnd(host));
+    splits.addAll(UnseenCrossings.listSplitsOfEarlierMember(edit.nodes, host));
     if (!splits.isEmpty()) {
       ChildLists.getVisibleChildren(edit.nodes, host)
           .longStream()
@@ -181,6 +262,12 @@ record Crossings(EditContext edit) {
             .toList());
   }
 
+  /** Call it when the withdrawal of {@code target} has moved {@code node}. */
+  void recordUndoneMove(Node node, Entry.Placement target) {
+    UndoneMoves.listRecords(node).forEach(undo -> edit.removeEntry(node.id, undo.id()));
+    edit.insertEntry(node.id, UndoneMoves.createRecord(edit.createId(), node, target));
+  }
+
   /**
    * Returns whether the move of {@code node} to {@code target} kept the document order, and its
    * undo or redo to {@code destination} would not, as there is content in between now.
@@ -188,10 +275,21 @@ record Crossings(EditContext edit) {
   boolean wouldReorder(Node node, Entry.Placement target, Entry.Placement destination) {
     return node.state == NodeState.LIVE
         && !node.placement.hasSamePosition(destination)
-        && edit.nodes.getOwner(destination).state.isVisible()
         && Regroupings.isRegrouping(edit.nodes, node, target)
         && hasArrivedInOrder(node)
-        && findPath(node, destination.family(), destination.key()) == null;
+        && passesContent(node, destination);
+  }
+
+  /** A node that returns into a deleted subtree is shown at the position of that. */
+  private boolean passesContent(Node node, Entry.Placement destination) {
+    Node parent = edit.nodes.getOwner(destination);
+    return parent.state.isVisible()
+        ? CrossedGaps.passesContent(
+            edit.nodes,
+            node,
+            parent,
+            ChildLists.getRank(edit.nodes, parent, destination.key(), PackedIds.NONE))
+        : passesContent(node, parent.placement);
   }
 
   /** Returns whether this author has taken {@code node} to its position without passing content. */

@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,7 @@ final class DeleteOperations {
     if (copies.getExtent(node).isUnbounded()) { // Otherwise a part of it stays at its key.
       copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
       keeps.releaseNode(keeps.findSuccessor(node), node.placement.id());
+      keeps.releaseNode(edit.nodes.getParent(node), node.placement.id());
     }
     // A joiner who has not seen the insert has the predecessor that the successor now gets back.
     Node successor = keeps.findNextSibling(node);
@@ -104,6 +106,18 @@ final class DeleteOperations {
       deleteUnlessHidden(node, delete.prior());
     }
     return true;
+  }
+
+  /** Deletes what {@code marker} had deleted before this edit moved {@code node}. */
+  void repeatAfterMove(Node node, Entry.DeleteMarker marker) {
+    LongArrayList ids = new LongArrayList(marker.context());
+    node.getEffectiveList(EntryKind.TARGET).forEach(target -> ids.add(target.id()));
+    entries.repeatDeleteMarker(
+        node,
+        new Entry.DeleteMarker(marker.id(), marker.timestamp(), PackedIds.createContext(ids))
+            .withScope(marker.extent(), marker.nodes(), false));
+    tree.resolve();
+    edit.inverses.add(new Inverse.RevertDelete(node.id, edit.timestamp, true));
   }
 
   /**

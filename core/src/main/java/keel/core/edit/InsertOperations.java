@@ -66,6 +66,7 @@ final class InsertOperations {
           () -> moves.placeNode(edit.nodes.getNode(id), parent.childFamily, key));
     } else {
       new KeepMarkers(edit).keepSuccessor(edit.nodes.getNode(id));
+      new KeepMarkers(edit).keepParent(edit.nodes.getNode(id));
     }
     new Crossings(edit).markSeen(edit.nodes.getNode(id));
     edit.inverses.add(new Inverse.DeleteNode(id));

@@ -1,6 +1,8 @@
 package keel.core.edit;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.Position;
@@ -9,9 +11,11 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeText.Segment;
+import keel.core.tree.Placements;
 
 /** Joins the text of a node to the one before it; see {@link Joins}. A restore reverts that. */
 final class JoinOperations {
@@ -49,7 +53,8 @@ final class JoinOperations {
 
   /**
    * Reverts a split or repeats a join. Returns false unless the node before {@code node} still ends
-   * with text of {@code family}, so it keeps what others have moved or inserted between them.
+   * with text of {@code family}, so it keeps what others have moved or inserted between them, or
+   * into {@code node}.
    */
   boolean rejoinText(Node node, long family) {
     if (node.state != NodeState.LIVE) {
@@ -59,7 +64,10 @@ final class JoinOperations {
     boolean isAdjacent =
         target.state == NodeState.LIVE
             && !new Crossings(edit).hasChildBefore(target, node)
-            && endsWithFamily(target, family);
+            && endsWithFamily(target, family)
+            && ChildLists.getVisibleChildren(nodes, node)
+                .longStream()
+                .allMatch(child -> edit.isByUndoingAuthor(nodes.getNode(child).placement.id()));
     if (isAdjacent) {
       applyJoin(node, target);
     }
@@ -94,7 +102,8 @@ final class JoinOperations {
             .anyMatch(
                 member ->
                     member.placement.kind() == EntryKind.TARGET
-                        && member.placement.supersedes(join.markerId()));
+                        && node.getDeleteMarkers().stream()
+                            .anyMatch(marker -> member.placement.supersedes(marker.id())));
     new Crossings(edit).recordSeparation(node);
     for (Entry.DeleteMarker marker : node.getDeleteMarkers()) {
       new BoundaryCopies(edit).removeCopies(nodes.getNode(join.family()), marker.id());
@@ -177,14 +186,48 @@ final class JoinOperations {
   private void moveChildren(Node node, Node target) {
     boolean isParent = nodes.getOwner(node.placement).id == target.id;
     Node previous = node;
+    Map<Long, int[]> moved = node.getChildCount() == 0 ? Map.of() : listMovedChildren(node);
     while (node.getChildCount() > 0) {
       Node child = nodes.getNode(node.getChild(0));
-      moves.moveNode(
+      moves.moveWithoutRestoring(
           child,
           target,
-          isParent ? new Position.After(edit.sites.unpack(previous.id)) : Position.LAST);
+          isParent
+              ? new Position.After(edit.sites.unpack(previous.id))
+              : findPositionInTarget(child, target, moved));
       previous = child;
     }
+  }
+
+  /**
+   * Returns the former keys of the children that this undo or redo has taken out of {@code node}.
+   */
+  private Map<Long, int[]> listMovedChildren(Node node) {
+    Map<Long, int[]> keys = new HashMap<>();
+    for (Inverse inverse : edit.inverses) {
+      Entry.Placement former =
+          switch (inverse) {
+            case Inverse.RevertMove move -> move.previous();
+            case Inverse.RepeatMove move -> move.target();
+            default -> null;
+          };
+      if (former != null && former.family() == node.childFamily) {
+        keys.put(inverse.node(), former.key());
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the position before the later siblings of {@code child} that are in {@code target}. */
+  private Position findPositionInTarget(Node child, Node target, Map<Long, int[]> formerKeys) {
+    for (int index = 0; index < target.getChildCount() && !formerKeys.isEmpty(); index++) {
+      int[] key = formerKeys.get(target.getChild(index));
+      if (key != null && edit.keys.isOrdered(child.placement.key(), key)) {
+        Node sibling = nodes.getNode(target.getChild(index));
+        return Placements.findPosition(nodes, sibling, sibling.placement);
+      }
+    }
+    return Position.LAST;
   }
 
   private void insertJoin(Node member, long markerId, NodeText target) {

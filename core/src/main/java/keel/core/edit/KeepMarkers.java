@@ -37,6 +37,11 @@ record KeepMarkers(EditContext edit) {
       markers.stream()
           .filter(marker -> previous != null && marker.owner() == previous.id)
           .findFirst()
+          .or(
+              () ->
+                  markers.reversed().stream()
+                      .filter(marker -> isOfSibling(marker, node))
+                      .findFirst())
           .ifPresent(markers::remove);
       for (Node inserted : SeparatedInserts.findLeftBehind(edit.nodes, node)) {
         markers.removeIf(marker -> marker.owner() == inserted.id); // A conflict relies on it.
@@ -46,6 +51,13 @@ record KeepMarkers(EditContext edit) {
       edit.removeEntry(node.id, marker.id());
     }
     edit.insertEntry(node.id, new Entry.KeepMarker(edit.createId(), owner, joinCondition));
+  }
+
+  private boolean isOfSibling(Entry.KeepMarker marker, Node node) {
+    Node owner = edit.nodes.findVisibleNode(marker.owner());
+    return owner != null
+        && owner.id != node.id
+        && owner.placement.family() == node.placement.family();
   }
 
   /**
@@ -111,6 +123,15 @@ record KeepMarkers(EditContext edit) {
       keepNode(sibling, inserted.id, sibling.id);
     } else {
       keepText(findSuccessor(inserted), inserted.id);
+    }
+  }
+
+  /** A concurrent join of the new parent of {@code child} would not take {@code child} along. */
+  void keepParent(Node child) {
+    Node parent = edit.nodes.getOwner(child.placement);
+    if (parent.placement.family() != PackedIds.NONE
+        && parent.getList(EntryKind.KEEP).stream().noneMatch(keep -> edit.hasSpent(keep.id()))) {
+      keepText(parent, child.placement.id());
     }
   }
 

@@ -35,6 +35,13 @@ record MoveConflictResolver(EditContext edit, MoveOperations moves) {
    */
   void restoreOrder(Node node) {
     Displacement displacement = Objects.requireNonNull(Displacement.find(edit.nodes, node));
+    if (displacement.neighbour().id == node.id) {
+      moves.restoreNode(edit.nodes.getNode(displacement.crossing().node()));
+      displacement = Displacement.find(edit.nodes, node);
+      if (displacement == null || displacement.neighbour().id == node.id) {
+        return;
+      }
+    }
     Node successor = displacement.findFormerSuccessor(edit.nodes);
     Node neighbour = displacement.neighbour();
     List<Node> run = displacement.listRun(edit.nodes);
@@ -43,7 +50,8 @@ record MoveConflictResolver(EditContext edit, MoveOperations moves) {
           run,
           edit.nodes.getOwner(successor.placement),
           Placements.findPosition(edit.nodes, successor, successor.placement));
-    } else if (displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_SPLIT) {
+    } else if (displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_SPLIT
+        || displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_END) {
       moveRun(
           run, neighbour, Placements.findPositionAmongFormerSiblings(edit.nodes, node, neighbour));
     } else {

@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Deletions;
+import keel.core.tree.Displacement;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.Regroupings;
@@ -55,6 +57,28 @@ final class MoveOperations {
     }
 
     moveToIndex(node, parent, keys.findIndex(parent, position));
+  }
+
+  /** As {@link #moveNode}, but a retained {@code node} stays deleted, with the same survivors. */
+  void moveWithoutRestoring(Node node, Node parent, Position position) {
+    List<Entry.DeleteMarker> markers =
+        node.state == NodeState.RETAINED ? node.getDeleteMarkers() : List.of();
+    List<Node> survivors = listLiveRoots(node);
+    moveNode(node, parent, position);
+    markers.forEach(marker -> deletes.repeatAfterMove(node, marker));
+    edit.runWithoutInverses(() -> survivors.forEach(this::restoreNode));
+  }
+
+  private List<Node> listLiveRoots(Node root) {
+    List<Node> visible = new ArrayList<>(List.of(root));
+    for (int index = 0; index < visible.size(); index++) {
+      if (visible.get(index).state == NodeState.RETAINED) {
+        ChildLists.getVisibleChildren(nodes, visible.get(index))
+            .forEach(child -> visible.add(nodes.getNode(child)));
+      }
+    }
+    visible.removeIf(node -> node.state != NodeState.LIVE);
+    return visible;
   }
 
   /** Gives the listed {@code node} a new key between its neighbours. */
@@ -103,14 +127,20 @@ final class MoveOperations {
     entries.insertTarget(node, family, key, text.listMembers());
     tree.resolve();
     for (NodeText.Segment segment : text.listJoinedSegments()) {
-      if (Joins.findCarriedMarker(segment.member()) == null) {
-        edit.insertEntry(
-            segment.member().id,
-            Entry.JoinMarker.createCarried(edit.createId(), node.placement.id()));
+      // A new marker survives the concurrent separation that removes the earlier one.
+      Entry.JoinMarker earlier = Joins.findCarriedMarker(segment.member());
+      if (earlier != null) {
+        edit.removeEntry(segment.member().id, earlier.id());
       }
+      edit.insertEntry(
+          segment.member().id,
+          Entry.JoinMarker.createCarried(edit.createId(), node.placement.id()));
     }
     keeps.keepText(oldSuccessor, node.placement.id());
     keeps.keepText(keeps.findSuccessor(node), node.placement.id());
+    if (previous.family() != family) {
+      keeps.keepParent(node);
+    }
     tree.resolve();
     edit.inverses.add(
         new Inverse.RevertMove(
@@ -132,7 +162,9 @@ final class MoveOperations {
         || hasContentBetweenRegroupedParts(node)) {
       return false;
     }
-    boolean hides = deletes.canHideAgain(node, move.prior());
+    boolean hides =
+        entries.listAffectedNodes(node, node.placement).stream()
+            .allMatch(part -> deletes.canHideAgain(part, move.prior()));
     boolean isMoved = !node.placement.hasSamePosition(move.previous());
     if (!hides && !isMoved) {
       return false;
@@ -171,6 +203,9 @@ final class MoveOperations {
           && entries.listAffectedNodes(node, target).size() == 1) {
         entries.withdrawEntry(node, target);
         tree.resolve();
+        if (move.prior().state() == NodeState.LIVE) { // As in withdrawTarget.
+          edit.runWithoutInverses(() -> restoreNode(node));
+        }
         return true;
       }
     }
@@ -202,17 +237,29 @@ final class MoveOperations {
   }
 
   private void moveToIndex(Node node, Node parent, int index) {
-    int[] key = keys.createMoveKey(parent, index, node, edit.createId());
+    Displacement inherited = crossings.findInheritedDisplacement(node, parent, index);
+    int[] limit = inherited == null ? null : inherited.crossing().range().upper();
+    int[] key = keys.createMoveKey(parent, index, node, edit.createId(), limit);
     crossings.recordMove(node, parent.childFamily, key);
     placeNode(node, parent.childFamily, key);
-    crossings.markSeen(node);
+    if (inherited == null) {
+      crossings.markSeen(node);
+    }
   }
 
   private boolean canReturn(Node node, int[] expectedKey, Entry.Placement earlier) {
     Entry.Placement expected = node.placement.withKey(expectedKey);
     return (node.placement.hasSamePosition(expected)
             || node.placement.hasSamePosition(FormatOneSplits.resolvePlacement(nodes, expected)))
-        && !isAncestorOrSelf(node, nodes.getOwner(earlier));
+        && !isAncestorOrSelf(node, nodes.getOwner(earlier))
+        && !isJoinedSince(
+            nodes.getOwner(earlier), Math.max(node.placement.timestamp(), earlier.timestamp()));
+  }
+
+  /** A node that returned into a joined {@code parent} would separate its text again. */
+  private boolean isJoinedSince(Node parent, long timestamp) {
+    return Joins.isJoined(nodes, parent)
+        && parent.getDeleteMarkers().stream().anyMatch(marker -> marker.timestamp() >= timestamp);
   }
 
   /** Returns whether the target in effect is the node's own, and replaced {@code previous}. */
@@ -236,11 +283,15 @@ final class MoveOperations {
     moved.removeIf(node -> node.state != NodeState.LIVE);
     List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
     keeps.releaseNode(keeps.findSuccessor(holder), target.id());
+    keeps.releaseNode(nodes.getParent(holder), target.id());
     entries.withdrawEntry(holder, target);
     if (isMoved) {
       entries.insertUndoMarker(holder, holder.id, target.extent());
     }
     tree.resolve();
+    if (isMoved) {
+      crossings.recordUndoneMove(holder, target);
+    }
     for (int index = 0; index < moved.size(); index++) {
       Node node = moved.get(index);
       keeps.releaseNode(keeps.findNextSibling(node), target.id());

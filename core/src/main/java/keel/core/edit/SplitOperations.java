@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -116,7 +117,9 @@ final class SplitOperations {
   /** Returns {@code node}, split off again if the request that names it raced with an undo. */
   Node activatePart(Node node) {
     if (node.isUndonePart()) {
+      Node host = findHost(node.getSplitKind(), nodes.resolveUndonePart(node));
       insertBoundary(node);
+      crossings.removeKnownChildren(host, node);
     }
     return node;
   }
@@ -140,10 +143,10 @@ final class SplitOperations {
    * unless both are live and adjacent, and nothing else would be lost with the part.
    */
   boolean removeSplit(Node part) {
-    if (!part.isPart()
-        || part.state != NodeState.LIVE
-        || hasOwnContent(part)
-        || !isInitialPathFetched(part)) {
+    if (part.isPart() && part.state != NodeState.LIVE) {
+      return removeRestoredSplit(part);
+    }
+    if (!part.isPart() || hasOwnContent(part) || !isInitialPathFetched(part)) {
       return false;
     }
     EntryKind kind = part.getSplitKind();
@@ -178,6 +181,26 @@ final class SplitOperations {
       edit.runWithoutInverses(
           () -> moves.placeNode(previous, previous.placement.family(), previous.placement.key()));
     }
+    edit.inverses.add(new Inverse.RepeatSplit(part.id));
+    return true;
+  }
+
+  /** Reverts the split by which the restore that this edit has undone took {@code part} out. */
+  private boolean removeRestoredSplit(Node part) {
+    if (part.isUndonePart()
+        || edit.inverses.isEmpty()
+        || !(edit.inverses.getLast() instanceof Inverse.RepeatMove move && move.node() == part.id)
+        || hasOwnContent(part)) {
+      return false;
+    }
+    Boundaries boundaries = Parts.getBoundaries(nodes, part);
+    int index = boundaries.findMember(part.id) - 1;
+    Node previous = nodes.getNode(boundaries.getMember(index));
+    if (!listTreeEntryIds(previous).equals(listTreeEntryIds(part))) {
+      return false;
+    }
+    Node family = nodes.getNode(part.getFamily(part.getSplitKind()));
+    removeBoundary(family, boundaries.get(index), previous, part, false);
     edit.inverses.add(new Inverse.RepeatSplit(part.id));
     return true;
   }
@@ -312,10 +335,15 @@ final class SplitOperations {
     if (!isAdjacent && owner.id != host.id) {
       Node parent = nodes.getOwner(host.placement);
       int index = ChildLists.findChild(nodes, parent, host.id) + 1;
+      ChildGap gap = keys.findGap(parent, index, part.id);
+      // As a derived key does, it precedes what others insert after the host.
+      int[] anchored = PartKeys.createPartKey(Objects.requireNonNull(gap.left()), kind, key);
       entries.insertTarget(
           part,
           parent.childFamily,
-          keys.createKey(parent, index, part.id, edit.createId()),
+          edit.keys.isOrdered(anchored, gap.right())
+              ? anchored
+              : keys.createKey(parent, index, part.id, edit.createId()),
           Stream.concat(Stream.of(part), text.listMembers().stream()).toList());
     }
 

@@ -17,6 +17,7 @@ import keel.core.tree.Candidates;
 import keel.core.tree.DeleteContext;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import keel.core.tree.UndoneMoves;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -256,6 +257,7 @@ final class TreeEntries {
           ids.add(crossing.id());
         }
       }
+      UndoneMoves.listRecords(node).forEach(undo -> ids.add(undo.id()));
       for (Entry entry : node.getEffectiveEntries()) {
         if (entry.kind() == EntryKind.TARGET
             || entry.kind() == EntryKind.DELETE

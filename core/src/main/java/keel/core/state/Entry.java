@@ -241,7 +241,9 @@ public sealed interface Entry {
       TEXT_SPLIT,
       TEXT_JOIN,
       /** Exempts a child that the author of a split or join saw. */
-      KNOWN_CHILD
+      KNOWN_CHILD,
+      /** No crossing: the text before the children ended with {@code node}; see TextEnds. */
+      TEXT_END
     }
 
     @Override

@@ -110,6 +110,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_SIDE)
         || node.hasKind(EntryKind.REPETITION)
         || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
+        || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;
     }

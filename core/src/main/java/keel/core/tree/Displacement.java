@@ -34,7 +34,20 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
         farthest = new Displacement(node, crossing, neighbour);
       }
     }
-    return farthest != null ? farthest : findByFormerChild(nodes, node);
+    if (farthest != null) {
+      return farthest;
+    }
+    for (CarriedContent carried :
+        CarriedContent.listAll(nodes, UnseenCrossings.listAll(nodes, node))) {
+      if (isOnOtherSide(nodes, node, carried.crossing(), carried.content())) {
+        return new Displacement(node, carried.crossing(), carried.content());
+      }
+    }
+    return TextEnds.findDisplacement(nodes, node);
+  }
+
+  public boolean isDismissed(NodeSource nodes) {
+    return ConflictFinder.isDismissed(node, Conflict.Kind.CHANGED_ORDER, createSides(nodes));
   }
 
   /** Returns the crossings that may have left their node on the other side of {@code node}. */
@@ -97,7 +110,7 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
     SiteTable sites = nodes.sites;
     Conflict.Action action =
         switch (crossing.cause()) {
-          case TEXT_SPLIT -> Conflict.Action.SPLIT;
+          case TEXT_SPLIT, TEXT_END -> Conflict.Action.SPLIT;
           case TEXT_JOIN -> Conflict.Action.JOIN;
           default -> Conflict.Action.REGROUP;
         };
@@ -133,8 +146,9 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
       return false;
     }
     Node child = DocumentOrder.findAncestorIn(nodes, neighbour, part.childFamily);
-    return child != null
-        && (OrderKeys.compare(child.placement.key(), part.getBoundaryKey(), nodes.sites) > 0)
+    return child == null
+        ? !crossing.isForward() && part.hasKind(EntryKind.TARGET)
+        : (OrderKeys.compare(child.placement.key(), part.getBoundaryKey(), nodes.sites) > 0)
             == crossing.isForward();
   }
 
@@ -155,40 +169,15 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
                       entry instanceof Entry.Placement earlier
                           && earlier.family() == crossing.node());
     }
+    if (neighbour.id == node.id) { // A join has appended the text that passed the node.
+      return crossing.isForward()
+          && crossing.node() != node.id
+          && Joins.findHost(nodes, crossing.node()) == node.id;
+    }
     boolean isPartOfNeighbour = neighbour.placement.id() == node.placement.id();
     return !isPartOfNeighbour
         && ((DocumentOrder.isBefore(nodes, node, neighbour) == crossing.isForward()
                 && !DocumentOrder.isInside(nodes, neighbour, node))
             || isInOtherMember(nodes, node, crossing, neighbour));
-  }
-
-  /**
-   * A neighbour that has crossed forward and back may have left one of its children on the other
-   * side.
-   */
-  private static @Nullable Displacement findByFormerChild(NodeSource nodes, Node node) {
-    for (Entry.Crossing crossing : UnseenCrossings.listAll(nodes, node)) {
-      Node carrier =
-          crossing.cause() == Entry.Crossing.Cause.FORWARD_MOVE
-              ? nodes.findNode(crossing.node())
-              : null;
-      if (carrier == null) {
-        continue;
-      }
-      for (Entry.Crossing exit : carrier.<Entry.Crossing>getList(EntryKind.CROSSING)) {
-        Node child = nodes.findVisibleNode(exit.node());
-        if (child != null
-            && exit.cause() == Entry.Crossing.Cause.FORWARD_MOVE
-            && exit.parent() == carrier.id
-            && exit.placementId() != carrier.placement.id()
-            && Regroupings.isRegrouping(nodes, child, child.placement)
-            && (Placements.wasBefore(nodes, child, node)
-                || child.getInitialPlacement().family() == carrier.childFamily)
-            && isOnOtherSide(nodes, node, crossing, child)) {
-          return new Displacement(node, crossing, child);
-        }
-      }
-    }
-    return null;
   }
 }

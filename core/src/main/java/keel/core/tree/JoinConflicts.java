@@ -47,7 +47,7 @@ final class JoinConflicts {
       finder.addMissedMove();
       for (int index = 1; index < members.size(); index++) {
         finder.addCompetingJoins(members.get(index));
-        finder.addUnseenPlacements(members.get(index), members.subList(0, index));
+        finder.addUnseenPlacements(members, index);
       }
     } else if (host.hasDeleteMarker()) {
       finder.addSurvivingParts(text);
@@ -112,12 +112,27 @@ final class JoinConflicts {
   /** A part that is split off a joined node does not inherit the deletion of its host. */
   private void addSurvivingParts(NodeText text) {
     Deletion deletion = Deletion.of(host);
-    for (NodeText.Segment segment : text.listJoinedSegments()) {
-      Entry.Boundary end = segment.slice().findEndBoundary(sites);
+    List<Node> members = new ArrayList<>(text.listMembers());
+    members.removeFirst();
+    for (long id : resolver.listFormerTails(host).toLongArray()) {
+      // A concurrent deletion of the tail has ended its join.
+      if (!nodes.isVisible(id)
+          && deletion.markers().stream().anyMatch(marker -> marker.namesNode(id))) {
+        members.add(nodes.getNode(id));
+      }
+    }
+    for (Node member : members) {
+      Entry.Boundary end =
+          nodes.getTextFamily(member).getBoundaries(EntryKind.TEXT_BOUNDARY).findEnd(member.id);
+      List<Entry.Join> joins = resolver.listCandidates(member);
+      if (joins.isEmpty()) {
+        joins = resolver.getIndex(member.textFamily).listJoinsOf(member.id);
+      }
       if (end != null
+          && !joins.isEmpty()
           && deletion.markers().stream().anyMatch(marker -> !marker.covers(end.member()))
           && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
-        addJoinSide(resolver.listCandidates(segment.member()).getLast().id(), segment.member());
+        addJoinSide(joins.getLast().id(), member);
         addSide(Conflict.Action.SPLIT, end.member(), end.member());
         sides.addAll(deletion.createSides(sites));
       }
@@ -175,7 +190,8 @@ final class JoinConflicts {
    * A joined node's own position directly follows the text before it, as later siblings go after
    * it, unless someone has moved that text together with it.
    */
-  private void addUnseenPlacements(Node member, List<Node> predecessors) {
+  private void addUnseenPlacements(List<Node> members, int index) {
+    Node member = members.get(index);
     Entry.DeleteMarker marker = member.getDeleteMarkers().getFirst();
     long joinId = findJoinMarker(marker.isWeak() ? member : host, member);
     if (joinId == PackedIds.NONE
@@ -183,7 +199,7 @@ final class JoinConflicts {
         || host.placement.family() == PackedIds.NONE) {
       return;
     }
-    for (Node predecessor : predecessors) {
+    for (Node predecessor : members.subList(0, index)) {
       if (marker.isWeak()
           && predecessor.id != host.id
           && findJoinMarker(predecessor, predecessor) == PackedIds.NONE) {
@@ -202,14 +218,21 @@ final class JoinConflicts {
       addSide(Conflict.Action.MOVE, host.getFirstPlacement().id(), parent.id);
       return;
     }
-    for (Node sibling : listSiblingsBefore(member, parent)) {
+    for (Node sibling : listSiblingsBefore(members, index, parent)) {
       addJoinSide(joinId, member);
       addSide(Conflict.Action.INSERT, sibling.placement.id(), sibling.id);
     }
   }
 
-  private List<Node> listSiblingsBefore(Node member, Node parent) {
-    List<Node> siblings = new ArrayList<>();
+  private List<Node> listSiblingsBefore(List<Node> members, int memberIndex, Node parent) {
+    Node member = members.get(memberIndex);
+    // A sibling that has been joined behind the member since is still on its other side.
+    List<Node> siblings =
+        new ArrayList<>(
+            members.subList(memberIndex + 1, members.size()).stream()
+                .takeWhile(later -> isAfter(member, later) && isAfter(later, host))
+                .filter(later -> getJoinTimestamp(later) > getJoinTimestamp(member))
+                .toList());
     for (int index = ChildLists.findChild(nodes, parent, host.id) + 1;
         index < parent.getChildCount();
         index++) {
@@ -225,9 +248,17 @@ final class JoinConflicts {
     return siblings;
   }
 
+  private static long getJoinTimestamp(Node member) {
+    return member.getDeleteMarkers().getFirst().timestamp();
+  }
+
   /** A part that is split off a joined node does not inherit the {@code move} of its host. */
   private void addPartLeftBehind(Node member, long joinId, Entry.Placement move) {
-    long partId = Joins.findNextMember(nodes.getTextFamily(member), member.id);
+    Node family = nodes.getTextFamily(member);
+    long partId = Joins.findNextMember(family, member.id);
+    while (partId != PackedIds.NONE && isPlacedApart(partId, member, move)) {
+      partId = Joins.findNextMember(family, partId);
+    }
     if (partId == PackedIds.NONE || move.supersedes(partId)) {
       return;
     }
@@ -242,6 +273,14 @@ final class JoinConflicts {
       addSide(Conflict.Action.SPLIT, partId, partId);
       sides.add(TreeConflicts.createMoveSide(nodes, move));
     }
+  }
+
+  /** Returns whether a part that the mover did not see has another target than {@code member}. */
+  private boolean isPlacedApart(long partId, Node member, Entry.Placement move) {
+    Node part = move.supersedes(partId) ? null : nodes.findVisibleNode(partId);
+    return part != null
+        && part.placement.kind() == EntryKind.TARGET
+        && part.placement.id() != member.placement.id();
   }
 
   /** Returns the id of the marker for {@code member}, or none. */

@@ -2,6 +2,7 @@ package keel.core.tree;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +30,9 @@ public final class Regroupings {
   /** Returns the crossings of {@code node} that {@code family} holds, oldest first. */
   public static List<Entry.Crossing> listCrossings(Node family, long node) {
     return family.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
-        .filter(crossing -> crossing.node() == node)
+        .filter(
+            crossing ->
+                crossing.node() == node && crossing.cause() != Entry.Crossing.Cause.TEXT_END)
         .sorted(Comparator.comparingInt(Entry.Crossing::generation))
         .toList();
   }
@@ -59,14 +62,22 @@ public final class Regroupings {
       return List.of();
     }
     List<Conflict.Side> sides = new ArrayList<>(0);
-    for (Entry.Crossing crossing :
-        selectUnreverted(
-            crossings.stream().filter(each -> isMovedSince(nodes, parent, each)).toList())) {
-      Node node = findContent(nodes, crossing);
-      if (node != null
-          && (crossing.isForward()
-              ? !DocumentOrder.isInside(nodes, node, parent)
-              : DocumentOrder.findAncestorIn(nodes, node, parent.childFamily) != null)) {
+    List<Entry.Crossing> unseen =
+        crossings.stream().filter(each -> isMovedSince(nodes, parent, each)).toList();
+    List<CarriedContent> regrouped = new ArrayList<>(0);
+    for (Entry.Crossing crossing : selectUnreverted(unseen)) {
+      Node content = findContent(nodes, crossing);
+      if (content != null) {
+        regrouped.add(new CarriedContent(crossing, content));
+      }
+    }
+    regrouped.addAll(CarriedContent.listAll(nodes, unseen));
+    for (CarriedContent each : regrouped) {
+      Entry.Crossing crossing = each.crossing();
+      Node node = each.content();
+      if (crossing.isForward()
+          ? !DocumentOrder.isInside(nodes, node, parent)
+          : DocumentOrder.findAncestorIn(nodes, node, parent.childFamily) != null) {
         sides.add(
             new Conflict.Side(
                 Conflict.Action.REGROUP,
@@ -109,12 +120,7 @@ public final class Regroupings {
     if (crossings.size() < 2) {
       return crossings;
     }
-    return crossings.stream()
-        .sorted(Comparator.comparingInt(Entry.Crossing::generation))
-        .collect(
-            Collectors.groupingBy(Entry.Crossing::node, LinkedHashMap::new, Collectors.toList()))
-        .values()
-        .stream()
+    return groupByNode(crossings).stream()
         .flatMap(
             group -> {
               int balance = group.stream().mapToInt(each -> each.isForward() ? 1 : -1).sum();
@@ -123,6 +129,15 @@ public final class Regroupings {
                   .limit(1);
             })
         .toList();
+  }
+
+  /** Returns the crossings of each node, oldest first. */
+  static Collection<List<Entry.Crossing>> groupByNode(List<Entry.Crossing> crossings) {
+    return crossings.stream()
+        .sorted(Comparator.comparingInt(Entry.Crossing::generation))
+        .collect(
+            Collectors.groupingBy(Entry.Crossing::node, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   /** Returns whether the {@link Entry.CrossingContext} for {@code key} covers {@code crossing}. */
@@ -135,13 +150,19 @@ public final class Regroupings {
   }
 
   private static boolean isMovedSince(NodeSource nodes, Node parent, Entry.Crossing crossing) {
-    if (crossing.parent() == PackedIds.NONE || parent.isSuperseded(crossing.id())) {
+    if (crossing.parent() == parent.id && isUnseenByLosingMover(parent, crossing)) {
+      return true;
+    }
+    boolean isMoved = parent.placement.kind() == EntryKind.TARGET;
+    if (crossing.parent() == PackedIds.NONE
+        || (isMoved && parent.placement.supersedes(crossing.id()))) {
       return false;
     }
     if (crossing.parent() != parent.id) { // The range may have been split off concurrently.
       int[] lower = crossing.range().lower();
       return lower != null
-          && parent.hasKind(EntryKind.TARGET)
+          && isMoved
+          && parent.placement.id() != crossing.placementId()
           && KeyRange.findOwner(
                   nodes.getNode(parent.childFamily),
                   EntryKind.CHILD_BOUNDARY,
@@ -154,6 +175,18 @@ public final class Regroupings {
         return !placement.hasSamePosition(parent.placement);
       }
     }
-    return !isSeen(parent, WITHDRAWN_KEY, crossing); // The placement has been undone or pruned.
+    // The placement has been undone or pruned.
+    return !isSeen(parent, WITHDRAWN_KEY, crossing) || UndoneMoves.isOverridden(parent);
+  }
+
+  /** Holds while the moves of {@code parent} are an open conflict. */
+  private static boolean isUnseenByLosingMover(Node parent, Entry.Crossing crossing) {
+    return !parent.hasKind(EntryKind.DISMISSAL)
+        && Candidates.listLatestTargets(parent).stream()
+            .anyMatch(
+                target ->
+                    parent.findPlacement(target.id()) > parent.findPlacement(parent.placement.id())
+                        && !target.hasSamePosition(parent.placement)
+                        && !target.supersedes(crossing.id()));
   }
 }

@@ -3,13 +3,16 @@ package keel.core.tree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.stream.Stream;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the inserts, such as a warning, that a boundary or a move separates from the step after
@@ -65,6 +68,7 @@ public final class SeparatedInserts {
       Node owner = nodes.findVisibleNode(keep.owner());
       if (owner == null
           || !owner.hasKind(EntryKind.NEXT_SIBLING)
+          || owner.placement.family() == node.childFamily
           || !owner.placement.hasSamePosition(owner.getInitialPlacement())
           || Arrays.equals(
               owner.<Entry.NextSibling>getList(EntryKind.NEXT_SIBLING).getFirst().key(),
@@ -82,13 +86,31 @@ public final class SeparatedInserts {
   }
 
   private static boolean isInsideMovedRun(NodeSource nodes, Node inserted, Node next) {
-    return IntStream.rangeClosed(1, MAX_DISTANCE)
-        .mapToObj(distance -> ChildLists.findSibling(nodes, next, -distance))
+    return Stream.iterate(
+            findPreviousInFamily(nodes, next),
+            Objects::nonNull,
+            node -> findPreviousInFamily(nodes, node))
+        .limit(MAX_DISTANCE)
         .anyMatch(
             previous ->
-                previous != null
-                    && isSameEdit(previous.placement, next.placement)
+                isSameEdit(previous.placement, next.placement)
                     && Placements.wasBefore(nodes, previous, inserted));
+  }
+
+  /** Returns the previous sibling, also across a split of the parent, or null. */
+  private static @Nullable Node findPreviousInFamily(NodeSource nodes, Node node) {
+    Node sibling = ChildLists.findSibling(nodes, node, -1);
+    Boundaries members =
+        nodes.getNode(node.placement.family()).getBoundaries(EntryKind.CHILD_BOUNDARY);
+    for (int index = members.countBefore(node.placement.key(), nodes.sites) - 1;
+        sibling == null && index >= 0;
+        index--) {
+      Node member = nodes.findVisibleNode(members.getMember(index));
+      if (member != null && member.getChildCount() > 0) {
+        sibling = nodes.findVisibleNode(member.getChild(member.getChildCount() - 1));
+      }
+    }
+    return sibling;
   }
 
   private static boolean isSameEdit(Entry.Placement first, Entry.Placement second) {

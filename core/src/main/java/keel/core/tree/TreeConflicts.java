@@ -60,6 +60,14 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     if (origin != null) {
       others.add(origin);
     }
+    Entry.Placement undone = UndoneMoves.findOverriddenDestination(node);
+    // An indent, outdent or join has kept the position of the undone move without choosing it.
+    if (others.size() == 1
+        && undone != null
+        && (Regroupings.isRegrouping(nodes, node, node.placement)
+            || Joins.hasJoinInFamily(nodes, nodes.getOwner(node.placement)))) {
+      others.add(undone);
+    }
     if (others.size() > 1) {
       sink.addConflict(Conflict.Kind.CONCURRENT_MOVE, createMoveSides(others));
     }
@@ -184,10 +192,24 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
       deletion.addLateText(segment.slice().getText(), ids);
     }
     ids.addAll(JoinConflicts.findUnseenJoins(nodes, text, deletion));
+    if (isPartOfShownText(node) && !deletion.covers(node.id)) {
+      ids.add(node.id);
+    }
     return ids;
   }
 
   private List<Conflict.Side> createMoveSides(List<Entry.Placement> placements) {
     return placements.stream().map(placement -> createMoveSide(nodes, placement)).toList();
+  }
+
+  /** A part of a joined node stays at the position of that, which the host may have left. */
+  private boolean isPartOfShownText(Node node) {
+    Node previous =
+        node.isPart() && Joins.hasJoinInFamily(nodes, node)
+            ? Parts.findPreviousMember(nodes, node)
+            : null;
+    return previous != null
+        && Joins.isJoined(nodes, previous)
+        && nodes.isVisible(Joins.findHost(nodes, previous));
   }
 }

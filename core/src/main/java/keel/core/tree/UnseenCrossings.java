@@ -143,7 +143,10 @@ public final class UnseenCrossings {
   /** Omits the splits and joins of a text that has once passed {@code key} on purpose. */
   public static List<Entry.Crossing> listCrossingsOver(NodeSource nodes, Node family, int[] key) {
     List<Entry.Crossing> crossings = new ArrayList<>(family.getList(EntryKind.CROSSING));
-    crossings.removeIf(crossing -> !crossing.range().contains(key, nodes.sites));
+    crossings.removeIf(
+        crossing ->
+            crossing.cause() == Entry.Crossing.Cause.TEXT_END
+                || !crossing.range().contains(key, nodes.sites));
     List<Long> exemptNodes =
         crossings.stream()
             .filter(crossing -> crossing.cause() == Entry.Crossing.Cause.KNOWN_CHILD)

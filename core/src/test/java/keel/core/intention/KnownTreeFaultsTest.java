@@ -6,42 +6,36 @@ import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open histories of journal/bug-steps-change-order-silently.md. */
+/** Structural histories that have failed; see journal/bug-steps-change-order-silently.md. */
 class KnownTreeFaultsTest {
   @Test
-  @ExpectedToFail("the crossing is recorded in another host")
   void textOfAJoinedParagraphPassesNoChild() {
-    checkSeeds(WorkloadType.NESTING, 5022850, 5034315, 5045216);
+    checkSeeds(WorkloadType.NESTING, 5022850, 5034315, 5045216, 8031837, 8050063, 8106849);
   }
 
   @Test
-  @ExpectedToFail("its part gets an ordinary key")
   void splitOfJoinedTextPassesNoSibling() {
     checkSeeds(WorkloadType.STRUCTURE, 5016725);
   }
 
   @Test
-  @ExpectedToFail("the undo checks no order outside the manual")
   void undoneOutdentFromADeletedSectionKeepsTheOrder() {
-    checkSeeds(WorkloadType.NESTING, 5031882);
+    checkSeeds(WorkloadType.NESTING, 5031882, 8092054);
   }
 
   @Test
-  @ExpectedToFail("only the moved node has a crossing")
   void carriedNodePassesNoInsert() {
-    checkSeeds(WorkloadType.NESTING, 5033578);
+    checkSeeds(WorkloadType.NESTING, 5033578, 8002556, 8004225, 8012486, 8088921);
   }
 
   @Test
-  @ExpectedToFail("the conflict names only the inserted node")
   void undoneInsertClosesNoConflictOfItsFormerChild() {
-    checkSeeds(WorkloadType.NESTING, 5021120);
+    checkSeeds(WorkloadType.NESTING, 5021120, 8090574, 8104574, 8227847);
   }
 
   @Test
-  @ExpectedToFail("the undo of a split moves children with new targets")
   void undosOverrideNoConcurrentMove() {
-    checkSeeds(WorkloadType.NESTING, 5001529);
+    checkSeeds(WorkloadType.NESTING, 5001529, 8036584, 8124986);
   }
 
   @Test
@@ -51,15 +45,31 @@ class KnownTreeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("a redo moves the children that the join had missed")
   void redoneJoinHidesTheSameChildren() {
-    checkSeeds(WorkloadType.NESTING, 104929);
+    checkSeeds(WorkloadType.NESTING, 104929, 8020074, 8029371);
   }
 
   @Test
-  @ExpectedToFail("the conflict names the moved neighbour")
   void conflictOfAMoveNamesTheOutdentedContent() {
-    checkSeeds(WorkloadType.NESTING, 22491, 35660);
+    checkSeeds(WorkloadType.NESTING, 22491, 35660, 8011322, 8048612, 8075207);
+  }
+
+  @Test
+  void laterSplitOrJoinClosesNoConflict() {
+    checkSeeds(WorkloadType.NESTING, 8053902, 8084320, 8088653, 8107424, 8249794);
+    checkSeeds(WorkloadType.STRUCTURE, 8050938, 8060381);
+  }
+
+  @Test
+  void separatedTextMissesNoMoveOfItsHost() {
+    checkSeeds(WorkloadType.NESTING, 8022441);
+    checkSeeds(WorkloadType.STRUCTURE, 8010068);
+  }
+
+  @Test
+  void undoOfAMoveOrRestoreHidesNoOtherContent() {
+    checkSeeds(WorkloadType.NESTING, 8025305, 8073123);
+    checkSeeds(WorkloadType.STRUCTURE, 8030224, 8048862);
   }
 
   /** See journal/bug-second-copy-of-merged-cell-throws.md. */
@@ -84,7 +94,6 @@ class KnownTreeFaultsTest {
 
   /** See journal/bug-undo-of-restore-keeps-split.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfRestoreRemovesRestoredSplit() {
     checkSeeds(WorkloadType.STRUCTURE, 7000885);
   }

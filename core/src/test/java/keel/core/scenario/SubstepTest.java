@@ -1,0 +1,84 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The children of a step that is split or joined. */
+class SubstepTest {
+  @ParameterizedTest
+  @CsvSource({"insert t 0 w; delete x, w", "move x t 0, x"})
+  void newSubstepKeepsItsStepFromAConcurrentJoin(String commands, String child) {
+    assertThat(
+            Script.assertMerge(
+                "P(x s'A ' t'B')", "join t s", commands, "P(s'A ' t'B'(" + child + "))"))
+        .containsExactly("concurrent_join:t");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"insert t 0 w; undo", "move x t 0; undo"})
+  void undoneSubstepLeavesAConcurrentJoin(String commands) {
+    assertThat(Script.assertMerge("P(x s'A ' t'B')", "join t s", commands, "P(x s'A B')"))
+        .isEmpty();
+  }
+
+  @Test
+  void undoOfEnterKeepsTheOrderOfOldAndNewSubsteps() {
+    Peer peer = Scenario.createPeers("P(s'A B'(x z))", 1).getFirst();
+    List<Id> edits =
+        List.of(
+            peer.splitText("s", "B", "t"), peer.moveNode("x", "t", 0), peer.moveNode("z", "t", 1));
+    peer.insertNode("t", 1, "y");
+    peer.apply(edits.reversed().stream().map(Operation.Undo::new).toArray(Operation[]::new));
+    assertThat(peer.renderTree()).isEqualTo("P(s'A B'(x y z))");
+  }
+
+  @Test
+  void joinDoesNotRestoreARetainedSubstep() {
+    Peer peer =
+        Script.runMerges("P(x s'A ' t'B'(r(d)))", "delete r", "move x r 0").getFirst().getLast();
+    String before = peer.renderTree();
+    Id join = peer.joinText("t", "s");
+    assertThat(peer.renderTree()).isEqualTo(before.replace("' t'", ""));
+    peer.undoEdit(join);
+    assertThat(peer.renderTree()).isEqualTo(before);
+  }
+
+  @Test
+  void undoOfAMoveDoesNotSeparateAStepThatWasJoinedSince() {
+    Peer peer = Scenario.createPeers("P(s'A ' t'B'(x))", 1).getFirst();
+    Id move = peer.moveNode("x", "P", 0);
+    peer.joinText("t", "s");
+    Id undo = peer.undoEdit(move);
+    assertThat(peer.renderTree()).isEqualTo("P(x s'A B')");
+    assertThat(peer.document.listSkippedNodes(undo)).containsExactly(peer.getId("x"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '/',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          P(s'A B ' t'C D') / join t s; enter s D r / enter s B q; join t q; insert q 0 w / P(s'A ' q'B C ' r'D'(w))
+          P(w s'A' t'B') / move w P 3 | undo / move w t 0 / P(w s'A' t'B')
+          P(s'A B'(w)) / enter s B q; move w q 0; undo; undo; restore q / relabel w w / P(s'A ' q'B'(w))
+          """)
+  void displacedSubstepIsListedAndCanReturn(
+      String tree, String first, String second, String restored) {
+    for (List<Peer> peers : Script.runMerges(tree, first, second)) {
+      Peer peer = peers.getFirst();
+      List<Conflict> conflicts = peer.document.getConflicts(peer.getId("w"));
+      assertThat(conflicts).hasSize(1);
+      peer.apply(new Operation.Resolve(conflicts.getFirst().id(), 1));
+      assertThat(peer.renderTree()).isEqualTo(restored);
+      assertThat(peer.document.getConflicts(peer.getId("w"))).isEmpty();
+    }
+  }
+}
