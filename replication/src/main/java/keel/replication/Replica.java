@@ -121,8 +121,10 @@ public interface Replica {
   /** Returns a reader of the stored edits of {@code range}, or null if there is none. */
   @Nullable HistoryReader openHistoryReader(EditRange range);
 
-  /** Makes the edits of {@link HistoryPart#missing} gaps of their own. */
-  CompletableFuture<Void> splitHistoryGaps(Version missing);
+  /**
+   * Splits the {@link HistoryPart#missing} edits off the gaps that hold the edits of {@code part}.
+   */
+  CompletableFuture<Void> splitHistoryGaps(HistoryPart part);
 
   /**
    * Opens a checkpoint with every sendable edit for another peer. If that would take long, it opens

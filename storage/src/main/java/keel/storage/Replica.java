@@ -130,10 +130,10 @@ public interface Replica {
   @Nullable HistoryCursor readStoredEdits(EditRange range);
 
   /**
-   * Makes the edits of {@link HistoryPart#missing} gaps of their own, durably, so that {@link
-   * #appendHistory} accepts those that follow them.
+   * Splits the {@link HistoryPart#missing} edits off the gaps that hold the edits of {@code part},
+   * durably, so that {@link #appendHistory} accepts those.
    */
-  CompletableFuture<Void> splitHistoryGaps(Version missing);
+  CompletableFuture<Void> splitHistoryGaps(HistoryPart part);
 
   /**
    * Returns false for a join that format 1 or 2 left unfinished, until {@link #receiveCheckpoint}

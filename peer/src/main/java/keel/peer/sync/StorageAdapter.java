@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.HistoryPart;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.storage.CheckpointReceiver;
@@ -137,8 +138,8 @@ final class StorageAdapter implements keel.replication.Replica {
   }
 
   @Override
-  public CompletableFuture<Void> splitHistoryGaps(Version missing) {
-    return getReplica().splitHistoryGaps(missing);
+  public CompletableFuture<Void> splitHistoryGaps(HistoryPart part) {
+    return getReplica().splitHistoryGaps(part);
   }
 
   @Override

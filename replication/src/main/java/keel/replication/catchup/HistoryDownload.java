@@ -255,6 +255,7 @@ public final class HistoryDownload implements Download.Handler {
           context.reportWarning(
               "cannot store old edits from " + source + ": " + failure.getMessage());
           download.cancel();
+          download.discardPartialPart(); // It follows the part that is not stored.
           gaps = null;
           skippableGaps = List.of();
           firstRequestMillis = Map.of(); // A gap that cannot be split must not starve the others.
@@ -266,7 +267,7 @@ public final class HistoryDownload implements Download.Handler {
     return part.followsMissingEdits()
         ? context
             .replica
-            .splitHistoryGaps(part.missing())
+            .splitHistoryGaps(part)
             .thenComposeAsync(_ -> context.replica.appendHistory(part.edits()), context.scheduler)
         : context.replica.appendHistory(part.edits());
   }

@@ -122,6 +122,11 @@ public final class Download {
     }
   }
 
+  /** Has the next transfer resume no part; none may be in progress. */
+  public void discardPartialPart() {
+    partial = null;
+  }
+
   void cancelIfFailed() {
     if (source != null
         && (source.isClosed() || context.getMillis() - progressMillis > STALL_TIMEOUT_MILLIS)) {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.FixedVersion;
-import keel.core.Version;
+import keel.core.HistoryPart;
 import keel.core.codec.EncodedComposition;
 import keel.storage.CompositionPolicy;
 import keel.storage.StorageEnvironment;
@@ -234,7 +234,10 @@ public final class EditHistory {
       SiteRanges ranges = SiteRanges.decode(gaps.get(index).ranges());
       List<Edit> accepted = new ArrayList<>();
       for (Edit edit : edits) {
-        if (edit.lastCounter() <= ranges.getLastCounter(edit.site()) && ranges.removeIfNext(edit)) {
+        if (ranges.contains(edit)) {
+          if (!ranges.removeIfNext(edit)) {
+            break; // The later edits may depend on it.
+          }
           accepted.add(edit);
         }
       }
@@ -248,18 +251,19 @@ public final class EditHistory {
   }
 
   /**
-   * Returns the gaps, with the edits of {@code missing} in gaps of their own, so that the others
-   * can be stored first. Pass the result to {@link #replaceGaps} once a checkpoint holds it.
+   * Returns the gaps, with the missing edits of {@code part} in gaps of their own, so that its
+   * edits can be stored first. Pass the result to {@link #replaceGaps} once a checkpoint holds it.
    */
-  public List<Checkpoint.Gap> planSplit(Version missing, long firstLog) {
+  public List<Checkpoint.Gap> planSplit(HistoryPart part, long firstLog) {
     List<Checkpoint.Gap> planned = new ArrayList<>();
     for (Checkpoint.Gap gap : gaps) {
       if (gap.sequence() >= firstLog) {
         break;
       }
       SiteRanges rest = SiteRanges.decode(gap.ranges());
-      SiteRanges first = rest.takePrefixes(missing);
-      if (first.isEmpty() || rest.isEmpty()) {
+      SiteRanges first = rest.takePrefixes(part.missing());
+      // In any other gap, those counters need not be a causal prefix.
+      if (first.isEmpty() || part.edits().stream().noneMatch(rest::contains)) {
         planned.add(gap);
         continue;
       }

@@ -24,6 +24,7 @@ public final class HistoryReader {
 
   private final Disk disk;
   private final SiteRanges remaining;
+  private final SiteRanges missing = new SiteRanges();
   private final ArrayDeque<Edit> buffered = new ArrayDeque<>();
   private List<EditSegment> segments;
   private EditSegment.@Nullable Blocks blocks;
@@ -50,7 +51,7 @@ public final class HistoryReader {
 
   /** As {@link #readBatch}, but passes the gaps that come first. */
   public HistoryPart readPart(int maxBytes) throws IOException {
-    SiteRanges missing = new SiteRanges();
+
     while (peekEdit() == null && !isAtEnd()) {
       Version end =
           SiteRanges.decode(getSegment().openBlocks(disk).getSummary()).toEditRange().to();

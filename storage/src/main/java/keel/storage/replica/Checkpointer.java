@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import keel.core.Difference;
 import keel.core.Edit;
+import keel.core.HistoryPart;
 import keel.core.NodeRecord;
 import keel.core.Version;
 import keel.core.document.Document;
@@ -187,19 +188,19 @@ final class Checkpointer {
   }
 
   /** The body of a job. */
-  CompletableFuture<Void> splitGaps(Version missing) {
+  CompletableFuture<Void> splitGaps(HistoryPart part) {
     boolean hasRecentGap =
         history.listGaps().stream().anyMatch(gap -> gap.sequence() >= checkpoint.firstLog());
     CompletableFuture<Void> covered =
         hasRecentGap
             ? checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES)
             : CompletableFuture.completedFuture(null);
-    return covered.thenCompose(_ -> commitSplit(missing));
+    return covered.thenCompose(_ -> commitSplit(part));
   }
 
-  private CompletableFuture<Void> commitSplit(Version missing) {
+  private CompletableFuture<Void> commitSplit(HistoryPart part) {
     long firstLog = checkpoint.firstLog();
-    List<Checkpoint.Gap> planned = history.planSplit(missing, firstLog);
+    List<Checkpoint.Gap> planned = history.planSplit(part, firstLog);
     if (history.listGaps().containsAll(planned)) {
       return CompletableFuture.completedFuture(null);
     }

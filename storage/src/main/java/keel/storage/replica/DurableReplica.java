@@ -12,6 +12,7 @@ import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.FixedVersion;
+import keel.core.HistoryPart;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Version;
@@ -340,8 +341,8 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> splitHistoryGaps(Version missing) {
-    return checkpointer.enqueueJob(() -> checkpointer.splitGaps(missing));
+  public CompletableFuture<Void> splitHistoryGaps(HistoryPart part) {
+    return checkpointer.enqueueJob(() -> checkpointer.splitGaps(part));
   }
 
   @Override

@@ -23,7 +23,7 @@ record SalvagedHistory(Replica replica) {
     for (HistoryPart part : listParts(file.steps())) {
       stored =
           stored
-              .thenCompose(_ -> replica.splitHistoryGaps(part.missing()))
+              .thenCompose(_ -> replica.splitHistoryGaps(part))
               .thenCompose(_ -> replica.appendHistory(part.edits()));
     }
     return stored.thenApply(

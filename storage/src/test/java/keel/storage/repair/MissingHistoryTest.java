@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import keel.core.Edit;
 import keel.core.FixedVersion;
+import keel.core.HistoryPart;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
@@ -41,7 +42,9 @@ class MissingHistoryTest {
       SiteRanges missing = new SiteRanges();
       edits.subList(0, index).forEach(missing::addEdit);
 
-      runtime.await(laptop.splitHistoryGaps(missing.toEditRange().to()));
+      runtime.await(
+          laptop.splitHistoryGaps(
+              new HistoryPart(missing.toEditRange().to(), List.of(edits.get(index)))));
       runtime.await(laptop.appendHistory(List.of(edits.get(index))));
 
       assertThat(runtime.await(laptop.findEdit(edits.get(index).getId()))).isNotNull();

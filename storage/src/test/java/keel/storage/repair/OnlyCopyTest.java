@@ -235,7 +235,9 @@ class OnlyCopyTest {
     assertThatCode(
             () -> {
               for (int index = 0; index < edits.size(); index += 2) {
-                runtime.await(laptop.splitHistoryGaps(versions.get(index)));
+                runtime.await(
+                    laptop.splitHistoryGaps(
+                        new HistoryPart(versions.get(index), List.of(edits.get(index)))));
                 runtime.await(laptop.appendHistory(List.of(edits.get(index))));
               }
             })
@@ -346,7 +348,7 @@ class OnlyCopyTest {
       for (HistoryPart part = runtime.await(cursor.readPart(1));
           !part.edits().isEmpty();
           part = runtime.await(cursor.readPart(1))) {
-        runtime.await(target.splitHistoryGaps(part.missing()));
+        runtime.await(target.splitHistoryGaps(part));
         runtime.await(target.appendHistory(part.edits()));
       }
     }

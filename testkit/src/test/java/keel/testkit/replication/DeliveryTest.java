@@ -202,6 +202,23 @@ class DeliveryTest {
   }
 
   @Test
+  void historyPartIsNotResumedAfterItsPredecessorHasFailed() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 1);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(1500, 2000);
+    SimulatedPeer joiner = cluster.joinPeer(founder);
+    joiner.replica.isHistoryWritable = false;
+    cluster.network.runUntil(() -> joiner.replica.hasManual, 30_000);
+    joiner.accessLink = new AccessLink(50, 0);
+    cluster.network.runUntil(() -> !cluster.listWarnings().isEmpty(), 30_000);
+
+    joiner.replica.isHistoryWritable = true;
+
+    // The replica fails the test if it gets an edit out of order.
+    cluster.awaitHistory();
+  }
+
+  @Test
   void allPeersMergeABacklogAtTheSameTime() {
     SimulatedCluster cluster = new SimulatedCluster(1, 60);
     SimulatedPeer laptop = cluster.peers.getLast();

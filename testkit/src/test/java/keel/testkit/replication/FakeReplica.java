@@ -351,8 +351,12 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> splitHistoryGaps(Version missing) {
+  public CompletableFuture<Void> splitHistoryGaps(HistoryPart part) {
+    Version missing = part.missing();
     for (EditRange gap : listHistoryGaps()) {
+      if (!isInRange(part.edits().getFirst(), gap)) {
+        continue;
+      }
       Counters end = new Counters();
       gap.to()
           .forEachSite((site, to) -> end.setCounter(site, Math.min(to, missing.getCounter(site))));
