@@ -15,6 +15,7 @@ import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextConflicts;
 import keel.core.tree.TextDifference;
+import keel.core.tree.TextResolution;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,8 @@ record CursorOperations(
         !isFirst && isRecent(state) && shown.text().parts().size() == state.text().parts().size();
     if (!(isUnseen && !own.equals(shown.getSurroundings()))
         && !(isInBurst && !own.hasEdgeWordsOf(shown.getSurroundings()))
-        && (isFirst || !isInConflict(shown))) {
+        && (isFirst || !isInConflict(shown))
+        && !(isInBurst && hasUnstoredConflict(node))) {
       return false;
     }
     cache.cursors.setState(
@@ -188,6 +190,15 @@ record CursorOperations(
                 .mapToInt(Text::length)
                 .sum()
             == count;
+  }
+
+  /**
+   * The unfinished words of two other typists conflict for good once a third stores their merge.
+   */
+  private boolean hasUnstoredConflict(Node node) {
+    return TextResolution.of(edit.nodes, edit.nodes.getTextFamily(node)).getPatches().stream()
+        .flatMap(patch -> patch.insertedEntries().stream())
+        .anyMatch(item -> item.content() instanceof Entry.TextSides sides && !sides.isClosed());
   }
 
   private boolean isInConflict(TextLocation location) {

@@ -86,7 +86,8 @@ public final class EditBuilder {
             edit,
             values,
             new MoveConflictResolver(edit, moves),
-            new TextConflictResolver(edit, texts, marks, sides, this::splitText, this::joinText));
+            new TextConflictResolver(
+                edit, texts, marks, sides, this::splitText, this::separateText, this::joinText));
   }
 
   /** Call it before the operations. */
@@ -243,6 +244,10 @@ public final class EditBuilder {
 
   private void splitText(TextCursor cursor) {
     textReverter.changeBreak(() -> splits.splitText(cursor));
+  }
+
+  private void separateText(Node node) {
+    textReverter.changeBreak(() -> moves.restoreNode(node));
   }
 
   private void joinText(Node node, Node target) {

@@ -96,6 +96,11 @@ record SideReverter(
       if (TextDifference.findCommonParts(shown, hidden, edit.sites).stream()
           .allMatch(part -> haveSameMarks(markups, family.getList(EntryKind.MARK), part))) {
         closeSide(open, UndoRecords.createPromotion(open.side));
+        // A merge ignores a removal that follows its author's restoration, so these removals yield
+        // to a concurrent undo by the side's author.
+        for (TextDifference difference : TextDifference.compute(shown, hidden, edit.sites)) {
+          edit.texts.restoreCharacters(family.id, difference.getRemoved(shown));
+        }
         texts.replaceText(family, shown, hidden);
         markups.forEach(markup -> marks.restoreMissingParts(family, markup));
         return;
@@ -217,17 +222,20 @@ record SideReverter(
 
   /** Returns the open sides whose base is known. */
   private static List<OpenSide> listSides(Node family, Predicate<OpenSide> filter) {
-    if (!family.hasKind(EntryKind.TEXT_SIDE)) {
-      return List.of();
+    List<OpenSide> found =
+        family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+            .filter(entry -> !entry.isClosed() && entry.upperFamily() == family.id)
+            .flatMap(entry -> entry.sides().stream().map(side -> new OpenSide(family, entry, side)))
+            .filter(open -> open.side.baseDelta() != 0 && filter.test(open))
+            .filter(
+                open -> open.side.sources().stream().allMatch(each -> each.family() == family.id))
+            .toList();
+    if (found.isEmpty()) {
+      return found;
     }
     SideIndex index = new SideIndex(family);
-    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
-        .filter(entry -> entry.upperFamily() == family.id)
-        .flatMap(
-            entry ->
-                index.listOpenSides(entry).stream().map(side -> new OpenSide(family, entry, side)))
-        .filter(open -> open.side.baseDelta() != 0 && filter.test(open))
-        .filter(open -> open.side.sources().stream().allMatch(each -> each.family() == family.id))
+    return found.stream()
+        .filter(open -> index.listOpenSides(open.entry).contains(open.side))
         .toList();
   }
 }

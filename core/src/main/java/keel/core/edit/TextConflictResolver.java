@@ -21,15 +21,19 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Node;
+import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.text.Confirmations;
 import keel.core.text.Marks;
 import keel.core.text.Patch;
 import keel.core.text.Words;
+import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextConflict;
 import keel.core.tree.TextConflict.Span;
 import keel.core.tree.TextConflicts;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the range of a text conflict the text and the marks of one side, and closes it. */
 record TextConflictResolver(
@@ -38,6 +42,7 @@ record TextConflictResolver(
     MarkOperations marks,
     SideOperations sides,
     Consumer<TextCursor> splitter,
+    Consumer<Node> separator,
     BiConsumer<Node, Node> joiner) {
   private static final String BREAK = String.valueOf(Words.PARAGRAPH_BREAK);
 
@@ -69,18 +74,20 @@ record TextConflictResolver(
 
   /**
    * The visible paragraphs get all of {@code side}, so a deleted one must not return with the text
-   * that it replaces. Text that no side lists and that nobody has removed stays.
+   * that it replaces. Text that only another version has stays, as no side lists it.
    */
   private void eraseDeletedSpans(List<Span> spans, HiddenSide side) {
     LongSet hosts = new LongOpenHashSet();
     for (Span span : spans) {
+      if (hosts.contains(span.host())) {
+        continue;
+      }
       Node host = edit.nodes.getNode(span.host());
-      if (!hosts.contains(host.id)
-          && SideReader.of(NodeText.of(edit.nodes, host), edit.sites)
-              .readSide(side.author(), span.from(), span.to())
-              .sources()
-              .stream()
-              .allMatch(source -> isReplacedBy(source, side))) {
+      HiddenSide deleted =
+          SideReader.of(NodeText.of(edit.nodes, host), edit.sites)
+              .readSide(side.author(), span.from(), span.to());
+      if (deleted.sources().stream()
+          .allMatch(source -> isReplacedBy(source, deleted.getCharacters(source), side))) {
         hosts.add(host.id);
         texts.spliceText(host, span.from(), span.to() - span.from(), "", null);
       }
@@ -88,24 +95,24 @@ record TextConflictResolver(
   }
 
   /**
-   * Returns whether each character of {@code source} is in {@code side}, removed, or a merge's
-   * copy.
+   * Returns whether {@code side} has each character of {@code source}, or its author removed it. A
+   * merge's copy has other keys, and is compared by value.
    */
-  private boolean isReplacedBy(HiddenSide.Source source, HiddenSide side) {
+  private boolean isReplacedBy(HiddenSide.Source source, String characters, HiddenSide side) {
     Node family = edit.nodes.getNode(source.family());
     Run run = source.run();
-    List<Run> replaced = new ArrayList<>();
-    side.sources().stream()
-        .filter(each -> each.family() == family.id)
-        .forEach(each -> replaced.add(each.run()));
-    family.listTombstones().forEach(each -> replaced.add(each.toRun()));
+    if (family.<Entry.TextMerge>getList(EntryKind.TEXT_MERGE).stream()
+        .anyMatch(
+            merge -> merge.firstId() <= run.getNewestId() && run.getNewestId() <= merge.id())) {
+      return side.text().contains(characters);
+    }
+    List<Run> replaced = new ArrayList<>(List.of(side.toText(family.id, edit.sites).getRuns()));
+    family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE).stream()
+        .filter(each -> PackedIds.getSiteIndex(each.id()) == PackedIds.getSiteIndex(side.author()))
+        .forEach(each -> replaced.add(each.toRun()));
     return IntStream.range(0, run.length())
-            .mapToObj(index -> run.slice(index, index + 1))
-            .allMatch(
-                key -> replaced.stream().anyMatch(each -> each.countSharedCharacters(key) > 0))
-        || family.<Entry.TextMerge>getList(EntryKind.TEXT_MERGE).stream()
-            .anyMatch(
-                merge -> merge.firstId() <= run.getNewestId() && run.getNewestId() <= merge.id());
+        .mapToObj(index -> run.slice(index, index + 1))
+        .allMatch(key -> replaced.stream().anyMatch(each -> each.countSharedCharacters(key) > 0));
   }
 
   /** Storing the merge can change the order of the versions. */
@@ -224,8 +231,36 @@ record TextConflictResolver(
     }
     for (int index = breaks.length - 1; index >= 0 && host.state == NodeState.LIVE; index--) {
       texts.spliceText(host, breaks[index], 1, "", null);
-      splitter.accept(texts.findSplitPoint(host, breaks[index], null));
+      Node joined = findSeparableMember(host, breaks[index]);
+      if (joined == null) {
+        splitter.accept(texts.findSplitPoint(host, breaks[index], null));
+      } else {
+        separator.accept(joined);
+      }
     }
+  }
+
+  /**
+   * Returns the joined node that has the text of {@code host} from {@code offset} on, if its
+   * position directly follows. Unlike a split, two equal choices separate it once.
+   */
+  private @Nullable Node findSeparableMember(Node host, int offset) {
+    List<NodeText.Segment> segments = NodeText.of(edit.nodes, host).segments();
+    Node next = ChildLists.findListedSibling(edit.nodes, host, 1);
+    int start = 0;
+    for (int index = 1; index < segments.size(); index++) {
+      start += segments.get(index - 1).slice().length();
+      Node member = segments.get(index).member();
+      if (start == offset
+          && host.getChildCount() == 0
+          && Joins.listMembers(edit.nodes, member).size() == segments.size() - index
+          && edit.nodes.getOwner(member.placement).id == edit.nodes.getOwner(host.placement).id
+          && edit.keys.isOrdered(host.placement.key(), member.placement.key())
+          && (next == null || edit.keys.isOrdered(member.placement.key(), next.placement.key()))) {
+        return member;
+      }
+    }
+    return null;
   }
 
   private void writeMarks(Node host, int from, int to, List<Mark> expected) {

@@ -80,9 +80,14 @@ final class TextRecorder {
       }
       edit.removeEntries(family, EntryKind.WORD_CHANGE);
       if (family.getList(EntryKind.TEXT_HEAD).size() > 1) {
-        new SideIndex(family)
-            .listRedundantEntries()
-            .forEach(side -> edit.removeEntry(family.id, side.id()));
+        // The merge may remove the copy that makes another one redundant.
+        new SideIndex(resolved)
+            .listRedundantEntries().stream()
+                .filter(
+                    side ->
+                        family.findEntry(side.id()) >= 0
+                            && family.getEntries()[family.findEntry(side.id())].equals(side))
+                .forEach(side -> edit.removeEntry(family.id, side.id()));
       }
       formerHeads.put(family.id, family.getList(EntryKind.TEXT_HEAD));
       edit.removeEntries(family, EntryKind.TEXT_HEAD);

@@ -63,6 +63,7 @@ public final class UndoRecords {
       for (TextSides promotion : listEntries(family, PROMOTION_FLAG)) {
         HiddenSide promoted = promotion.sides().getFirst();
         if (PackedIds.getSiteIndex(promoted.author()) == PackedIds.getSiteIndex(base.author())
+            && promoted.author() <= base.author()
             && OrderKeys.compare(promotion.lower(), withdrawal.upper(), sites) < 0
             && OrderKeys.compare(withdrawal.lower(), promotion.upper(), sites) < 0
             && !heads.getChange(family, promotion.id()).isSeenByAny(change.getViewers(heads.size()))
@@ -93,7 +94,8 @@ public final class UndoRecords {
                     text.getRank(cell.getFirstKey(), sites)
                         < text.getRankAfter(cell.getFirstKey(), sites))
             .toList();
-    if (!promoted.hasBase(text, sites)
+    if (promoted.author() != base.author()
+        || !promoted.hasBase(text, sites)
         || !Cell.renderShown(range).equals(promoted.text())
         || range.stream().map(cell -> cell.range).distinct().count() > 1
         || baseCells.stream().mapToInt(cell -> cell.text.length()).sum() != text.length()) {

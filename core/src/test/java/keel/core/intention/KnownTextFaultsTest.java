@@ -48,7 +48,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail
   void thirdTypistDividesNoSentence() {
     assertHistoriesPass(WorkloadType.LIVE_TYPING, 6007618);
   }

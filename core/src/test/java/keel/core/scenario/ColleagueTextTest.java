@@ -13,7 +13,6 @@ import keel.core.document.PendingEdit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No merge, undo or resolution silently changes or erases what someone else wrote. */
 class ColleagueTextTest {
@@ -294,7 +293,6 @@ class ColleagueTextTest {
   }
 
   @Test
-  @ExpectedToFail
   void equalChoicesOfASideWithABreakSplitOnce() {
     createPeers("to 50' u'Nm now");
     first.replaceText("t", "50", "55");

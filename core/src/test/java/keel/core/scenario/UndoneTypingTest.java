@@ -169,6 +169,17 @@ class UndoneTypingTest {
     assertMerge("Set 55 Nm", 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "60 "})
+  void sideThatAnUndoShowsYieldsToItsAuthorsOfflineUndo(String replacement) {
+    Id hiddenEdit = colleague.replaceText("t", "50 ", replacement);
+    Id shownEdit = author.spliceText("t", 6, 0, "0");
+    author.receiveEdits(colleague.log);
+    author.undoEdit(shownEdit);
+    colleague.undoEdit(hiddenEdit);
+    assertMerge("Set 50 Nm", 0);
+  }
+
   private Id typeKey(int offset, int deleteCount, String key) {
     return author.apply(
         new Operation.Splice(
