@@ -58,8 +58,24 @@ async function runOutlineCommand(user: RandomUser, titles: Map<string, string>):
 
 const getTitleField = (page: Page) => page.getByRole("textbox", { name: "Title", exact: true });
 
-for (const seed of listSeeds("1-2")) {
-  test(`a failing peer saves exactly what the page showed, seed ${seed}`, async ({
+/** Adds a section or subsection at the selected row, and appends its title to `titles`. */
+async function insertSection(user: RandomUser, titles: string[]): Promise<void> {
+  const { page } = user;
+  const key = user.drawItem(["Control+Enter", "Control+Shift+Enter"]);
+  user.actions.push(`outline(${key})`);
+  titles.push(`Added ${titles.length}`);
+  await page.getByRole("tree").focus();
+  await pressKeys(page, key);
+  await page.keyboard.type(`${titles.at(-1)}\n`);
+}
+
+const CASES = [
+  ...listSeeds("1-2").map((seed) => ({ seed, addsSections: false })),
+  ...listSeeds("3").map((seed) => ({ seed, addsSections: true })),
+];
+
+for (const { seed, addsSections } of CASES) {
+  test(`a failing peer saves exactly what the page showed${addsSections ? ", and each new section" : ""}, seed ${seed}`, async ({
     startPeers,
     openEditor,
   }) => {
@@ -72,12 +88,14 @@ for (const seed of listSeeds("1-2")) {
     const observations = await observePage(page);
     const user = new RandomUser(page, seed, 0, { canUndo: false, canRunTableCommands: false });
     const titles = new Map<string, string>();
+    const addedTitles: string[] = [];
     await user.selectField();
     for (let round = 0; round < 6; round++) {
       const endFault = await FAULTS[round % FAULTS.length]!(peer);
       for (let step = 0; step < 16; step++) {
         const choice = user.drawIndex(8);
-        if (choice === 0) await runOutlineCommand(user, titles);
+        if (choice === 0 && addsSections) await insertSection(user, addedTitles);
+        else if (choice === 0) await runOutlineCommand(user, titles);
         else await (choice < 3 ? replaceRandomRange(user) : user.runAction());
       }
       const shown = await describePage(page);
@@ -90,6 +108,10 @@ for (const seed of listSeeds("1-2")) {
       expect(await describePage(page), user.actions.slice(-16).join(" ")).toEqual(shown);
       await expectPageToEqualExport(page, peer, section);
       for (const [node, title] of titles) expect((await peer.api.getNode(node)).label).toBe(title);
+      const labels = (await peer.exportNodes()).map(({ label }) => label);
+      expect(labels.filter((label) => /^(Added|New section)/.test(label)).sort()).toEqual(
+        addedTitles.toSorted(),
+      );
       await page.unrouteAll({ behavior: "wait" });
     }
     expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({ items: [] });
