@@ -10,8 +10,9 @@ import { runTableAction, type TableAction } from "../../src/page/commands/table-
 import { insertText } from "../../src/page/commands/text-commands";
 import type { Field, Position } from "../../src/page/model/anchors";
 import { isSelectionAltered } from "../../src/page/model/selection";
+import { findDeletionVersion } from "../../src/page/sync/base-version";
 import { DurableQueue } from "../../src/page/sync/durable-queue";
-import { applyAliases } from "../../src/page/sync/intents";
+import { applyAliases, type Intent } from "../../src/page/sync/intents";
 import { PageSession } from "../../src/page/sync/session";
 import { UndoHistory } from "../../src/page/sync/undo-history";
 import { FieldIndex } from "../../src/page/view/field-index";
@@ -45,12 +46,16 @@ export class CommandDriver implements Driver {
   private range!: [Position, Position];
   private chosenFields: Field[] = [];
   private cut: ReturnType<typeof cutSelection>;
+  private intentsSinceCut: Intent[] = [];
 
   constructor(peer: TestPeer) {
     const queue = new DurableQueue({ getItem: () => null, setItem() {}, removeItem() {} }, "");
     this.session = new PageSession(peer.api, queue, {
       listSelectedNodes: () => [],
-      onRead: (aliases) => applyAliases([this.cut, this.range], aliases),
+      onRead: (aliases, saved) => {
+        applyAliases([this.cut, this.range], aliases);
+        this.intentsSinceCut.push(...saved);
+      },
       onQueueChange() {},
       onRefusal() {},
     });
@@ -75,11 +80,15 @@ export class CommandDriver implements Driver {
   }
 
   cutSelection(): Promise<void> {
+    this.intentsSinceCut = [];
     return this.runCommand((draft) => void (this.cut = cutSelection(draft)));
   }
 
   pasteText(text?: string): Promise<void> {
     const { nodes = [], deleted } = (text === undefined && this.cut) || {};
+    if (deleted?.length) {
+      this.session.baseVersions.addVersion(findDeletionVersion(deleted, this.intentsSinceCut));
+    }
     return this.runCommand((draft) =>
       pasteContent(draft, createContent(nodes, text ?? ""), deleted),
     );

@@ -25,7 +25,11 @@ class Trial {
 
   async runCommands(commandCount: number): Promise<void> {
     for (let index = 0; index < commandCount; index++) {
-      if (index % COMMANDS_PER_DOCUMENT === 0) {
+      // No command applies to a section that has only its title left.
+      if (
+        index % COMMANDS_PER_DOCUMENT === 0 ||
+        listFields(await readTree(this.peer, this.section)).length < 2
+      ) {
         const node = this.random.createSection();
         this.section = (
           await this.peer.submitEdit("Ann", { op: "insert", parent: "root", node })

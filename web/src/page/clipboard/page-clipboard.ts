@@ -4,7 +4,7 @@ import type { EditEvent, NodeId } from "../../api/types";
 import { isOnPage, listPath, type PageModel, type PageNode } from "../model/page-model";
 import { embedPictures } from "../pictures/element";
 import type { PagePictures } from "../pictures/page-pictures";
-import { mergeVersions } from "../sync/base-version";
+import { findDeletionVersion, mergeVersions } from "../sync/base-version";
 import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import type { Editor } from "../view/editor";
@@ -226,20 +226,6 @@ export class PageClipboard {
       localStorage.removeItem(this.storageKey); // The storage is full, so only this tab has the cut.
     }
   }
-}
-
-/** Returns the base version of the `intents` that delete any of `nodes`, if each has one. */
-function findDeletionVersion(nodes: PageNode[], intents: readonly Intent[]): string | undefined {
-  const ids = new Set(nodes.map(({ id }) => id));
-  const versions = intents
-    .filter(
-      (intent) =>
-        intent.kind === "operation" &&
-        intent.operation.op === "delete" &&
-        ids.has(intent.operation.node),
-    )
-    .map(({ baseVersion = "" }) => baseVersion);
-  return versions.length === 0 || versions.includes("") ? undefined : mergeVersions(versions);
 }
 
 /** Returns the XML ids of the phrases in the page's live nodes that satisfy `predicate`. */

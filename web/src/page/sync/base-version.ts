@@ -1,6 +1,6 @@
 /** The version that an intent's user saw: for each site, the id of its latest edit. */
 import type { NodeId } from "../../api/types";
-import type { PageModel } from "../model/page-model";
+import type { PageModel, PageNode } from "../model/page-model";
 import type { Intent } from "./intents";
 
 const getSite = (id: string) => id.split("-")[0];
@@ -54,6 +54,23 @@ export function containsId(version: string, id: string): boolean {
     .replaceAll("+", "")
     .split(",")
     .some((latest) => getSite(latest) === getSite(id) && getCounter(id) <= getCounter(latest));
+}
+
+/** Returns the base version of the `intents` that delete any of `nodes`, if each has one. */
+export function findDeletionVersion(
+  nodes: PageNode[],
+  intents: readonly Intent[],
+): string | undefined {
+  const ids = new Set(nodes.map(({ id }) => id));
+  const versions = intents
+    .filter(
+      (intent) =>
+        intent.kind === "operation" &&
+        intent.operation.op === "delete" &&
+        ids.has(intent.operation.node),
+    )
+    .map(({ baseVersion = "" }) => baseVersion);
+  return versions.length === 0 || versions.includes("") ? undefined : mergeVersions(versions);
 }
 
 function isLoaded(model: PageModel, id: NodeId): boolean {
