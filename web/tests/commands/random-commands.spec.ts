@@ -65,10 +65,16 @@ class Trial {
     await driver.selectRange(from!, to!);
     const chosen = listSelected();
     const isConcurrent = action.inputs.length > 1 || random.drawIndex(2) === 0;
+    const formatOrder = () =>
+      listFields(model.root)
+        .map(({ node }) => node.id)
+        .join();
+    const order = formatOrder();
     const operation = this.drawRemoteOperation(model, action, isConcurrent);
     const remoteEdit = operation && this.otherPeer.submitEdit("Bo", operation);
     if (!isConcurrent) {
       await remoteEdit;
+      if (operation && formatOrder() === order) await this.waitForRemoteEdits(model);
       await this.waitForSync();
       await this.showModel(model);
     }
@@ -136,11 +142,23 @@ class Trial {
     return { op: "move", node: node.id, parent: model.getParent(node).id, after: previous.id };
   }
 
-  private showModel({ root }: Model): Promise<void> {
-    return this.driver.showSection(
-      this.section,
-      listFields(root).map(({ node }) => node.id),
-    );
+  /**
+   * The page looks the same before and after a move to the same position, but a deletion keeps a
+   * node whose move the page had not read. A temporary paragraph shows that it has.
+   */
+  private async waitForRemoteEdits(model: Model): Promise<void> {
+    const insert = { op: "insert", parent: this.section, node: { type: "para" } } as const;
+    const { created } = await this.otherPeer.submitEdit("Bo", insert);
+    await this.waitForSync();
+    await this.showModel(model, created);
+    await this.otherPeer.submitEdit("Bo", { op: "delete", node: created[0]! });
+  }
+
+  private showModel({ root }: Model, trailingNodes: NodeId[] = []): Promise<void> {
+    return this.driver.showSection(this.section, [
+      ...listFields(root).map(({ node }) => node.id),
+      ...trailingNodes,
+    ]);
   }
 
   private waitForSync(): Promise<void> {
