@@ -13,4 +13,4 @@
 - **Cost.** A typist's word can be hidden for a few keys. With three typists at one point, about 1 history in 200 ends in a conflict whose
   sides have the whole sentences.
 - **Regression.** An independent tester of the editor (a model) found that typing at an idle caret reverted a correction which the page had long shown. The first
-  key now ignores only an insertion at the caret of the last second, and a run ends after a pause of 3 s. `text-conflicts.spec.ts` has both cases.
+  key now ignores only an insertion at the caret of the last second, and a run ends after a pause of 3 s, [except within a word](bug-pause-divides-disputed-word.md). `text-conflicts.spec.ts` has both cases.

@@ -6,8 +6,6 @@ the cause. No fix was built.
 | Tests | A fix needs |
 | --- | --- |
 | `KnownMergeFaultsTest.delayedDeletion…` | A base version with gaps, or a site for each client |
-| `seen-state.spec.ts` (cut before a reload), `pictures.spec.ts` (delayed replacement) | The cut's version in the clipboard; `previous` for `setAttribute` |
-| `imported-markup.spec.ts` (Enter, indent) | To know on the page that an id is reused; a DITA entry's body as the target of a move |
 | `KnownMergeFaultsTest.changesOfTwoCopies…` | A conflict between the copies of one cell |
 | `KnownMergeFaultsTest.runStaysWhole…`, `TextPruningTest.numberThatTwo…` | More of a list's or text's past than its record keeps |
 | `StorageFaultTest.interruptedDeletion…` | A table command as one edit |

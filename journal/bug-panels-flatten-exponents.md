@@ -1,7 +1,12 @@
-# History and the memory area quoted 10⁴ as 104
+# Panels quoted 10⁴ as 104, and 20 ±2 as 202
 
-- **Found by:** a developer (a model), by reading; then reproduced in the browser.
-- **Cause:** The items of `/nodes/{id}/history` and `/memory` had no marks.
-- **Fix:** They have `marks`, cut to the excerpt, and the panels write raised and lowered characters.
-- **Test:** `panels.spec.ts`, "… quotes an exponent as an exponent".
-- **Remainder:** The lists of changes still flatten it, because a `Change` holds two strings. That case is expected to fail.
+- **Found by:** a developer (a model), by reading; then reproduced in the browser. An independent tester of the clients (a model)
+  found the tolerance.
+- **Symptom:** History, the memory area, Edits, Changes, previews, comparisons and conflict cards showed a number that nobody
+  wrote.
+- **Cause:** Their replies had stored text without marks. The first fix knew only DocBook's elements, and only History and the
+  memory area.
+- **Fix:** Changes and conflict sides have marks too, and every panel quotes through `flattenScripts`.
+- **Test:** `panels.spec.ts`, "… quotes …"; `imported-markup.spec.ts`, "the panels quote an imported …".
+- **Cost and limits:** A quotation omits generated units. `before` and `after` stay the stored text, because highlights need its
+  offsets.

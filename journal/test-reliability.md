@@ -22,4 +22,7 @@ without a restart took 1.6 s in that run.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | The random test with three users lost a pasted text. | An arrow key had selected a **Missing** line. The editor then had no caret, and ignored input. | Input goes to the preceding text. Ten further runs passed. |
+| The random commands never ended (seed 207). | No command applies to a section that has only its title left. | The test then starts a new section. |
+| They expected a block to be deleted that stayed (browser, seed 210). | A colleague had moved it to its own position, so the test could not see that the page lacked the move. The deletion rightly kept it. | A temporary paragraph shows when the page has the move. |
+| The test with three users reported a lost character that was in a title (seed 153). | Its observer missed deferred keys that continue an undo step. | It observes each stored input. |
 | The tests' JVM did not exit within 30 s. | `Process.onExit` on a process that has already exited polls its id. The thread dump showed that poll, so the id had been reused. `keel cluster` had the same call. | Only a live process is waited for. |

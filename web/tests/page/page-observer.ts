@@ -36,15 +36,23 @@ export function observePage(page: Page) {
         if (!after.has(character)) observations.removed.push(character);
       }
     };
-    // Input that waited for an undo runs outside any event. It stores its step, and then renders.
+    // Input that waited for the peer runs outside any event. It stores its intent, and then renders.
     const setItem = localStorage.setItem.bind(localStorage);
-    const groups = new Set<string>();
+    const inputKeys = new Set<string>();
     Storage.prototype.setItem = (key, value) => {
       setItem(key, value);
       if (!key.includes(".page-queue.")) return;
-      const { group } = (JSON.parse(value) as { intents: Intent[] }).intents.at(-1)!;
-      if (!groups.has(group)) void Promise.resolve(locateCharacters()).then(compareWith);
-      groups.add(group);
+      const intent = (JSON.parse(value) as { intents: Intent[] }).intents.at(-1)!;
+      // A further key rewrites the text or label of an unsent intent.
+      const inputKey = JSON.stringify(intent, [
+        "group",
+        "idempotencyKey",
+        "text",
+        "operation",
+        "label",
+      ]);
+      if (!inputKeys.has(inputKey)) void Promise.resolve(locateCharacters()).then(compareWith);
+      inputKeys.add(inputKey);
     };
     let before = locateCharacters();
     const comparePages = () => compareWith(before);
