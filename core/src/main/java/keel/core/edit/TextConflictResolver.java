@@ -20,6 +20,7 @@ import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -235,9 +236,22 @@ record TextConflictResolver(
       if (joined == null) {
         splitter.accept(texts.findSplitPoint(host, breaks[index], null));
       } else {
-        separator.accept(joined);
+        separateText(joined);
       }
     }
+  }
+
+  /** Its undo is a new join: a merge would treat the former one as concurrent with this edit. */
+  private void separateText(Node member) {
+    long family = Objects.requireNonNull(Joins.findJoin(edit.nodes, member)).family();
+    separator.accept(member);
+    Inverse.RevertBreak change = (Inverse.RevertBreak) edit.inverses.removeLast();
+    edit.inverses.add(
+        new Inverse.RevertBreak(
+            member.id,
+            change.before(),
+            change.after(),
+            List.of(new Inverse.JoinText(member.id, family))));
   }
 
   /**
