@@ -66,6 +66,8 @@ public interface DocumentView {
 
   Version getVersion();
 
+  MergeRules getRules();
+
   /** Returns the number of visible nodes, in constant time. */
   int getNodeCount();
 

@@ -245,6 +245,7 @@ abstract class StateView implements DocumentView {
     }
   }
 
+  @Override
   public final MergeRules getRules() {
     return getNodes().getRules();
   }

@@ -11,7 +11,7 @@ import keel.core.table.ImpliedChanges;
 /** Finds the merged cell that an operation changes, without creating a view of any other node. */
 record MergedCells(EditContext edit, DocumentView view) {
   /** Reaches the entry from a paragraph in a list in it. */
-  private static final int MAX_DEPTH = 4;
+  static final int MAX_DEPTH = 4;
 
   List<Operation> listImpliedChanges(Operation operation) {
     Id id =

@@ -11,7 +11,9 @@ public final class ColumnPins {
 
   /** Returns whether {@code name} is a pin of a node that had and has the given attributes. */
   public static boolean isPin(String name, Set<String> oldNames, Set<String> newNames) {
-    if (name.equals(SpanIds.SPAN) || name.startsWith(SpanIds.SPANNED_BY)) {
+    if (name.equals(SpanIds.SPAN)
+        || name.startsWith(SpanRows.SPANNED_BY)
+        || name.equals(SpanRows.MOVED)) {
       return true;
     }
     return (name.equals(TableAttributes.COLUMN) || name.equals(TableAttributes.LAST_COLUMN))

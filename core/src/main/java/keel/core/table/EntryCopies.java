@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -36,15 +38,27 @@ record EntryCopies(DocumentView document, NodeView table) {
     return entry.attributes().containsKey(TableAttributes.COPY_OF);
   }
 
+  /** Such a copy did not inherit the span id of its source. */
+  static boolean isFormatTwoCopy(NodeView entry) {
+    return isCopy(entry) && !entry.attributes().containsKey(COPY_HASH);
+  }
+
+  static String getSourceId(NodeView copy) {
+    return copy.attributes().getOrDefault(TableAttributes.COPY_OF, "");
+  }
+
   /** Returns those of the {@code entries} of one row that the grid omits. */
   List<NodeView> listRedundantCopies(List<NodeView> entries) {
     List<NodeView> copies = entries.stream().filter(EntryCopies::isCopy).toList();
+    List<NodeView> redundant = new ArrayList<>(0);
+    copies.forEach(copy -> addRedundantBesideSource(copy, entries, redundant));
     if (copies.size() < 2) {
-      return List.of();
+      return redundant;
     }
-    List<NodeView> redundant = new ArrayList<>();
     for (List<NodeView> group :
-        copies.stream().collect(Collectors.groupingBy(this::describeOrigin)).values()) {
+        copies.stream()
+            .collect(Collectors.groupingBy(copy -> describeOrigin(copy, copies)))
+            .values()) {
       List<NodeView> unchanged =
           group.stream()
               .filter(copy -> getInitialHash(copy).equals(hashContent(copy)))
@@ -56,6 +70,23 @@ record EntryCopies(DocumentView document, NodeView table) {
               unchanged.size()));
     }
     return redundant;
+  }
+
+  /** Format 1 moved a merged entry to the slot into which a concurrent deleter copies it. */
+  private void addRedundantBesideSource(
+      NodeView copy, List<NodeView> entries, List<NodeView> redundant) {
+    for (NodeView entry : entries) {
+      if (!isFormatTwoCopy(copy)
+          && entry.id().toString().equals(getSourceId(copy))
+          && Objects.equals(
+              entry.attributes().get(TableAttributes.COLUMN),
+              copy.attributes().get(TableAttributes.COLUMN))) {
+        Stream.of(copy, entry)
+            .filter(node -> hashContent(node).equals(getInitialHash(copy)))
+            .findFirst()
+            .ifPresent(redundant::add);
+      }
+    }
   }
 
   /**
@@ -72,7 +103,7 @@ record EntryCopies(DocumentView document, NodeView table) {
   }
 
   private boolean hasCurrentSource(NodeView copy) {
-    Id source = Id.parse(copy.attributes().getOrDefault(TableAttributes.COPY_OF, ""));
+    Id source = Id.parse(getSourceId(copy));
     try {
       return source != null && getInitialHash(copy).equals(hashContent(document.getNode(source)));
     } catch (ArchiveUnavailableException | InvalidOperationException e) {
@@ -86,14 +117,21 @@ record EntryCopies(DocumentView document, NodeView table) {
         .containsKey(TableAttributes.DELETED + copy.attributes().get(TableAttributes.COLUMN));
   }
 
-  private List<Object> describeOrigin(NodeView copy) {
-    return List.of(
-        copy.attributes().containsKey(COPY_HASH)
-            ? SpanIds.getSpanId(copy)
-            : List.of(
-                copy.attributes().get(TableAttributes.COPY_OF),
-                copy.attributes().getOrDefault(TableAttributes.COLUMN, "")),
-        getInitialHash(copy));
+  /** A copy of format 2 has the span of a current copy of its source among {@code copies}. */
+  private List<Object> describeOrigin(NodeView copy, List<NodeView> copies) {
+    Object span =
+        (isFormatTwoCopy(copy) ? copies : List.of(copy))
+            .stream()
+                .filter(
+                    other ->
+                        !isFormatTwoCopy(other) && getSourceId(other).equals(getSourceId(copy)))
+                .<Object>map(SpanIds::getSpanId)
+                .findFirst()
+                .orElse(
+                    List.of(
+                        getSourceId(copy),
+                        copy.attributes().getOrDefault(TableAttributes.COLUMN, "")));
+    return List.of(span, getInitialHash(copy));
   }
 
   /** A copy of format 2 has no hash, and counts as unchanged. */

@@ -2,10 +2,11 @@ package keel.core.table;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -35,17 +36,38 @@ public final class EntryPinner {
       case Operation.JoinText join -> pinForRemoval(join.node());
       case Operation.SplitText split -> pinForRemoval(split.node());
       case Operation.Split split -> pinForRemoval(split.at());
-      case Operation.Move move ->
-          Stream.concat(
-                  pinForRemoval(move.node()).stream(),
-                  pinForArrival(
-                      document.getNode(move.node()).type(), move.parent(), move.position())
-                      .stream())
-              .distinct()
-              .toList();
+      case Operation.Move move -> pinForMove(move);
+      case Operation.Restore restore -> pinForRestore(document.getNode(restore.node()));
       case Operation.Insert insert -> pinForInsert(insert);
       default -> List.of();
     };
+  }
+
+  private List<Operation> pinForMove(Operation.Move move) {
+    NodeView node = document.getNode(move.node());
+    Set<Operation> pins = new LinkedHashSet<>(pinForRemoval(node.id()));
+    pins.addAll(pinForArrival(node.type(), move.parent(), move.position()));
+    if (node.type().equals("row")
+        && (!pins.isEmpty()
+            || SpanRows.namesAnySpan(node)
+            || listEntries(document.getRestorableChildren(node.id())).stream()
+                .anyMatch(SpanIds::hasSpanId))) {
+      pins.add(new Operation.SetAttribute(node.id(), SpanRows.MOVED, "true"));
+    }
+    return List.copyOf(pins);
+  }
+
+  /** A row that an earlier format deleted is no longer counted by {@code morerows}. */
+  private List<Operation> pinForRestore(NodeView node) {
+    Id group = node.parent();
+    if (group == null
+        || !node.type().equals("row")
+        || SpanRows.namesAnySpan(node)
+        || !document.getNode(group).state().isVisible()
+        || !mayBeInRowSpan(document.getRestorableChildren(node.id()), group)) {
+      return List.of();
+    }
+    return new TablePins(new TableSource(document, findTable(group).id())).pinAllSpans();
   }
 
   private List<Operation> pinForRemoval(Id id) {
@@ -60,7 +82,7 @@ public final class EntryPinner {
           : List.of();
     }
     return switch (node.type()) {
-      case "row" -> mayBeInRowSpan(id, parent) ? pinRow(id) : List.of();
+      case "row" -> mayBeInRowSpan(document.getChildren(id), parent) ? pinRow(id) : List.of();
       case "colspec", "spanspec" -> pinTable(parent);
       default -> List.of();
     };
@@ -111,8 +133,8 @@ public final class EntryPinner {
   }
 
   /** A row in a span has an entry that starts one, or lacks an entry in some column. */
-  private boolean mayBeInRowSpan(Id row, Id group) {
-    List<NodeView> entries = listEntries(document.getChildren(row));
+  private boolean mayBeInRowSpan(List<Id> rowChildren, Id group) {
+    List<NodeView> entries = listEntries(rowChildren);
     Map<String, String> attributes = findTable(group).attributes();
     int originalCount = TableAttributes.parseNumber(attributes.get("cols"));
     long insertedCount =
@@ -137,7 +159,7 @@ public final class EntryPinner {
     TablePins pins = readTable(table);
     int rowIndex = pins.findRow(id);
     List<Operation> operations =
-        new ArrayList<>(rowIndex < 0 ? List.of() : pins.pinRows(rowIndex, rowIndex + 1));
+        new ArrayList<>(rowIndex < 0 ? List.of() : pins.pinSpans(rowIndex));
     operations.removeIf(
         pin ->
             pin instanceof Operation.SetAttribute set

@@ -2,6 +2,7 @@ package keel.core.table;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +32,7 @@ final class GridBuilder {
   private final Map<String, Integer> indexes = new HashMap<>();
 
   /** For each column, shown or not, the index of the last shown column up to it. */
-  private final Map<String, Integer> endIndexes = new HashMap<>();
+  final Map<String, Integer> endIndexes = new HashMap<>();
 
   /** By column id, the parsed {@link SpanIds#SPANS}. */
   private final Map<String, Set<String>> spanIds = new HashMap<>();
@@ -130,11 +131,8 @@ final class GridBuilder {
     int rowEnd = rowIndex + 1;
     if (!entries.isEmpty()) {
       SourceEntry entry = entries.getFirst();
-      Set<String> named = entry.getNamedColumns();
-      int lastIndex = columnIndex;
-      for (String id : named.isEmpty() ? Set.of(entry.lastColumn()) : named) {
-        lastIndex = Math.max(lastIndex, endIndexes.getOrDefault(id, columnIndex));
-      }
+      Set<String> named = findNamedColumns(entry);
+      int lastIndex = named.isEmpty() ? getEndIndex(entry.lastColumn()) : findLastIndex(named);
       while (columnEnd <= lastIndex
           && coversColumn(entry, named, columns.get(columnEnd).id())
           && firstFreeRows[columnEnd] <= rowIndex
@@ -156,6 +154,42 @@ final class GridBuilder {
         entries.stream().map(SourceEntry::node).toList());
   }
 
+  private int findLastIndex(Set<String> ids) {
+    int lastIndex = -1;
+    for (String id : ids) {
+      lastIndex = Math.max(lastIndex, getEndIndex(id));
+    }
+    return lastIndex;
+  }
+
+  private int getEndIndex(String column) {
+    return endIndexes.getOrDefault(column, -1);
+  }
+
+  /**
+   * A list that was written for another last column still applies if it has narrowed the cell
+   * further, or if both have widened it and the list has done so further.
+   */
+  private Set<String> findNamedColumns(SourceEntry entry) {
+    Set<String> named = entry.getNamedColumns();
+    if (!named.isEmpty() || !entry.hasColumnSpan()) {
+      return named;
+    }
+    int lastIndex = getEndIndex(entry.lastColumn());
+    for (Map.Entry<String, String> attribute : entry.node().attributes().entrySet()) {
+      if (attribute.getKey().startsWith(SpanIds.COLUMNS)) {
+        Set<String> ids = SpanIds.parseIds(attribute.getValue());
+        int namedIndex = findLastIndex(ids);
+        int baseIndex = getEndIndex(attribute.getKey().substring(SpanIds.COLUMNS.length()));
+        if (namedIndex < Math.min(baseIndex, lastIndex)
+            || (baseIndex < lastIndex && lastIndex < namedIndex)) {
+          return ids;
+        }
+      }
+    }
+    return named;
+  }
+
   /** Returns whether an author saw {@code entry} in {@code column}, which is within its range. */
   private boolean coversColumn(SourceEntry entry, Set<String> namedColumns, String column) {
     if (namedColumns.contains(column)
@@ -164,9 +198,9 @@ final class GridBuilder {
     }
     String spans = findSpans(column);
     if (spans != null
-        && spanIds
-            .computeIfAbsent(column, _ -> SpanIds.parseIds(spans))
-            .contains(SpanIds.getSpanId(entry.node()))) {
+        && !Collections.disjoint(
+            spanIds.computeIfAbsent(column, _ -> SpanIds.parseIds(spans)),
+            SpanIds.listSpanIds(entry.node()))) {
       return true;
     }
     int number = TableSource.getNumber(column);
@@ -174,11 +208,15 @@ final class GridBuilder {
         TableSource.getNumber(entry.column()) < number
             && number < TableSource.getNumber(entry.lastColumn());
     // The commands of format 2 did not list the spans of a column.
+    boolean isInUnlistedRange =
+        spans == null
+            && findSpans(entry.column()) == null
+            && findSpans(entry.lastColumn()) == null
+            && getEndIndex(column) <= getEndIndex(entry.lastColumn());
     return namedColumns.isEmpty()
-        && (isInOriginalRange
-            || (spans == null
-                && findSpans(entry.column()) == null
-                && findSpans(entry.lastColumn()) == null));
+        ? isInOriginalRange || isInUnlistedRange
+        : isInUnlistedRange
+            && source.table.attributes().containsKey(TableAttributes.POSITION + column);
   }
 
   private @Nullable String findSpans(String column) {

@@ -32,8 +32,8 @@ public final class ImpliedChanges {
       int rowIndex = new TablePins(source).findRow(row);
       return rowIndex < 0
           ? List.of()
-          : SpanIds.setRowSpan(
-              source, entry, rowIndex, TableAttributes.parseNumber(set.value()) + 1);
+          : new SpanRows(source.rows, entry, rowIndex)
+              .translateMoreRows(TableAttributes.parseNumber(set.value()));
     }
     List<NodeView> copies =
         EntryCopies.isCopy(entry)

@@ -1,13 +1,11 @@
 package keel.core.table;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import keel.core.NodeView;
-import keel.core.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +13,14 @@ import org.jspecify.annotations.Nullable;
  * other rows and columns after a concurrent insert, move or deletion.
  */
 final class SpanIds {
-  /** On an entry: the id of its span, which its copies share. It overrides {@code morerows}. */
+  /** On an entry: the id of its span, which its copies share; see {@link SpanRows}. */
   static final String SPAN = TableAttributes.PREFIX + "span";
 
-  /** On a row, followed by a span id: the pin of a row that {@code morerows} covered. */
-  static final String SPANNED_BY = TableAttributes.PREFIX + "spanned-by-";
-
-  /** On a row, followed by a span id: "true" or "false", which overrides {@link #SPANNED_BY}. */
-  static final String MERGED = TableAttributes.PREFIX + "merged-";
-
-  /** On an entry: the ids of its columns. It overrides {@link TableAttributes#LAST_COLUMN}. */
-  static final String COLUMNS = TableAttributes.PREFIX + "columns";
+  /**
+   * On an entry, followed by a column id: the ids of its columns. It applies while {@link
+   * TableAttributes#LAST_COLUMN}, which only commands of formats 1 and 2 change, is that column.
+   */
+  static final String COLUMNS = TableAttributes.PREFIX + "columns-";
 
   /**
    * On the table, followed by a column id: the spans that covered it when it was inserted or moved.
@@ -43,33 +38,11 @@ final class SpanIds {
     return entry.attributes().getOrDefault(SPAN, entry.id().toString());
   }
 
-  static boolean coversRow(NodeView entry, NodeView row) {
-    String merged = row.attributes().get(MERGED + getSpanId(entry));
-    return merged != null
-        ? Boolean.parseBoolean(merged)
-        : row.attributes().containsKey(SPANNED_BY + getSpanId(entry));
-  }
-
-  static boolean namesAnySpan(NodeView row) {
-    return row.attributes().keySet().stream()
-        .anyMatch(name -> name.startsWith(MERGED) || name.startsWith(SPANNED_BY));
-  }
-
-  /** Returns the operations that give the pinned {@code entry} at {@code rowIndex} that span. */
-  static List<Operation> setRowSpan(TableSource source, NodeView entry, int rowIndex, int rowSpan) {
-    List<Operation> operations = new ArrayList<>();
-    for (int index = rowIndex + 1; index < source.rows.size(); index++) {
-      NodeView row = source.rows.get(index).node();
-      boolean isCovered = index < rowIndex + rowSpan;
-      if (isCovered
-          || coversRow(entry, row)
-          || index <= rowIndex + TableSource.getMoreRows(entry)) {
-        operations.add(
-            new Operation.SetAttribute(
-                row.id(), MERGED + getSpanId(entry), Boolean.toString(isCovered)));
-      }
-    }
-    return operations;
+  /** Returns the ids that rows and columns may have for {@code entry}, its own first. */
+  static List<String> listSpanIds(NodeView entry) {
+    return EntryCopies.isFormatTwoCopy(entry)
+        ? List.of(getSpanId(entry), EntryCopies.getSourceId(entry))
+        : List.of(getSpanId(entry));
   }
 
   static Set<String> parseIds(@Nullable String value) {

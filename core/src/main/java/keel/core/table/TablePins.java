@@ -2,9 +2,11 @@ package keel.core.table;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
@@ -47,11 +49,42 @@ final class TablePins {
   }
 
   List<Operation> pinAllRows() {
-    return pinRows(0, source.rows.size());
+    return pinRows(0, source.rows.size(), Set.of());
   }
 
-  /** Pins the rows from {@code from} to before {@code to}, and all that spans join to them. */
-  List<Operation> pinRows(int from, int to) {
+  List<Operation> pinAllSpans() {
+    return pinNeighbors(
+        source.rows.stream()
+            .flatMap(row -> row.entries().stream())
+            .filter(entry -> entry.moreRows() > 0)
+            .map(entry -> entry.node().id())
+            .collect(Collectors.toSet()));
+  }
+
+  /** Pins the columns of the row at {@code rowIndex}, and of all that spans join to it. */
+  List<Operation> pinColumns(int rowIndex) {
+    return pinRows(rowIndex, rowIndex + 1, Set.of());
+  }
+
+  /** As {@link #pinColumns}, and pins the rows of each span that has that row. */
+  List<Operation> pinSpans(int rowIndex) {
+    Set<Id> entries = new HashSet<>();
+    int index = rowIndex;
+    do {
+      for (SourceEntry entry : source.rows.get(index).entries()) {
+        if (index + entry.moreRows() >= rowIndex) {
+          entries.add(entry.node().id());
+        }
+      }
+    } while (isSpanned[index--]);
+    return pinRows(rowIndex, rowIndex + 1, entries);
+  }
+
+  /**
+   * Pins the columns of the rows from {@code from} to before {@code to}, and of all that spans join
+   * to them. Pins the rows of only {@code changedEntries}, as the counts of the others stay exact.
+   */
+  List<Operation> pinRows(int from, int to, Set<Id> changedEntries) {
     while (isSpanned[from]) {
       from--;
     }
@@ -61,7 +94,7 @@ final class TablePins {
     List<Operation> operations = new ArrayList<>();
     for (int index = to - 1; index >= from; index--) {
       for (SourceEntry entry : source.rows.get(index).entries().reversed()) {
-        pinEntry(entry, index, operations);
+        pinEntry(entry, index, changedEntries, operations);
       }
     }
     return operations;
@@ -75,7 +108,7 @@ final class TablePins {
       boolean hasSpan = isSpanned[index] || entries.stream().anyMatch(SourceEntry::hasSpan);
       for (SourceEntry entry :
           (hasSpan ? entries : selectNeighbors(entries, changedEntries)).reversed()) {
-        pinEntry(entry, index, operations);
+        pinEntry(entry, index, changedEntries, operations);
       }
     }
     return operations;
@@ -102,7 +135,8 @@ final class TablePins {
     return selected;
   }
 
-  private void pinEntry(SourceEntry entry, int rowIndex, List<Operation> operations) {
+  private void pinEntry(
+      SourceEntry entry, int rowIndex, Set<Id> changedEntries, List<Operation> operations) {
     if (!entry.isPinned()) {
       Id id = entry.node().id();
       if (!entry.lastColumn().equals(entry.column())) {
@@ -112,14 +146,10 @@ final class TablePins {
       operations.add(new Operation.SetAttribute(id, TableAttributes.COLUMN, entry.column()));
     }
     if (entry.hasSpan() && !SpanIds.hasSpanId(entry.node())) {
-      String name = SpanIds.SPANNED_BY + SpanIds.getSpanId(entry.node());
-      for (int index = rowIndex + 1;
-          index <= rowIndex + entry.moreRows() && isSpanned[index] && index < source.rows.size();
-          index++) {
-        operations.add(
-            new Operation.SetAttribute(source.rows.get(index).node().id(), name, "true"));
-      }
       operations.add(pinSpanId(entry.node()));
+    }
+    if (entry.hasSpan() && changedEntries.contains(entry.node().id())) {
+      operations.addAll(new SpanRows(source.rows, entry.node(), rowIndex).listPins());
     }
   }
 

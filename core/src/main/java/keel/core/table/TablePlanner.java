@@ -37,8 +37,8 @@ public final class TablePlanner {
   private final TableSource source;
   private final Grid grid;
   private final List<Grid.Column> hiddenColumns;
+  private final Map<String, Integer> endIndexes;
   private final RandomGenerator random;
-
   private final TablePins tablePins;
 
   /** Reads the plain table or CALS {@code tgroup} with the id {@code table}. */
@@ -47,6 +47,7 @@ public final class TablePlanner {
     GridBuilder builder = new GridBuilder(source);
     grid = builder.build();
     hiddenColumns = builder.hiddenColumns;
+    endIndexes = builder.endIndexes;
     this.random = random;
     tablePins = new TablePins(source);
   }
@@ -78,8 +79,8 @@ public final class TablePlanner {
     for (int rowIndex = grid.rows().size() - 1; rowIndex >= 0; rowIndex--) {
       for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
         if (cell.columnSpan() > 1 && coversColumn.test(cell)) {
-          pins.addAll(tablePins.pinRows(rowIndex, rowIndex + 1));
-          spanIds.add(SpanIds.getSpanId(cell.entries().getFirst()));
+          pins.addAll(tablePins.pinColumns(rowIndex));
+          spanIds.addAll(SpanIds.listSpanIds(cell.entries().getFirst()));
         }
       }
     }
@@ -110,11 +111,11 @@ public final class TablePlanner {
         if (cell.entries().isEmpty() || Collections.disjoint(columns, moved)) {
           continue;
         }
-        SourceEntry entry = findEntry(rowIndex, cell);
+        SourceEntry entry = findEntry(rowIndex, cell.entries().getFirst());
         Set<String> ids = new HashSet<>(entry.getNamedColumns());
         if (entry.hasColumnSpan() && ids.addAll(listIds(columns))) {
-          pins.addAll(tablePins.pinRows(rowIndex, rowIndex + 1));
-          operations.add(setColumns(entry.node(), ids));
+          pins.addAll(tablePins.pinColumns(rowIndex));
+          operations.add(setColumns(entry, ids));
         }
       }
     }
@@ -137,14 +138,15 @@ public final class TablePlanner {
         new Operation.SetAttribute(
             grid.table().id(), TableAttributes.DELETED + column.id(), "true"));
     Set<Id> changedEntries = new HashSet<>();
-    for (Grid.Row row : grid.rows()) {
+    for (int rowIndex = 0; rowIndex < grid.rows().size(); rowIndex++) {
+      Grid.Row row = grid.rows().get(rowIndex);
       for (Grid.Cell cell : row.cells()) {
         for (NodeView entry :
             cell.columnIndex() == columnIndex ? cell.entries() : List.<NodeView>of()) {
           changedEntries.add(entry.id());
           if (cell.columnSpan() > 1) {
             operations.add(
-                copyEntry(entry, row, columnIndex + 1, cell.rowSpan(), cell.columnSpan() - 1));
+                copyEntry(findEntry(rowIndex, entry), row, columnIndex + 1, cell.columnSpan() - 1));
           }
           operations.add(new Operation.Delete(entry.id()));
         }
@@ -166,10 +168,19 @@ public final class TablePlanner {
     for (int index = 0; index < rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
         if (index + cell.rowSpan() > rowIndex) {
-          attributes.put(SpanIds.MERGED + SpanIds.getSpanId(cell.entries().getFirst()), "true");
+          SpanIds.listSpanIds(cell.entries().getFirst())
+              .forEach(id -> attributes.put(SpanRows.INSERTED_IN + id, "true"));
           Arrays.fill(isCovered, cell.columnIndex(), cell.columnIndex() + cell.columnSpan(), true);
         }
       }
+    }
+    if (attributes.isEmpty()
+        && source
+            .rows
+            .subList(Math.max(0, rowIndex - 1), Math.min(rows.size(), rowIndex + 1))
+            .stream()
+            .anyMatch(SpanRows::hasPins)) {
+      attributes.put(SpanRows.INSERTED_IN_NONE, "true");
     }
     List<NodeContent> entries = new ArrayList<>();
     for (int index = 0; index < isCovered.length; index++) {
@@ -189,8 +200,7 @@ public final class TablePlanner {
         new Operation.Insert(
             group, position, new NodeContent("row", "", "", attributes, List.of(), entries)));
     return new TablePlan(
-        tablePins.isSpanned(rowIndex) ? tablePins.pinRows(rowIndex, rowIndex + 1) : List.of(),
-        operations);
+        tablePins.isSpanned(rowIndex) ? tablePins.pinColumns(rowIndex) : List.of(), operations);
   }
 
   /**
@@ -206,18 +216,16 @@ public final class TablePlanner {
         for (NodeView entry : cell.entries()) {
           operations.add(
               copyEntry(
-                  entry,
+                  findEntry(rowIndex, entry),
                   rows.get(rowIndex + 1),
                   cell.columnIndex(),
-                  cell.rowSpan() - 1,
                   cell.columnSpan()));
         }
       }
     }
     operations.add(new Operation.Delete(rows.get(rowIndex).node().id()));
     boolean isInSpan = tablePins.isSpanned(rowIndex) || tablePins.isSpanned(rowIndex + 1);
-    return new TablePlan(
-        isInSpan ? tablePins.pinRows(rowIndex, rowIndex + 1) : List.of(), operations);
+    return new TablePlan(isInSpan ? tablePins.pinSpans(rowIndex) : List.of(), operations);
   }
 
   /** Returns the attributes that put a new entry in {@code column}. */
@@ -261,10 +269,12 @@ public final class TablePlanner {
       }
     }
     NodeView entry = anchor.entries().getFirst();
-
+    SpanRows spanRows = new SpanRows(source.rows, entry, rowIndex);
     operations.add(
-        setColumns(entry, listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
-    operations.addAll(SpanIds.setRowSpan(source, entry, rowIndex, rowSpan));
+        setColumns(
+            findEntry(rowIndex, entry),
+            listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
+    operations.addAll(spanRows.setRowSpan(rowSpan));
     for (int index = columnIndex + columnSpan; index < columnIndex + anchor.columnSpan(); index++) {
       if (isOnlyCellOfColumn(anchor, index)) { // A plain table needs an entry to keep the column.
         operations.add(
@@ -272,10 +282,12 @@ public final class TablePlanner {
                 grid.rows().get(rowIndex).node().id(), Position.LAST, createEntry(index, "")));
       }
     }
-    Set<Operation> pins = new LinkedHashSet<>(tablePins.pinRows(rowIndex, rowIndex + rowSpan));
+    Set<Operation> pins =
+        new LinkedHashSet<>(tablePins.pinRows(rowIndex, rowIndex + rowSpan, Set.of()));
     if (!SpanIds.hasSpanId(entry)) {
       pins.add(TablePins.pinSpanId(entry));
     }
+    pins.addAll(spanRows.listPins());
     return new TablePlan(List.copyOf(pins), operations);
   }
 
@@ -289,10 +301,9 @@ public final class TablePlanner {
                     && columnIndex < other.columnIndex() + other.columnSpan());
   }
 
-  private SourceEntry findEntry(int rowIndex, Grid.Cell cell) {
-    Id id = cell.entries().getFirst().id();
+  private SourceEntry findEntry(int rowIndex, NodeView node) {
     return source.rows.get(rowIndex).entries().stream()
-        .filter(entry -> entry.node().id().equals(id))
+        .filter(entry -> entry.node().id().equals(node.id()))
         .findFirst()
         .orElseThrow();
   }
@@ -301,19 +312,18 @@ public final class TablePlanner {
    * Repeats a merged entry in the slots that remain of it. Moving it would take along a value that
    * someone concurrently types for the deleted row or column; that is a conflict instead.
    */
-  private Operation copyEntry(
-      NodeView entry, Grid.Row row, int columnIndex, int rowSpan, int columnSpan) {
-    Map<String, String> attributes = new TreeMap<>(entry.attributes());
-
-    attributes.put(TableAttributes.COLUMN, getColumn(columnIndex).id());
-    attributes.remove(TableAttributes.LAST_COLUMN);
-    attributes.put(
-        SpanIds.COLUMNS,
-        SpanIds.formatIds(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
-    attributes.compute(
-        TableAttributes.MORE_ROWS, (_, _) -> rowSpan == 1 ? null : Integer.toString(rowSpan - 1));
+  private Operation copyEntry(SourceEntry entry, Grid.Row row, int columnIndex, int columnSpan) {
+    List<String> columns = listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan));
+    int lastIndex = endIndexes.getOrDefault(entry.lastColumn(), columnIndex);
+    String lastColumn = columns.get(Math.clamp(lastIndex - columnIndex, 0, columnSpan - 1));
+    Map<String, String> attributes = new TreeMap<>(entry.node().attributes());
+    attributes.keySet().removeIf(name -> name.startsWith(SpanIds.COLUMNS));
+    attributes.put(TableAttributes.COLUMN, columns.getFirst());
+    attributes.put(TableAttributes.LAST_COLUMN, lastColumn);
+    attributes.put(SpanIds.COLUMNS + lastColumn, SpanIds.formatIds(columns));
+    attributes.put(SpanRows.getPinName(entry.node()), "true");
     return new Operation.Insert(
-        row.node().id(), Position.LAST, source.copies.createCopy(entry, attributes));
+        row.node().id(), Position.LAST, source.copies.createCopy(entry.node(), attributes));
   }
 
   private void deleteEmptyCell(int rowIndex, Grid.Cell cell, List<Operation> operations) {
@@ -365,8 +375,9 @@ public final class TablePlanner {
     return columns.stream().map(Grid.Column::id).toList();
   }
 
-  private static Operation setColumns(NodeView entry, Collection<String> ids) {
-    return new Operation.SetAttribute(entry.id(), SpanIds.COLUMNS, SpanIds.formatIds(ids));
+  private static Operation setColumns(SourceEntry entry, Collection<String> ids) {
+    return new Operation.SetAttribute(
+        entry.node().id(), SpanIds.COLUMNS + entry.lastColumn(), SpanIds.formatIds(ids));
   }
 
   private NodeContent createEntry(int columnIndex, String text) {

@@ -113,13 +113,18 @@ public final class TableSlicer {
             .filter(column -> !column.isRetained() && TableSource.getNumber(column.id()) > 0)
             .count();
     int start = rowIndex;
+    boolean isMarked = findMarkedEnd(start) > start;
+    int countedRowCount = 0;
     for (int index = rowIndex; index >= 0; index--) {
       List<NodeView> entries = readEntries(snapshot, index);
-      if (index + getMoreRows(entries) >= start || namesAnySpan(start)) {
+      if (getMoreRows(entries) >= countedRowCount || isMarked) {
         start = index;
+        isMarked = findMarkedEnd(start) > start;
+        countedRowCount = 0;
       }
+      countedRowCount += isInsertedInSpan(index) ? 0 : 1;
       // No span passes a row that has an entry in every column.
-      if (!namesAnySpan(start)
+      if (!isMarked
           && entries.stream().filter(TableSlicer::isInOriginalColumn).count()
               >= originalColumnCount) {
         break;
@@ -132,18 +137,36 @@ public final class TableSlicer {
   private Slice createSlice(int from, int minEnd) {
     DocumentView cache = new CachingView(snapshot); // The slice reads the same entries.
     int end = minEnd;
+    int countedEnd = from;
     for (int index = from; index < Math.min(end, rows.size()); index++) {
-      end = Math.max(end, index + 1 + getMoreRows(readEntries(cache, index)));
-      if (end == index + 1 && namesAnySpan(end)) {
-        end++;
+      if (index < countedEnd && isInsertedInSpan(index)) {
+        countedEnd++;
+      }
+      countedEnd = Math.max(countedEnd, index + 1 + getMoreRows(readEntries(cache, index)));
+      end = Math.max(end, countedEnd);
+      if (end == index + 1) {
+        end = findMarkedEnd(end);
       }
     }
     return new Slice(cache, from, end);
   }
 
-  private boolean namesAnySpan(int rowIndex) {
-    return rowIndex < rows.size()
-        && SpanIds.namesAnySpan(snapshot.getNode(rows.get(rowIndex).id()));
+  /**
+   * Returns the index after the next row whose attributes can put the row at {@code rowIndex} into
+   * a span, or else {@code rowIndex}.
+   */
+  private int findMarkedEnd(int rowIndex) {
+    int limit = Math.min(rows.size(), rowIndex + SpanRows.MAX_GAP_LENGTH + 1);
+    for (int index = rowIndex; index < limit; index++) {
+      if (SpanRows.namesAnySpan(snapshot.getNode(rows.get(index).id()))) {
+        return index + 1;
+      }
+    }
+    return rowIndex;
+  }
+
+  private boolean isInsertedInSpan(int rowIndex) {
+    return SpanRows.hasPrefix(snapshot.getNode(rows.get(rowIndex).id()), SpanRows.INSERTED_IN);
   }
 
   private List<NodeView> readEntries(DocumentView view, int rowIndex) {

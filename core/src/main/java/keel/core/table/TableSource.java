@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Position;
@@ -38,13 +39,16 @@ final class TableSource {
 
     /** Returns no ids if the entry covers all up to {@link #lastColumn}. */
     Set<String> getNamedColumns() {
-      return SpanIds.parseIds(node.attributes().get(SpanIds.COLUMNS));
+      return SpanIds.parseIds(node.attributes().get(SpanIds.COLUMNS + lastColumn));
     }
   }
 
   record SourceRow(NodeView node, NodeView group, List<SourceEntry> entries) {}
 
   static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
+
+  /** The DITA attributes with which an entry shows the content of another. */
+  private static final List<String> CONTENT_REFERENCES = List.of("conref", "conkeyref");
 
   final NodeView table;
   final EntryCopies copies;
@@ -91,18 +95,14 @@ final class TableSource {
   }
 
   private SourceEntry countNamedRows(SourceEntry entry, int rowIndex) {
-    if (!SpanIds.hasSpanId(entry.node)) {
+    if (!SpanIds.hasSpanId(entry.node) && !EntryCopies.isCopy(entry.node)) {
       return entry;
-    }
-    int end = rowIndex + 1;
-    while (end < rows.size() && SpanIds.coversRow(entry.node, rows.get(end).node)) {
-      end++;
     }
     return new SourceEntry(
         entry.node,
         entry.column,
         entry.lastColumn,
-        end - rowIndex - 1,
+        new SpanRows(rows, entry.node, rowIndex).countRows(),
         entry.isPinned,
         entry.isEmpty);
   }
@@ -206,16 +206,20 @@ final class TableSource {
       if (hiddenNodes.contains(node.id())) {
         continue;
       }
-      boolean isEmpty =
-          node.text().isEmpty()
-              && node.label().isEmpty()
-              && document.getChildren(node.id()).isEmpty();
-      entries.add(new SourceEntry(node, column, lastColumn, moreRows, isPinned, isEmpty));
+      entries.add(new SourceEntry(node, column, lastColumn, moreRows, isPinned, isEmpty(node)));
     }
     originalColumnCount = Math.max(originalColumnCount, lastNumber);
     if (!hiddenNodes.contains(row.id())) {
       rows.add(new SourceRow(row, group, entries));
     }
+  }
+
+  private boolean isEmpty(NodeView entry) {
+    return entry.text().isEmpty()
+        && entry.label().isEmpty()
+        && document.getChildren(entry.id()).isEmpty()
+        && (document.getRules() == MergeRules.FORMAT_2
+            || CONTENT_REFERENCES.stream().noneMatch(entry.attributes()::containsKey));
   }
 
   /**
@@ -246,7 +250,7 @@ final class TableSource {
 
   /** Returns 0 if the rows name the span of {@code entry} instead. */
   static int getMoreRows(NodeView entry) {
-    return SpanIds.hasSpanId(entry)
+    return SpanRows.hasPinnedRows(entry)
         ? 0
         : TableAttributes.parseNumber(entry.attributes().get(TableAttributes.MORE_ROWS));
   }
