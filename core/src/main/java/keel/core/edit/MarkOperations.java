@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -32,22 +33,37 @@ final class MarkOperations {
   }
 
   void addMark(Node node, Mark mark, @Nullable String revision) {
-    for (Span span : findSpans(node, mark.from(), mark.to(), revision)) {
+    List<Span> spans = findSpans(node, mark.from(), mark.to(), revision);
+    Mark checked =
+        new Mark(
+            mark.from(),
+            mark.to(),
+            Arguments.checkName("mark type", mark.type()),
+            Arguments.checkAttributes(mark.attributes()));
+    if (tryHideStaleChange(node, checked, true, revision)) {
+      return;
+    }
+    for (Span span : spans) {
       insertMarkup(
           span.family(),
           new Entry.Markup(
-              PackedIds.NONE,
-              span.first(),
-              span.last(),
-              Arguments.checkName("mark type", mark.type()),
-              Arguments.checkAttributes(mark.attributes())));
+              PackedIds.NONE, span.first(), span.last(), checked.type(), checked.attributes()));
     }
   }
 
   void removeMark(Node node, int from, int to, String type, @Nullable String revision) {
-    for (Span span : findSpans(node, from, to, revision)) {
-      removeMarks(span, type);
+    List<Span> spans = findSpans(node, from, to, revision);
+    if (!tryHideStaleChange(node, new Mark(from, to, type, Map.of()), false, revision)) {
+      spans.forEach(span -> removeMarks(span, type));
     }
+  }
+
+  private boolean tryHideStaleChange(
+      Node node, Mark mark, boolean isAddition, @Nullable String revision) {
+    return revision != null
+        && revisions.hasOtherBreaks(revision)
+        && new StaleMarks(edit, revisions.openRevision(node, revision))
+            .tryHideChange(mark, isAddition);
   }
 
   /** Returns the keys between two adjacent characters that no mark reaches by an erased end. */

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.Text;
@@ -41,10 +42,18 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
                 new WordFormat(
                     family.text.getRank(word.getKey(0), edit.sites),
                     new Marks.Format(markup.type(), markup.attributes())))) {
+          long latestId = edit.getLatestId();
           BitSet before = computeCoverage(marks, markup, word);
           BitSet after = computeCoverage(current, markup, word);
           recordDifference(family, word, after, before, MarkChange.encodeMarkup(markup, true));
           recordDifference(family, word, before, after, MarkChange.encodeMarkup(markup, false));
+          if (edit.getLatestId() != latestId) {
+            // An undo skips this empty splice if the number has changed, and its marks with it.
+            Surroundings words =
+                SplicedRange.of(family, word, word, edit.sites).findSurroundings(edit.nodes);
+            edit.inverses.add(
+                new Inverse.RevertSplice(family.id, word, word, words.before(), words.after()));
+          }
         }
       }
     }

@@ -93,8 +93,9 @@ record SideReverter(
       }
       Text hidden = open.side.toText(edit.sites);
       List<Markup> markups = listMarkups(open.side, hidden);
-      if (TextDifference.findCommonParts(shown, hidden, edit.sites).stream()
-          .allMatch(part -> haveSameMarks(markups, family.getList(EntryKind.MARK), part))) {
+      if (open.side.hasMarkChange()
+          || TextDifference.findCommonParts(shown, hidden, edit.sites).stream()
+              .allMatch(part -> haveSameMarks(markups, family.getList(EntryKind.MARK), part))) {
         closeSide(open, UndoRecords.createPromotion(open.side));
         // A merge ignores a removal that follows its author's restoration, so these removals yield
         // to a concurrent undo by the side's author.
@@ -102,6 +103,14 @@ record SideReverter(
           edit.texts.restoreCharacters(family.id, difference.getRemoved(shown));
         }
         texts.replaceText(family, shown, hidden);
+        for (Markup markup : family.<Markup>getList(EntryKind.MARK)) {
+          if (open.side.hasMarkChange()
+              && open.containsRange(
+                  new SplicedRange(family, markup.first(), markup.last(), edit.sites))
+              && markups.stream().noneMatch(other -> Markups.haveSameValue(other, markup))) {
+            marks.removeMarkup(family, markup);
+          }
+        }
         markups.forEach(markup -> marks.restoreMissingParts(family, markup));
         return;
       }
@@ -116,8 +125,9 @@ record SideReverter(
       SplicedRange range = getRange(open.family, splice);
       int start = text.getRank(range.first(), edit.sites);
       int end = text.getRankAfter(range.last(), edit.sites);
-      if (!TextDifference.compute(text.slice(start, end), splice.inserted(), edit.sites)
-          .isEmpty()) {
+      if (EqualChanges.isTypedByOthers(open.family, text.slice(start, end))
+          || !TextDifference.compute(text.slice(start, end), splice.inserted(), edit.sites)
+              .isEmpty()) {
         return false;
       }
       hasSeenWords &=
@@ -129,20 +139,31 @@ record SideReverter(
     }
     HiddenSide rest =
         HiddenSide.of(open.side.author(), open.family.id, text, computeMarks(open, before, text));
-    if (open.side.hasBase(text, edit.sites)) {
+    // The inverse of a change of marks has an empty splice.
+    boolean revertsMarks =
+        splices.stream()
+            .anyMatch(
+                each ->
+                    TextDifference.compute(each.removed(), each.inserted(), edit.sites).isEmpty());
+    boolean isAuthor = edit.isByUndoingAuthor(open.side.author());
+    if (open.side.hasBase(text, edit.sites)
+        && (!open.side.hasMarkChange() || (revertsMarks && isAuthor))) {
       closeSide(open, UndoRecords.createWithdrawal(open.side, rest));
       return true;
     }
-    if (!hasSeenWords
-        || !edit.isByUndoingAuthor(open.side.author())
-        || rest.text().equals(open.side.text())) {
+    if (!hasSeenWords || !isAuthor || revertsMarks || rest.text().equals(open.side.text())) {
       return false;
     }
     closeSide(open, List.of(open.side));
     long baseHash = open.side.hashBase(edit.sites);
     sides.setSideOpen(
         open.family,
-        copyEntry(open, List.of(rest.withBaseDelta(baseHash - text.hashIdentities(edit.sites)))),
+        copyEntry(
+            open,
+            List.of(
+                rest.withBaseDelta(
+                    HiddenSide.encodeBaseDelta(
+                        baseHash - text.hashIdentities(edit.sites), open.side.hasMarkChange())))),
         true);
     return true;
   }

@@ -11,7 +11,8 @@ import keel.core.Mark;
  * @param sources the keys of the characters, under which a resolution restores them
  * @param baseDelta the {@link Text#hashIdentities hash} of its <i>base</i>, the text that both this
  *     side and the winner started from, minus its own; or 0 if unknown. Adding the same characters
- *     to both does not change it
+ *     to both does not change it. It is shifted left by one bit, which is set if the side's author
+ *     has also changed the marks of a number
  */
 public record HiddenSide(
     long author, String text, List<Mark> marks, List<Source> sources, long baseDelta) {
@@ -41,12 +42,20 @@ public record HiddenSide(
 
   /** Returns whether {@code other} has exactly the characters of this side's base. */
   public boolean hasBase(Text other, SiteTable sites) {
-    return baseDelta != 0 && hashBase(sites) == other.hashIdentities(sites);
+    return baseDelta != 0 && hashBase(sites) << 1 == other.hashIdentities(sites) << 1;
+  }
+
+  public boolean hasMarkChange() {
+    return (baseDelta & 1) != 0;
+  }
+
+  public static long encodeBaseDelta(long hashDifference, boolean hasMarkChange) {
+    return hashDifference << 1 | (hasMarkChange ? 1 : 0);
   }
 
   /** Requires a {@code baseDelta} other than 0. */
   public long hashBase(SiteTable sites) {
-    long hash = baseDelta;
+    long hash = baseDelta >> 1;
     for (Source source : sources) {
       Run run = source.run;
       hash += Text.hashRun(run.getSiteIndex(), run.getOffset(), run.length(), sites);

@@ -246,6 +246,20 @@ final class Cell {
             || copies.stream().anyMatch(copy -> !copy.insertion().isAuthored()));
   }
 
+  /** Returns whether {@code branch} has seen two authors remove one copy of this cell. */
+  boolean hasEqualRemovalsIn(Branch branch) {
+    List<Long> removed =
+        copies.stream()
+            .filter(
+                copy ->
+                    copy.removal() != null
+                        && copy.removal().isAuthored()
+                        && branch.hasSeen(copy.removal()))
+            .map(Lifetime::copy)
+            .toList();
+    return removed.stream().distinct().count() < removed.size();
+  }
+
   boolean isChangedByMergeIn(Branch branch) {
     return listChanges().stream().anyMatch(each -> !each.isAuthored() && branch.hasSeen(each));
   }

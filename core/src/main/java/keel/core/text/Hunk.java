@@ -8,6 +8,7 @@ import java.util.List;
  * @param sides one branch for each distinct text
  * @param showsFirstSide false if no version can be shown whole, so that the hunk shows nothing
  * @param equalSides the branches whose authors wrote the shown text too, with other characters
+ * @param sharedSides the sides whose text another branch has too
  * @param markChanges the changes of marks alone by which the sides differ
  */
 record Hunk(
@@ -16,6 +17,7 @@ record Hunk(
     List<Branch> sides,
     boolean showsFirstSide,
     List<Branch> equalSides,
+    List<Branch> sharedSides,
     List<Change> markChanges) {
   List<Branch> listHiddenSides() {
     return sides.subList(showsFirstSide ? 1 : 0, sides.size());

@@ -93,9 +93,11 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
       }
     }
     if (rules != MergeRules.FORMAT_2) {
-      MarkChange.listDisputed(family, heads, sites).stream()
-          .filter(each -> !each.change().isSeenBy(branch.head()))
-          .forEach(each -> each.revertIn(marks, sites));
+      MarkChange.revertHidden(
+          MarkChange.listDisputed(family, heads, sites),
+          each -> !each.change().isSeenBy(branch.head()),
+          marks,
+          sites);
       addHiddenMarks(family, branch, marks);
     }
     return marks;

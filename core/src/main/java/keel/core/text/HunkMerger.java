@@ -59,6 +59,7 @@ final class HunkMerger {
     List<Branch> distinct = new ArrayList<>();
     List<Branch> typing = new ArrayList<>();
     List<Branch> equal = new ArrayList<>();
+    List<Branch> shared = new ArrayList<>();
     for (Branch branch : ranked) {
       Branch twin =
           hasGap(hunk, branch)
@@ -70,6 +71,8 @@ final class HunkMerger {
           && twin.head() == ranked.getFirst().head()
           && hunk.stream().anyMatch(cell -> cell.isTypedUnseen(branch, twin))) {
         equal.add(branch);
+      } else {
+        shared.add(twin);
       }
       if (twin == null
           || new InsertionMerger(cells, range, List.of(twin, branch), rules).areFirstKeystrokes()) {
@@ -87,7 +90,13 @@ final class HunkMerger {
     hunk.forEach(cell -> cell.isShown = isWhole && cell.isIn(first));
     hunks.add(
         new Hunk(
-            range.from(), range.to(), distinct, isWhole, isWhole ? equal : List.of(), List.of()));
+            range.from(),
+            range.to(),
+            distinct,
+            isWhole,
+            isWhole ? equal : List.of(),
+            shared,
+            List.of()));
   }
 
   private Content readContent(List<Cell> hunk, Branch branch) {

@@ -2,6 +2,7 @@ package keel.core.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
@@ -49,8 +50,26 @@ public record MarkChange(Node family, Markup markup, boolean isAddition, Change 
         && Markups.countCharacters(markup, cell.text, sites) > 0;
   }
 
-  /** Reverts this change in {@code marks}, unless they lack it. */
-  void revertIn(List<Markup> marks, SiteTable sites) {
+  /** Reverts those {@code changes} in {@code marks} that are hidden, unless an equal one is not. */
+  static void revertHidden(
+      List<MarkChange> changes,
+      Predicate<MarkChange> isHidden,
+      List<Markup> marks,
+      SiteTable sites) {
+    List<MarkChange> hidden = changes.stream().filter(isHidden).toList();
+    for (MarkChange each : hidden) {
+      if (changes.stream()
+          .noneMatch(
+              other ->
+                  !hidden.contains(other)
+                      && other.isAddition == each.isAddition
+                      && Markups.haveSameValue(other.markup, each.markup))) {
+        each.revertIn(marks, sites);
+      }
+    }
+  }
+
+  private void revertIn(List<Markup> marks, SiteTable sites) {
     if (isAddition) {
       Markups.eraseRange(marks, markup, _ -> true, family.text, sites);
     } else if (!hasMark(marks, sites)) {

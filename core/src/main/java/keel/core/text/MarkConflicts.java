@@ -41,7 +41,9 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
         .noneMatch(branch -> change.change().isSeenBy(branch.head()))) {
       List<Branch> sides = new ArrayList<>(shown.subList(0, Math.min(1, shown.size())));
       sides.add(author);
-      hunks.add(new Hunk(from, to, sides, !shown.isEmpty(), List.of(), List.of(change.change())));
+      hunks.add(
+          new Hunk(
+              from, to, sides, !shown.isEmpty(), List.of(), List.of(), List.of(change.change())));
     }
     return true;
   }

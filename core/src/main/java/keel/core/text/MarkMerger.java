@@ -53,11 +53,11 @@ final class MarkMerger {
   /** Also adds to {@code hunks} the versions whose {@link MarkChange} it reverts. */
   void addToPatch(Patch patch, MarkConflicts conflicts, List<Hunk> hunks) {
     listDisputedTombstones().stream().filter(Markups::isErasure).forEach(this::applyErasure);
-    for (MarkChange change : MarkChange.listDisputed(family, heads, sites)) {
-      if (conflicts.hideChange(change, hunks)) {
-        change.revertIn(marks, sites);
-      }
-    }
+    MarkChange.revertHidden(
+        MarkChange.listDisputed(family, heads, sites),
+        change -> conflicts.hideChange(change, hunks),
+        marks,
+        sites);
     List<Entry.Markup> stored = family.getList(EntryKind.MARK);
     if (!marks.equals(stored)) {
       stored.stream()

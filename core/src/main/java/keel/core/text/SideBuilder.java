@@ -115,12 +115,26 @@ final class SideBuilder {
   }
 
   /**
-   * Returns 0 if the base is unknown, or has more than one paragraph. What the winner has seen only
-   * as a hidden side is no part of it, so a version keeps the base of the side that it continues.
+   * Returns 0 if the base is unknown or has several paragraphs, or if several authors made the same
+   * change. What the winner has seen only as a hidden side is no part of it, so a version keeps the
+   * base of the side that it continues.
    */
   private long computeBaseDelta(Branch branch, List<Entry.TextSides> continued) {
     Branch winner = hunk.sides().getFirst();
-    if (!hunk.showsFirstSide() || !cells.getFirst().range.equals(cells.getLast().range)) {
+    if (!hunk.showsFirstSide()
+        || hunk.sharedSides().contains(branch)
+        || !cells.getFirst().range.equals(cells.getLast().range)) {
+      return 0;
+    }
+    List<Change> markChanges =
+        MarkChange.listDisputed(family, heads, sites).stream()
+            .filter(each -> cells.stream().anyMatch(cell -> each.coversCell(cell, sites)))
+            .map(MarkChange::change)
+            .toList();
+    boolean hasMarkChange =
+        markChanges.stream()
+            .anyMatch(each -> each.isSeenBy(branch.head()) && !each.isSeenBy(winner.head()));
+    if (hasMarkChange && markChanges.stream().anyMatch(each -> !each.isSeenBy(branch.head()))) {
       return 0;
     }
     long delta = 0;
@@ -134,12 +148,14 @@ final class SideBuilder {
           && own.getFirst().baseDelta() != 0
           && getViewers(entry.id()).intersects(winner.knowledge())) {
         delta = own.getFirst().hashBase(sites);
+        hasMarkChange |= own.getFirst().hasMarkChange();
         inherited = Set.copyOf(Confirmations.listCells(entry, family, cells, sites));
       }
     }
     for (Cell cell : cells) {
       boolean isInBase = !inherited.contains(cell) && cell.isInBase(branch, winner);
       if ((cell.text.length() == 0 && (isInBase || cell.isIn(branch)))
+          || cell.hasEqualRemovalsIn(branch)
           || (!inherited.contains(cell) && cell.isChangedByMergeIn(winner))) {
         return 0;
       }
@@ -147,7 +163,7 @@ final class SideBuilder {
         delta += (isInBase ? 1 : -1) * cell.text.hashIdentities(sites);
       }
     }
-    return delta;
+    return HiddenSide.encodeBaseDelta(delta, hasMarkChange);
   }
 
   /** An equal text that replaces fewer words is another version. */

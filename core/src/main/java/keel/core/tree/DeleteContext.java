@@ -105,6 +105,10 @@ public final class DeleteContext {
 
   private void addText(Node family) {
     addMembers(family, EntryKind.TEXT_BOUNDARY);
+    if (!isContentOnly) {
+      family.getList(EntryKind.TOMBSTONE).forEach(tombstone -> addId(tombstone.id()));
+      family.getList(EntryKind.TEXT_MERGE).forEach(merge -> addId(merge.id()));
+    }
     if (!family.text.isInitial()) {
       for (Run run : family.text.getRuns()) {
         run.forEachId(this::addId);

@@ -268,6 +268,64 @@ class TextMarkTest {
   }
 
   @Test
+  void equalMarkStaysWhenOneOfItsAuthorsAlsoChangesTheNumber() {
+    createPeers("Limit 106 Pa", "");
+    first.addMark("t", "6", "sup");
+    second.replaceText("t", "1", "2");
+    second.addMark("t", "6", "sup");
+    assertThat(mergeText()).isEqualTo("Limit 20^6 Pa");
+  }
+
+  @Test
+  void hiddenMarkReturnsWhenBothChangesOfTextAreUndone() {
+    createPeers("Limit 106 Pa", "");
+    first.addMark("t", "6", "sup");
+    Id unit = first.replaceText("t", "Pa", "bar");
+    second.relabelNode("t", "later");
+    Id digit = second.replaceText("t", "1", "2");
+    assertThat(mergeText()).isEqualTo("Limit 206 Pa");
+    first.undoEdit(unit);
+    mergeText();
+    second.undoEdit(digit);
+    assertThat(mergeText()).isEqualTo("Limit 10^6 Pa");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void undoOfAHiddenMarkClosesItsConflict() {
+    createPeers("Limit 106 Pa", "");
+    Id mark = first.addMark("t", "6", "sup");
+    second.replaceText("t", "1", "2");
+    mergeText();
+    first.undoEdit(mark);
+    assertThat(mergeText()).isEqualTo("Limit 206 Pa");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void undoOfAMarkIsSkippedAfterItsNumberHasChanged() {
+    createPeers("Limit 206 Pa", "6");
+    Id removal = first.removeMark("t", "6", "sup");
+    mergeText();
+    second.replaceText("t", "2", "1");
+    mergeText();
+    assertThat(first.document.listSkippedNodes(first.undoEdit(removal))).hasSize(1);
+    assertThat(mergeText()).isEqualTo("Limit 106 Pa");
+  }
+
+  @Test
+  void markAgainstAnOldRevisionOfItsNumberIsAHiddenSide() {
+    createPeers("Limit 106 Pa", "");
+    String revision = first.getRevision("t");
+    second.replaceText("t", "1", "2");
+    mergeText();
+    first.apply(new Operation.AddMark(first.getId("t"), new Mark(8, 9, "sup", Map.of()), revision));
+    assertThat(mergeText()).isEqualTo("Limit 206 Pa");
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 10^6 Pa");
+  }
+
+  @Test
   void markAloneCompetesWithAChangeOfItsNumber() {
     createPeers("Limit 106 Pa", "");
     first.addMark("t", "6", "sup");

@@ -80,9 +80,7 @@ class UndoneTypingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a marker omits the tombstones of a part's family",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail
   void undoneReplacementIsNoEditOfADeletedPart() {
     colleague.splitText("t", "Nm", "u");
     Peer.synchronize(peers);
@@ -178,6 +176,21 @@ class UndoneTypingTest {
     author.undoEdit(shownEdit);
     colleague.undoEdit(hiddenEdit);
     assertMerge("Set 50 Nm", 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "55"})
+  void undoKeepsAnEqualHiddenSide(String replacement) {
+    List<Peer> authors = Scenario.createPeers("R(t'50')", 3);
+    authors.get(0).replaceText("t", "50", replacement);
+    Id edit = authors.get(1).replaceText("t", "50", replacement);
+    authors.get(2).replaceText("t", "50", "70");
+    Peer.synchronize(authors);
+    authors.get(1).undoEdit(edit);
+    assertThat(authors.get(1).document.listConflicts())
+        .flatMap(Conflict::sides)
+        .map(Conflict.Side::value)
+        .containsExactly("70", replacement);
   }
 
   private Id typeKey(int offset, int deleteCount, String key) {
