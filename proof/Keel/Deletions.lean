@@ -10,17 +10,18 @@ whole path to it. `entries` is always the list of effective entries.
 
 namespace Keel
 
-def deletionCovers (markers : List Entry) (id : Id) : Bool := markers.any (covers ·.context id)
+def deletionCovers (markers : List Entry) (id : Id) : Bool := markers.any (·.coversId id)
 
 /-- The author of `target` had seen the entry `id`. -/
 def Entry.supersedes (target : Entry) (id : Id) : Bool :=
-  if id.site = target.id.site then id.counter < target.id.counter else covers target.context id
+  if id.site = target.id.site then id.counter < target.id.counter && id ∉ target.unseen
+  else covers target.context id
 
 /-- A keep marker with a condition applies only to a join whose author had seen that id. The
 deletion of an empty node names that node, and a join does not. -/
 def Entry.overrides (keep marker : Entry) : Bool :=
-  !covers marker.context keep.id &&
-    keep.family.all fun id => covers marker.context id && marker.node ∉ marker.descendants
+  !marker.coversId keep.id &&
+    keep.family.all fun id => marker.coversId id && marker.node ∉ marker.descendants
 
 /-- The delete markers among the entries of one node that none of its movers had seen. A weak one
 must also be overridden by no keep marker. -/
@@ -38,9 +39,9 @@ def isObserved (entries markers : List Entry) (placement : Option Entry) : Bool 
 /-- A deleter who missed an undo of the node may have seen it elsewhere, so has to name it: as the
 node that it was split from, if the deleter also missed the split. -/
 def areUndosObserved (entries : List Entry) (marker : Entry) : Bool :=
-  (listKind entries .undo).all fun undo => covers marker.context undo.id ||
+  (listKind entries .undo).all fun undo => marker.coversId undo.id ||
     (listKind entries .initial).any fun initial =>
-      (if initial.splitFamily ≠ initial.node ∧ !covers marker.context undo.reference
+      (if initial.splitFamily ≠ initial.node ∧ !marker.coversId undo.reference
         then initial.splitFamily else undo.reference) ∈ marker.descendants
 
 def selectNode (entries : List Entry) (node : Id) : List Entry := entries.filter (·.node = node)

@@ -58,6 +58,9 @@ structure Entry where
   /-- What the author of a delete marker, a target or a text head had seen. For a tombstone, the id
   of each character. -/
   context : List Id := []
+  /-- The ids that the author of a delayed delete marker or target did not see, although later ones
+  of their site. Java stores them as gaps in the context. -/
+  unseen : List Id := []
   /-- The descendants that a delete marker names. -/
   descendants : List Id := []
   /-- Whether a delete marker removes no content: it is of a join, or of an empty node. -/
@@ -77,6 +80,9 @@ def covers (version : List Id) (id : Id) : Bool :=
   version.any fun last => last.site = id.site && id.counter ≤ last.counter
 
 namespace Entry
+
+/-- The author of the delete marker `e` had seen `id`. -/
+def coversId (e : Entry) (id : Id) : Bool := covers e.context id && id ∉ e.unseen
 
 /-- Names the entry's list. A node has two: its characters, and all its other entries. -/
 def listKey (e : Entry) : List Int :=
@@ -98,7 +104,7 @@ def fieldsKey (e : Entry) : List (List Int) :=
     [if e.isWeak then 1 else 0] :: e.key ::
     (e.family.map Id.encode).getD [] :: e.reference.encode :: e.textFamily.encode ::
     e.moveId.encode :: e.name :: e.value :: e.childEnd :: e.textEnd ::
-    e.descendants.flatMap Id.encode :: e.context.map Id.encode
+    e.descendants.flatMap Id.encode :: e.unseen.flatMap Id.encode :: e.context.map Id.encode
 
 def sortKey (e : Entry) : List (List Int) :=
   let ordinal : Int := if e.kind.isPlacement ∨ e.kind = .character then -1 else e.kindOrdinal

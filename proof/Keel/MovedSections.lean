@@ -38,7 +38,7 @@ structure IsUndisturbed (view log : List Edit) (node : Id) : Prop where
 theorem covers_of_isObserved {markers : List Entry} {target : Entry} {placement} (hs : Sorted s)
     (observed : isObserved (selectNode (listEffective s) node) markers placement) (mem : target ∈ s)
     (kind : target.kind = .target ∨ target.kind = .origin) (applies : target.AppliesTo s node) :
-    ∃ marker ∈ markers, covers marker.context target.id := by
+    ∃ marker ∈ markers, marker.coversId target.id := by
   obtain ⟨suffix, found⟩ := applies
   have effective := adapt_mem_listEffective hs mem
     (by rcases kind with kind | kind <;> simp +decide [isInheritable, kind]) found
@@ -70,7 +70,7 @@ theorem find_deleter (mem : move ∈ log) (moves : move.Moves (replayLog log) no
     ⟨move, mem, .inl rfl, moves⟩
   obtain ⟨ancestor, marker, isMarker, covered, path⟩ :
       ∃ ancestor, ∃ marker ∈ listMarkers (selectNode (listEffective (replayLog log)) ancestor),
-        covers marker.context target.id ∧ IsObservedPath (replayLog log) marker ancestor node := by
+        marker.coversId target.id ∧ IsObservedPath (replayLog log) marker ancestor node := by
     obtain ⟨ancestor, observed, marker, isMarker, path⟩ :=
       (not_mem_listLiveNodes (manual.isValid_resolveTree h) isNode).1 dead
     cases id path with
@@ -91,7 +91,7 @@ theorem find_deleter (mem : move ∈ log) (moves : move.Moves (replayLog log) no
   have isDelete : source.kind = .delete := isDelete
   obtain ⟨deleter, hd, marks⟩ := mem_insertions_log.1 (inserted_of_mem_replayLog held)
   have sawMover := manual.hasSeen_of_covers (h.subset _ hd) (h.subset _ inLog) marks inserted
-    (by rw [Entry.listSeenIds, isDelete]; exact covered)
+    (by rw [Entry.listSeenIds, isDelete]; exact (Bool.and_eq_true_iff.1 covered).1)
   exact ⟨deleter, hd, wf.hasSeen_trans (h.subset _ hd) (h.subset _ inLog) sawMover seen, source,
     marks, isDelete, held, ⟨suffix, found⟩,
     path.rec .ancestor fun _ other hp observed ih => ih.child other hp observed⟩
@@ -108,9 +108,10 @@ theorem placement_of_observed (hview : IsLog history view) (sub : ∀ a ∈ view
   have hs := sorted_replayLog log
   have sortedView := sorted_replayLog view
   have sawAuthor {a e} (ha : a ∈ log) (inserted : e ∈ listInsertions a.changes)
-      (covered : covers marker.context e.id) : a ∈ view :=
+      (covered : marker.coversId e.id) : a ∈ view :=
     wf.mem_of_hasSeen hview hd (h.subset a ha) (manual.hasSeen_of_covers (hview.subset _ hd)
-      (h.subset a ha) marks inserted (by rwa [Entry.listSeenIds, isDelete]))
+      (h.subset a ha) marks inserted
+      (by rw [Entry.listSeenIds, isDelete]; exact (Bool.and_eq_true_iff.1 covered).1))
   have unmoved (a) (ha : a ∈ log) (unseen : a ∉ view) : ¬a.Moves (replayLog log) node :=
       fun moves => by
     obtain ⟨b, hb, unseen, target, inserted, ⟨kind, applies⟩, present⟩ := wf.replacement_remains
@@ -137,7 +138,7 @@ theorem placement_of_observed (hview : IsLog history view) (sub : ∀ a ∈ view
       by grind only [Entry.adapt, EntryKind.isPlacement], suffix, found⟩
   have wasSeen (x : Entry) (mem : x ∈ listEffective (replayLog log)) (holder : x.node = node)
       (kind : x.kind = .target ∨ x.kind = .origin ∨ x.kind = .skip)
-      (covered : covers marker.context x.id) : x ∈ listEffective (replayLog view) := by
+      (covered : marker.coversId x.id) : x ∈ listEffective (replayLog view) := by
     have ranged : x.kind.isRanged := by rcases kind with kind | kind | kind <;> exact kind ▸ rfl
     rw [inherited_mem_listEffective (sorted_replayLog _) ranged (by grind only), holder] at mem ⊢
     obtain ⟨e, held, suffix, found, rfl⟩ := mem

@@ -63,7 +63,7 @@ def isUncontendedJoin (s : State) (join : Entry) : Bool :=
   let family := getTextFamily s join.reference
   s.any (fun e => e.node = family ∧ e.kind = .tombstone ∧ e.reference = join.moveId) ||
     s.any fun marker => marker.kind = .delete && marker.id = join.moveId && s.all fun e =>
-      !e.kind.isRanged || e = marker || covers marker.context e.id ||
+      !e.kind.isRanged || e = marker || marker.coversId e.id ||
         e.family ≠ some join.reference && getTextFamily s e.node ≠ family
 
 /-- The texts that joins connect to that of `member` have one head, and no contended join. -/

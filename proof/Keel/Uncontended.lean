@@ -112,14 +112,14 @@ theorem IsManualHistory.first_of_uncontended (manual : IsManualHistory root hist
 /-- The context of `marker` has every move, skip marker and undo that applies to `node`. -/
 abbrev Entry.CoversMovesOf (marker : Entry) (s : State) (node : Id) : Prop :=
   ∀ e ∈ s, e.kind ∈ [.target, .origin, .skip, .undo] → e.AppliesTo s node →
-    covers marker.context e.id
+    marker.coversId e.id
 
 theorem observes_of_coversMoves {markers : List Entry} (hs : Sorted s) (mem : marker ∈ markers)
     (covered : marker.CoversMovesOf s node) (acyclic : (createForest s).IsAcyclicAbove node) :
     isObserved (selectNode (listEffective s) node) markers ((resolveForest s).findPlacement node) ∧
       areUndosObserved (selectNode (listEffective s) node) marker := by
   have own (x) (effective : x ∈ listEffective s) (holder : x.node = node)
-      (kind : x.kind ∈ [.target, .origin, .skip, .undo]) : covers marker.context x.id := by
+      (kind : x.kind ∈ [.target, .origin, .skip, .undo]) : marker.coversId x.id := by
     rcases holder ▸ source_of_mem_listEffective hs effective with undone | ⟨e, held, _, found, rfl⟩
     · simp [undone.1] at kind
     · exact covered e held kind ⟨_, found⟩

@@ -16,18 +16,20 @@ def checkEdit (root id : Id) (history view : List Edit) (s : State) (changes : L
   unless UsesNewIds history view id changes do throw s!"edit {id} does not use new ids"
 
 /-- In its author's state `s`, a delete meets the hypotheses of `uncontended_delete` for the nodes
-that were `visible` before it, and leaves no cycle, as `deleter_saw_it_inside` assumes. -/
+that were `visible` before it, and leaves no cycle above them, as `deleter_saw_it_inside`
+assumes. -/
 def checkDelete (s : State) (visible : List Id) (edit : Edit) : Except String (List String) := do
   let entries := listEffective s
   let forest := resolveForest s
   (listKind (listInsertions edit.changes) .delete).mapM fun marker => do
-    unless forest.candidates = (createForest s).candidates do
-      throw s!"delete {edit.id} leaves a rejected candidate without a skip marker"
+    for node in visible do
+      if marker.node ∈ forest.listPath node ∧ ¬(createForest s).IsAcyclicAbove node then
+        throw s!"delete {edit.id} leaves a rejected candidate without a skip marker"
     unless marker ∈ listMarkers (selectNode entries marker.node) do
       throw s!"delete {edit.id} is superseded at once"
     for e in entries do
       if e.kind ∈ [.target, .origin, .skip, .undo] ∧ e.node ∈ visible ∧
-          marker.node ∈ forest.listPath e.node ∧ !covers marker.context e.id then
+          marker.node ∈ forest.listPath e.node ∧ !marker.coversId e.id then
         throw s!"the context of delete {edit.id} lacks {describeChange true e}"
     return "checked delete"
 

@@ -26,7 +26,7 @@ export class BaseVersions {
 
   /** Adds the `edits` that were made of earlier intents to the base versions of `queued`. */
   addSavedEdits(queued: readonly Intent[], edits: readonly string[]): void {
-    // The prefix keeps them apart from the page's ids: they cover no other author's edit.
+    // The prefix keeps them apart from the page's ids: each covers only its own edit.
     const ownIds = edits.map((edit) => `+${edit}`);
     const extended = new Map<string, string>();
     for (const intent of queued) {
@@ -43,10 +43,11 @@ export class BaseVersions {
   }
 }
 
+/** Keeps the latest id of each site, and every own edit. */
 export function mergeVersions(versions: Iterable<string>): string {
   const ids = [...versions].flatMap((version) => version.split(","));
   ids.sort((first, second) => getCounter(first) - getCounter(second));
-  return [...new Map(ids.map((id) => [getSite(id), id])).values()].join();
+  return [...new Map(ids.map((id) => [id.startsWith("+") ? id : getSite(id), id])).values()].join();
 }
 
 export function containsId(version: string, id: string): boolean {

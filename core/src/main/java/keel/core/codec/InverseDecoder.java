@@ -37,6 +37,15 @@ public final class InverseDecoder extends ByteEntryDecoder {
     return new InverseDecoder(bytes, sites).readInverses();
   }
 
+  /**
+   * Returns the number of ids that the edit has spent, or 1 if that does not follow its inverses.
+   */
+  public static int decodeIdCount(byte[] bytes, SiteTable sites) {
+    InverseDecoder decoder = new InverseDecoder(bytes, sites);
+    var _ = decoder.readInverses();
+    return decoder.input.hasRemaining() ? (int) decoder.input.readVarint() : 1;
+  }
+
   private List<Inverse> readInverses() {
     List<Inverse> inverses = new ArrayList<>();
     for (int count = input.readCount(); count > 0; count--) {

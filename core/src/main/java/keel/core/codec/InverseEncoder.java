@@ -49,6 +49,14 @@ public final class InverseEncoder extends ByteEntryEncoder {
     return encoder.output.toByteArray();
   }
 
+  /** Appends the {@code idCount} of a local edit; see {@link InverseDecoder#decodeIdCount}. */
+  public static byte[] encode(List<Inverse> inverses, SiteTable sites, long idCount) {
+    InverseEncoder encoder = new InverseEncoder(sites);
+    encoder.writeInverses(inverses);
+    encoder.output.writeVarint(idCount);
+    return encoder.output.toByteArray();
+  }
+
   private void writeInverses(List<Inverse> inverses) {
     output.writeVarint(inverses.size());
     inverses.forEach(this::writeInverse);

@@ -1,12 +1,17 @@
 package keel.core.edit;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
@@ -30,77 +35,103 @@ import org.jspecify.annotations.Nullable;
  * concurrent with all later edits, so the merge rules decide the race.
  */
 final class BaseVersion {
-  /** The context of a delete marker, and whether it covers all the content of the subtree. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record SeenSubtree(long[] context, boolean isComplete) {}
-
   private record Destination(Id parent, Position position) {}
 
   private final EditContext edit;
   private final long[] context;
 
-  /** Also covers the author's later edits, and so what others did before those on the same site. */
-  private final long[] extendedContext;
+  /** The last ids of the author's later edits, ascending. */
+  private final NavigableSet<Long> ownEdits = new TreeSet<>();
 
-  private final Predicate<Id> isByOtherAuthor;
+  private final Long2LongMap firstIdsByEdit = new Long2LongOpenHashMap(0);
+  private final UndoHistory history;
 
   /** The key at which the author of the current operation saw its sibling {@code after}. */
   private int @Nullable [] siblingKey;
 
-  BaseVersion(
-      EditContext edit, List<Id> version, List<Id> ownEdits, Predicate<Id> isByOtherAuthor) {
+  BaseVersion(EditContext edit, List<Id> version, List<Id> ownEdits, UndoHistory history) {
     this.edit = edit;
-    this.isByOtherAuthor = isByOtherAuthor;
-    context = createContext(edit, version);
-    extendedContext =
-        createContext(edit, Stream.concat(version.stream(), ownEdits.stream()).toList());
-  }
-
-  private static long[] createContext(EditContext edit, List<Id> version) {
+    this.history = history;
     LongArrayList ids = new LongArrayList();
     for (Id id : version) {
-      int siteIndex = edit.sites.findIndex(id.site());
       // A peer that was restored from a backup can hold less than its client saw.
-      int counter = siteIndex < 0 ? 0 : Math.min(id.counter(), edit.getHeldCounter(siteIndex));
+      int counter = Math.min(id.counter(), getHeldCounter(id));
       if (counter > 0) {
-        ids.add(PackedIds.pack(siteIndex, counter));
+        ids.add(edit.sites.pack(new Id(id.site(), counter)));
       }
     }
-    return PackedIds.createContext(ids);
+    context = PackedIds.createContext(ids);
+    for (Id id : ownEdits) {
+      if (id.counter() > 0 && id.counter() <= getHeldCounter(id)) {
+        this.ownEdits.add(edit.sites.pack(id));
+      }
+    }
+  }
+
+  private int getHeldCounter(Id id) {
+    int siteIndex = edit.sites.findIndex(id.site());
+    return siteIndex < 0 ? 0 : edit.getHeldCounter(siteIndex);
   }
 
   boolean containsId(long id) {
-    return edit.isNew(id)
-        || PackedIds.isCovered(id, context)
-        || (PackedIds.isCovered(id, extendedContext)
-            && !isByOtherAuthor.test(edit.sites.unpack(id)));
+    if (edit.isNew(id) || PackedIds.isCovered(id, context)) {
+      return true;
+    }
+    long firstId = findNextOwnEdit(id);
+    return firstId != PackedIds.NONE && firstId <= id;
   }
 
   /**
-   * A context is a prefix of each site, so it ends before the first unseen id in the subtree of
-   * {@code root}.
+   * Returns the first id of the earliest own edit of its site that ends at or after {@code id}, or
+   * none.
    */
-  SeenSubtree readSeenSubtree(TreeResolver tree, Node root) {
-    Int2LongOpenHashMap firstUnseenIds = new Int2LongOpenHashMap();
-    long[] latestIds =
-        tree.readContext(
-            root,
-            id -> {
-              if (!containsId(id)) {
-                firstUnseenIds.mergeLong(PackedIds.getSiteIndex(id), id, Math::min);
-              }
-            });
-    LongArrayList seen = new LongArrayList(extendedContext);
-    Arrays.stream(latestIds).filter(edit::isNew).forEach(seen::add);
-    for (int index = 0; index < seen.size(); index++) {
-      long id = seen.getLong(index);
-      seen.set(
-          index,
-          Math.min(
-              id, firstUnseenIds.getOrDefault(PackedIds.getSiteIndex(id), Long.MAX_VALUE) - 1));
+  private long findNextOwnEdit(long id) {
+    Long lastId = ownEdits.ceiling(id);
+    if (lastId == null || PackedIds.getSiteIndex(lastId) != PackedIds.getSiteIndex(id)) {
+      return edit.isOwnSite(id) ? edit.getFirstId() : PackedIds.NONE;
     }
-    seen.removeIf((long id) -> PackedIds.getCounter(id) == 0);
-    return new SeenSubtree(PackedIds.createContext(seen), firstUnseenIds.isEmpty());
+    return firstIdsByEdit.computeIfAbsent(
+        lastId.longValue(),
+        (long last) -> last + 1 - history.countIds(edit.sites.unpack(last), edit.sites));
+  }
+
+  /** Returns the bounds of the unseen ranges that hold {@code ids} and precede an own edit. */
+  LongSortedSet listGapBounds(LongCollection ids) {
+    LongSortedSet bounds = new LongRBTreeSet();
+    long[] seenEnds =
+        LongStream.concat(Arrays.stream(context), ownEdits.stream().mapToLong(id -> id)).toArray();
+    for (long id : ids) {
+      long firstId = containsId(id) ? PackedIds.NONE : findNextOwnEdit(id);
+      if (firstId != PackedIds.NONE && bounds.add(firstId - 1)) {
+        Arrays.stream(seenEnds)
+            .filter(end -> end < id && PackedIds.getSiteIndex(end) == PackedIds.getSiteIndex(id))
+            .max()
+            .ifPresent(bounds::add);
+      }
+    }
+    return bounds;
+  }
+
+  /** Returns whether the author saw all the content of the subtree of {@code root}. */
+  boolean containsSubtree(TreeResolver tree, Node root) {
+    boolean[] isComplete = {true};
+    var _ = tree.readContext(root, id -> isComplete[0] &= containsId(id));
+    return isComplete[0];
+  }
+
+  /** Returns all that the author saw, with its gaps. Call it after this edit has spent an id. */
+  long[] createDeleteContext() {
+    LongArrayList ends = new LongArrayList(ownEdits);
+    ends.add(edit.getLatestId());
+    LongSortedSet bounds =
+        listGapBounds(
+            LongArrayList.toList(
+                ends.longStream()
+                    .map(end -> findNextOwnEdit(end) - 1)
+                    .filter(id -> PackedIds.getCounter(id) > 0)));
+    ends.addElements(0, context);
+    bounds.addAll(LongArrayList.wrap(PackedIds.createContext(ends)));
+    return bounds.toLongArray();
   }
 
   /** Restates the destination of an insert or move in the current tree. */

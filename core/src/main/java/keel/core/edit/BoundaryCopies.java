@@ -3,10 +3,12 @@ package keel.core.edit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
@@ -42,10 +44,20 @@ record BoundaryCopies(EditContext edit) {
   void copyAll(Node node, long owner) {
     copyStart(node, owner);
     Boundaries.KINDS.forEach(kind -> copyEnd(node, kind, owner));
+    listChildBoundaryKeys(node).forEach(key -> copyAnchors(node.childFamily, key, owner));
     Node last = findLastTextMember(node);
     if (last.id != node.id) {
       copyEnd(last, EntryKind.TEXT_BOUNDARY, owner);
     }
+  }
+
+  /** A section's boundary between the parts of a child relies on the boundary of those. */
+  private List<int[]> listChildBoundaryKeys(Node node) {
+    KeyRange range =
+        KeyRange.ofMember(edit.nodes.getNode(node.childFamily), EntryKind.CHILD_BOUNDARY, node.id);
+    return Stream.of(range.lower(), range.upper())
+        .filter(key -> key != null && !PartKeys.listAnchors(key).isEmpty())
+        .toList();
   }
 
   /** Copies the boundary at which {@code node} was split off, if any. */
@@ -106,9 +118,15 @@ record BoundaryCopies(EditContext edit) {
     if (entry instanceof Entry.Ranged && Joins.hasJoinInFamily(edit.nodes, node)) {
       removeCopies(findLastTextMember(node), entry.id());
     }
+    removeChildAnchorCopies(node, entry.id());
     if (entry instanceof Entry.Placement placement) {
       removeAnchorCopies(placement.family(), placement.key(), entry.id());
     }
+  }
+
+  /** Finds only the copies in children of a visible {@code node}, or of its visible neighbour. */
+  void removeChildAnchorCopies(Node node, long owner) {
+    listChildBoundaryKeys(node).forEach(key -> removeAnchorCopies(node.childFamily, key, owner));
   }
 
   /** Returns whether a value of {@code part} has been written since it was last split off. */

@@ -46,22 +46,21 @@ record ChildKeys(EditContext edit) {
   int[] createKey(Node parent, int index, long node, long keyId) {
     ChildGap neighbours = findSeenGap(parent, index, node);
     PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
+    KeyFactory.KeyList siblings =
+        test -> {
+          int end = Math.min(parent.getChildCount(), index + MAX_SIBLING_DISTANCE);
+          for (int child = Math.max(0, index - MAX_SIBLING_DISTANCE); child < end; child++) {
+            if (test.test(KeyFactory.getId(ChildLists.getChildKey(edit.nodes, parent, child)))) {
+              return true;
+            }
+          }
+          return false;
+        };
+    int counter = PackedIds.getCounter(keyId);
     int[] suffix =
-        edit.keys.createKey(
-            gap.lower(),
-            gap.upper(),
-            PackedIds.getCounter(keyId),
-            1,
-            test -> {
-              int end = Math.min(parent.getChildCount(), index + MAX_SIBLING_DISTANCE);
-              for (int child = Math.max(0, index - MAX_SIBLING_DISTANCE); child < end; child++) {
-                if (test.test(
-                    KeyFactory.getId(ChildLists.getChildKey(edit.nodes, parent, child)))) {
-                  return true;
-                }
-              }
-              return false;
-            });
+        node == PackedIds.NONE
+            ? edit.keys.createInsertKey(gap.lower(), gap.upper(), counter, siblings)
+            : edit.keys.createKey(gap.lower(), gap.upper(), counter, 1, siblings);
     return OrderKeys.concatenate(gap.prefix(), suffix);
   }
 

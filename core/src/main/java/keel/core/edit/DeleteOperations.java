@@ -143,6 +143,7 @@ final class DeleteOperations {
       copies.copyAnchors(node.placement.family(), node.placement.key(), node.id);
     }
     tree.resolve();
+    copies.removeChildAnchorCopies(node, marker.id());
     Node sibling = keeps.findNextSibling(node);
     keeps.releaseNode(sibling, marker.id());
     if (marker.isWeak() && node.state.isVisible()) {

@@ -112,11 +112,7 @@ public final class EditBuilder {
       baseVersion =
           base.version() == null
               ? null
-              : new BaseVersion(
-                  edit,
-                  base.version(),
-                  base.ownEdits(),
-                  id -> workspace.undoHistory().hasOtherAuthor(id, author));
+              : new BaseVersion(edit, base.version(), base.ownEdits(), workspace.undoHistory());
     }
     for (Operation requested : operations) {
       edit.baseVersion =
@@ -219,7 +215,8 @@ public final class EditBuilder {
 
   /** Returns what a later undo of this edit needs, for the {@link UndoHistory}. */
   public byte[] encodeInverses() {
-    return InverseEncoder.encode(edit.inverses, edit.sites);
+    return InverseEncoder.encode(
+        edit.inverses, edit.sites, edit.getLatestId() + 1 - edit.getFirstId());
   }
 
   /** The marker takes the edit's only id, so that id names both. */

@@ -47,6 +47,12 @@ record KeepMarkers(EditContext edit) {
         markers.removeIf(marker -> marker.owner() == inserted.id); // A conflict relies on it.
       }
     }
+    for (Entry.DeleteMarker overridden : node.listOverriddenMarkers()) {
+      markers.stream()
+          .filter(marker -> marker.overridesMarker(overridden, node.id))
+          .findFirst()
+          .ifPresent(markers::remove);
+    }
     for (Entry marker : markers.subList(0, Math.max(0, markers.size() + 1 - MAX_COUNT))) {
       edit.removeEntry(node.id, marker.id());
     }

@@ -28,6 +28,9 @@ public final class KeyFactory {
 
   private static final int MAX_EXTRA_LENGTH = 3 * OrderKeys.SEGMENT_LENGTH;
 
+  /** Bounds what a new child pays for staying beside an old key, or one of an earlier site. */
+  private static final int MAX_INSERT_KEY_LENGTH = 8 * OrderKeys.SEGMENT_LENGTH;
+
   /** Each change of author among those who append to a text takes one such step. */
   private static final int END_KEY_STEP_COUNT = 16;
 
@@ -54,7 +57,15 @@ public final class KeyFactory {
    */
   public int[] createKey(
       int @Nullable [] left, int @Nullable [] right, int counter, int count, KeyList list) {
-    int[] key = chooseKey(left, right, counter, count, list);
+    return checkDepth(chooseKey(left, right, counter, count, list, 0));
+  }
+
+  /** As {@link #createKey}, for a new child, which stays in a block of any age. */
+  int[] createInsertKey(int @Nullable [] left, int @Nullable [] right, int counter, KeyList list) {
+    return checkDepth(chooseKey(left, right, counter, 1, list, MAX_INSERT_KEY_LENGTH));
+  }
+
+  private static int[] checkDepth(int[] key) {
     int depth = key.length / OrderKeys.SEGMENT_LENGTH;
     if (depth > MAX_DEPTH) {
       throw Arguments.createBadRequest(
@@ -65,8 +76,14 @@ public final class KeyFactory {
     return key;
   }
 
+  /** A key of up to {@code allowedLength} ints always stays in the block of its own neighbour. */
   private int[] chooseKey(
-      int @Nullable [] left, int @Nullable [] right, int counter, int count, KeyList list) {
+      int @Nullable [] left,
+      int @Nullable [] right,
+      int counter,
+      int count,
+      KeyList list,
+      int allowedLength) {
     int forward = OrderKeys.OFFSET_STEP * counter;
     int[] shortest = createShortestKey(left, right, forward);
     if (right != null
@@ -76,27 +93,46 @@ public final class KeyFactory {
       int[] key = extendRun(right, backward);
       // Between a site's backward and forward keys lie those of a concurrent copy of its device.
       boolean extendsRun =
-          OrderKeys.getOffset(right) < 0 && isOrdered(left, key) && isOrdered(key, right);
+          OrderKeys.getOffset(right) < 0
+              && canExtend(right, allowedLength)
+              && isOrdered(left, key)
+              && isOrdered(key, right);
       if (!extendsRun) {
         key =
             OrderKeys.appendSegment(
                 OrderKeys.addOffset(right, -1), right.length, 0, siteIndex, backward);
       }
       boolean isValid = extendsRun || isOrdered(left, OrderKeys.addOffset(right, -1));
-      return isValid && staysInBlock(right, key.length - shortest.length, list) ? key : shortest;
+      return isValid
+              && (key.length <= allowedLength
+                  || staysInBlock(right, key.length - shortest.length, list))
+          ? key
+          : shortest;
     }
     if (left != null && isOwn(getId(left))) {
       int[] key = extendRun(left, forward);
       boolean extendsRun =
-          OrderKeys.getOffset(left) > 0 && isOrdered(left, key) && isOrdered(key, right);
+          OrderKeys.getOffset(left) > 0
+              && canExtend(left, allowedLength)
+              && isOrdered(left, key)
+              && isOrdered(key, right);
       if (!extendsRun) {
         key = OrderKeys.appendSegment(left, left.length, 0, siteIndex, forward);
       }
       boolean isValid =
           extendsRun || right == null || OrderKeys.getCommonLength(left, right) < left.length;
-      return isValid && staysInBlock(left, key.length - shortest.length, list) ? key : shortest;
+      return isValid
+              && (key.length <= allowedLength
+                  || staysInBlock(left, key.length - shortest.length, list))
+          ? key
+          : shortest;
     }
     return shortest;
+  }
+
+  /** The keys of a concurrent copy of this device can lie between those of two of its sites. */
+  private boolean canExtend(int[] neighbour, int allowedLength) {
+    return OrderKeys.getSiteIndex(neighbour) == siteIndex || neighbour.length >= allowedLength;
   }
 
   /** Returns the id that the last segment of {@code key} spent. */

@@ -1,5 +1,7 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Deletions;
 import keel.core.tree.Displacement;
+import keel.core.tree.JoinedChildren;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.Regroupings;
@@ -59,12 +62,21 @@ final class MoveOperations {
     moveToIndex(node, parent, keys.findIndex(parent, position));
   }
 
-  /** As {@link #moveNode}, but a retained {@code node} stays deleted, with the same survivors. */
+  /**
+   * As {@link #moveNode}, but a retained {@code node} stays deleted, with the same survivors, and
+   * an open conflict of its moves stays open.
+   */
   void moveWithoutRestoring(Node node, Node parent, Position position) {
     List<Entry.DeleteMarker> markers =
         node.state == NodeState.RETAINED ? node.getDeleteMarkers() : List.of();
     List<Node> survivors = listLiveRoots(node);
+    entries.keptTargets =
+        LongArrayList.toList(
+            Candidates.listLosingTargets(node).stream()
+                .filter(target -> !JoinedChildren.isEqualMove(nodes, node, target))
+                .mapToLong(Entry::id));
     moveNode(node, parent, position);
+    entries.keptTargets = LongList.of();
     markers.forEach(marker -> deletes.repeatAfterMove(node, marker));
     edit.runWithoutInverses(() -> survivors.forEach(this::restoreNode));
   }
@@ -116,7 +128,7 @@ final class MoveOperations {
 
   /** Supersedes all that this peer has seen of the node's moves and deletions by one target. */
   void placeNode(Node node, long family, int[] key) {
-    entries.skipRejectedCandidates();
+    entries.skipRejectedCandidates(node);
     Entry.Placement previous = node.placement;
     Inverse.PriorState prior = deletes.capturePriorState(node);
     Entry.Join join = Joins.findJoin(nodes, node);
@@ -166,7 +178,7 @@ final class MoveOperations {
         entries.listAffectedNodes(node, node.placement).stream()
             .allMatch(part -> deletes.canHideAgain(part, move.prior()));
     boolean isMoved = !node.placement.hasSamePosition(move.previous());
-    if (!hides && !isMoved) {
+    if (!hides && !isMoved && move.prior().state() != NodeState.LIVE) {
       return false;
     }
     boolean isMovedByOther =
@@ -175,7 +187,7 @@ final class MoveOperations {
                 target ->
                     target.id() != node.placement.id()
                         && !PackedIds.isCovered(target.id(), move.prior().context()));
-    entries.skipRejectedCandidates();
+    entries.skipRejectedCandidates(node);
     crossings.recordReturn(node, node.placement, move.previous());
     if (canWithdraw(node, move.previous()) && (hides || move.prior().state() == NodeState.LIVE)) {
 

@@ -96,8 +96,12 @@ final class SplitOperations {
     checkSplittable(node);
     int counter = PackedIds.getCounter(edit.createId());
     // The paragraphs that one site writes in a row stay in its block of keys, and so together.
+    int[] left = cursor.getLeftKey();
     boolean continuesRun =
-        cursor.member() != cursor.slice().family().id && edit.isOwnSite(cursor.member());
+        cursor.member() != cursor.slice().family().id
+            && edit.isOwnSite(cursor.member())
+            && left != null
+            && edit.isOwnSite(KeyFactory.getId(left));
     boolean isAtEnd =
         !continuesRun
             && cursor.index() == cursor.slice().end()
@@ -165,7 +169,7 @@ final class SplitOperations {
     }
     boolean isJoined = previous.id != boundaries.getMember(index);
     if (hasRejection(previous) || hasRejection(part)) {
-      entries.skipRejectedCandidates();
+      entries.skipRejectedCandidates(hasRejection(part) ? part : previous);
     }
     boolean haveSameEntries = isJoined || listTreeEntryIds(previous).equals(listTreeEntryIds(part));
     if (hasWiderEntry(part)
@@ -315,7 +319,7 @@ final class SplitOperations {
     Node host = findHost(kind, owner);
     boolean isLive = host.state == NodeState.LIVE && host.placement.family() != PackedIds.NONE;
     if (kind == EntryKind.CHILD_BOUNDARY || hasRejection(owner)) {
-      entries.skipRejectedCandidates();
+      entries.skipRejectedCandidates(owner);
     }
     boolean isAdjacent =
         !isLive

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -15,6 +16,7 @@ import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.DeleteContext;
+import keel.core.tree.DocumentOrder;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
 import keel.core.tree.UndoneMoves;
@@ -30,10 +32,16 @@ final class TreeEntries {
   /** The number of earlier parents that a rejected move can fall back to. */
   private static final int MAX_ORIGIN_COUNT = 3;
 
+  /** Bounds the rejections that each move and deletion examines, and that a restart recomputes. */
+  private static final int MAX_REJECTING_NODE_COUNT = 16;
+
   private final EditContext edit;
   private final TreeResolver tree;
   private final TreeSummary summary;
   private final BoundaryCopies copies;
+
+  /** Losing targets that a new one does not supersede, as its author has not chosen among them. */
+  LongList keptTargets = LongList.of();
 
   TreeEntries(EditContext edit, TreeResolver tree, TreeSummary summary) {
     this.edit = edit;
@@ -42,8 +50,21 @@ final class TreeEntries {
     copies = new BoundaryCopies(edit);
   }
 
-  /** Retires the rejected candidates, so that this edit does not bring a rejected move to life. */
-  void skipRejectedCandidates() {
+  /**
+   * Retires the rejected candidates, so that a change of {@code changed} does not bring a rejected
+   * move to life. An unrelated change leaves them, as the crossing move may be undone concurrently.
+   */
+  void skipRejectedCandidates(Node changed) {
+    tree.resolve();
+    if (summary.rejectingNodes.length <= MAX_REJECTING_NODE_COUNT
+        && Arrays.stream(summary.rejectingNodes)
+            .mapToObj(edit.nodes::getNode)
+            .noneMatch(
+                node ->
+                    DocumentOrder.isInside(edit.nodes, node, changed)
+                        || DocumentOrder.isInside(edit.nodes, changed, node))) {
+      return;
+    }
     for (long id : summary.rejectingNodes) {
       Node node = edit.nodes.getNode(id);
       for (Entry.Placement first = Candidates.getFirst(node);
@@ -109,7 +130,7 @@ final class TreeEntries {
         new Entry.DeleteMarker(
             marker.id(),
             marker.timestamp(),
-            PackedIds.createContext(context),
+            joinTarget == null ? marker.context() : PackedIds.createContext(context),
             marker.extent(),
             named.toLongArray(),
             true));
@@ -119,17 +140,18 @@ final class TreeEntries {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
-    skipRejectedCandidates();
+    skipRejectedCandidates(node);
     Extent extent = copies.getSeenExtent(node);
     BaseVersion base = edit.baseVersion;
-    BaseVersion.SeenSubtree seen = base == null ? null : base.readSeenSubtree(tree, node);
-    if (seen != null
-        && !(seen.isComplete() && copies.getExtent(node).contains(extent, edit.sites))) {
+    long id = edit.createId();
+    if (base != null
+        && !(base.containsSubtree(tree, node)
+            && copies.getExtent(node).contains(extent, edit.sites))) {
       return new Entry.DeleteMarker(
-          edit.createId(), edit.timestamp, seen.context(), extent, LongArrays.EMPTY_ARRAY, isWeak);
+          id, edit.timestamp, base.createDeleteContext(), extent, LongArrays.EMPTY_ARRAY, isWeak);
     }
     DeleteContext context = tree.prepareDelete(node);
-    return context.createMarker(edit.createId(), edit.timestamp, extent, isWeak);
+    return context.createMarker(id, edit.timestamp, extent, isWeak);
   }
 
   /** Deletes what the withdrawn marker {@code earlier} had deleted of {@code node}. */
@@ -266,7 +288,22 @@ final class TreeEntries {
         }
       }
     }
+    LongList ownSiteIds = LongArrayList.toList(ids.longStream().filter(edit::isOwnSite));
     ids.removeIf((long id) -> edit.isOwnSite(id) || !edit.hasSeen(id));
-    return PackedIds.createContext(ids);
+    for (long kept : keptTargets) {
+      ids.removeIf(
+          (long id) -> id >= kept && PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(kept));
+    }
+    LongList seen = new LongArrayList(PackedIds.createContext(ids));
+    if (edit.baseVersion != null) {
+      seen.addAll(edit.baseVersion.listGapBounds(ownSiteIds));
+    }
+    keptTargets
+        .longStream()
+        .filter(edit::isOwnSite)
+        .forEach(kept -> seen.addAll(LongList.of(kept - 1, kept)));
+    seen.removeIf((long id) -> PackedIds.getCounter(id) == 0);
+    seen.sort(null);
+    return seen.toLongArray();
   }
 }

@@ -82,10 +82,10 @@ public final class UndoHistory {
     return change == null ? null : change.getValue();
   }
 
-  /** Returns whether {@code id} is known to have another author than {@code author}. */
-  boolean hasOtherAuthor(Id id, String author) {
-    String name = findAuthor(id);
-    return name != null && !name.equals(author);
+  /** Returns how many ids the edit {@code id} has spent, or 1 if its inverses are not kept. */
+  int countIds(Id id, SiteTable sites) {
+    byte[] inverses = findInverses(id);
+    return inverses == null ? 1 : InverseDecoder.decodeIdCount(inverses, sites);
   }
 
   /** They are stored with the inverses, so a repeated request gets the same reply. */

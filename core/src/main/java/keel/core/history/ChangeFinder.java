@@ -122,6 +122,9 @@ public final class ChangeFinder {
   private void compareRemoved(Id id, Node old, @Nullable Node node) {
     Id host = after.findHost(id);
     if (!host.equals(id)) {
+      if (node != null && isMoved(old, node)) {
+        addChange(id, Change.Kind.MOVED, before.getId(before.tree().getOwner(old.placement).id));
+      }
       addChange(id, Change.Kind.JOINED, host);
       compareNode(host);
     } else if (node == null || node.hasDeleteMarker() || isMoved(old, node)) {

@@ -37,7 +37,8 @@ public sealed interface Entry {
    * @param id for the initial placement, the node's id
    * @param moveTimestamp with {@code moveId}, the priority: that of the target that first chose it
    * @param seen for each other site, the highest id among the node's targets and delete markers
-   *     that the mover saw; ascending
+   *     that the mover saw; ascending. Ids of its own site bound the {@linkplain
+   *     PackedIds#isInRange ranges} that a delayed request did not see
    */
   record Placement(
       long id,
@@ -92,7 +93,7 @@ public sealed interface Entry {
     /** Returns whether the mover saw the node's target or delete marker {@code entryId}. */
     public boolean supersedes(long entryId) {
       return PackedIds.getSiteIndex(entryId) == PackedIds.getSiteIndex(id)
-          ? entryId < id
+          ? entryId < id && !PackedIds.isInRange(entryId, seen)
           : PackedIds.isCovered(entryId, seen);
     }
 
@@ -131,7 +132,8 @@ public sealed interface Entry {
    * A deletion of the node's subtree.
    *
    * @param timestamp orders the listing of the memory area; no merge rule reads it
-   * @param context for each site, the highest id that the deleter saw there; ascending
+   * @param context for each site, the highest id that the deleter saw there; ascending. That of a
+   *     delayed request can have {@linkplain PackedIds#isInRange gaps}
    * @param nodes the descendants that the deleter saw, or none if they are many; ascending. The
    *     deletion of an empty node also names that node, unlike a join
    * @param isWeak whether the deletion removes no content: a join, or the deletion of an empty
@@ -155,7 +157,7 @@ public sealed interface Entry {
     }
 
     public boolean covers(long entryId) {
-      return PackedIds.isCovered(entryId, context);
+      return PackedIds.isInRange(entryId, context);
     }
 
     public boolean namesNode(long node) {

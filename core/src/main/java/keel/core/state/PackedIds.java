@@ -32,6 +32,20 @@ public final class PackedIds {
         || (~index < context.length && getSiteIndex(context[~index]) == getSiteIndex(id));
   }
 
+  /**
+   * As {@link #isCovered}, for ascending {@code bounds} that may repeat a site. From the last one
+   * of a site down, each is alternately the inclusive end of a range and of a gap.
+   */
+  public static boolean isInRange(long id, long[] bounds) {
+    int found = Arrays.binarySearch(bounds, id);
+    int start = found >= 0 ? found : ~found;
+    int end = start;
+    while (end < bounds.length && getSiteIndex(bounds[end]) == getSiteIndex(id)) {
+      end++;
+    }
+    return (end - start) % 2 == 1;
+  }
+
   /** Returns the highest of {@code ids} for each site, in ascending order. */
   public static long[] createContext(LongList ids) {
     long[] sorted = ids.longStream().sorted().toArray();

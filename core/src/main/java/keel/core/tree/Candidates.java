@@ -45,4 +45,17 @@ public final class Candidates {
         .filter(target -> !node.isSuperseded(target.id()))
         .toList();
   }
+
+  /** Returns the hidden sides of a conflict of moves, unless someone may have dismissed that. */
+  public static List<Entry.Placement> listLosingTargets(Node node) {
+    return node.hasKind(EntryKind.DISMISSAL)
+        ? List.of()
+        : listLatestTargets(node).stream()
+            .filter(
+                target ->
+                    !target.hasSamePosition(node.placement)
+                        && node.findPlacement(target.id())
+                            > node.findPlacement(node.placement.id()))
+            .toList();
+  }
 }

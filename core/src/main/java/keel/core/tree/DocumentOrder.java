@@ -8,7 +8,7 @@ import keel.core.state.OrderKeys;
 import org.jspecify.annotations.Nullable;
 
 /** Compares visible nodes in the order in which the manual is read. */
-final class DocumentOrder {
+public final class DocumentOrder {
   private DocumentOrder() {}
 
   /** Returns whether {@code first} starts before {@code second}. */
@@ -36,7 +36,7 @@ final class DocumentOrder {
         .orElse(null);
   }
 
-  static boolean isInside(NodeSource nodes, Node node, Node ancestor) {
+  public static boolean isInside(NodeSource nodes, Node node, Node ancestor) {
     return listPath(nodes, node).stream().anyMatch(each -> each.id == ancestor.id);
   }
 

@@ -130,13 +130,25 @@ final class JoinConflicts {
       }
       if (end != null
           && !joins.isEmpty()
-          && deletion.markers().stream().anyMatch(marker -> !marker.covers(end.member()))
+          && deletion.markers().stream()
+              .anyMatch(
+                  marker -> !marker.covers(end.member()) || hasMissedBoundary(marker, member, end))
           && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
         addJoinSide(joins.getLast().id(), member);
         addSide(Conflict.Action.SPLIT, end.member(), end.member());
         sides.addAll(deletion.createSides(sites));
       }
     }
+  }
+
+  /** A deleter who saw {@code end} in effect has copied it, or has named the part as joined. */
+  private boolean hasMissedBoundary(Entry.DeleteMarker marker, Node member, Entry.Boundary end) {
+    return !end.isPermanent()
+        && resolver.listMembers(host).getLast().id == member.id
+        && marker.namesNode(member.id)
+        && !marker.namesNode(end.member())
+        && nodes.getTextFamily(member).<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY).stream()
+            .noneMatch(copy -> copy.owner() == marker.id());
   }
 
   /** The deleter saw a text in the host that a concurrent undo of its join has taken out. */

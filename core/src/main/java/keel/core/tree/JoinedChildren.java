@@ -34,7 +34,7 @@ public final class JoinedChildren {
   }
 
   /** Returns whether equal joins have written {@code target} and the placement in effect. */
-  static boolean isEqualMove(NodeSource nodes, Node child, Entry.Placement target) {
+  public static boolean isEqualMove(NodeSource nodes, Node child, Entry.Placement target) {
     return target.family() == child.placement.family()
         && findOrigin(nodes, child, target) != null
         && findOrigin(nodes, child, child.placement) != null;

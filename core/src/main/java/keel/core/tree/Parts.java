@@ -1,5 +1,6 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,7 @@ import keel.core.state.Extent;
 import keel.core.state.Inheritance;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +76,11 @@ public final class Parts {
   /** Returns a marker that deletes {@code part} wherever its own placements put it. */
   private static Entry.DeleteMarker createUndoneMarker(Node part) {
     long[] context =
-        Arrays.stream(part.getEntries())
-            .filter(Entry.Ranged.class::isInstance)
-            .mapToLong(Entry::id)
-            .sorted()
-            .toArray();
+        PackedIds.createContext(
+            LongArrayList.toList(
+                Arrays.stream(part.getEntries())
+                    .filter(Entry.Ranged.class::isInstance)
+                    .mapToLong(Entry::id)));
     return new Entry.DeleteMarker(part.id, 0, context);
   }
 

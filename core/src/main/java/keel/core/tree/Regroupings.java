@@ -181,12 +181,7 @@ public final class Regroupings {
 
   /** Holds while the moves of {@code parent} are an open conflict. */
   private static boolean isUnseenByLosingMover(Node parent, Entry.Crossing crossing) {
-    return !parent.hasKind(EntryKind.DISMISSAL)
-        && Candidates.listLatestTargets(parent).stream()
-            .anyMatch(
-                target ->
-                    parent.findPlacement(target.id()) > parent.findPlacement(parent.placement.id())
-                        && !target.hasSamePosition(parent.placement)
-                        && !target.supersedes(crossing.id()));
+    return Candidates.listLosingTargets(parent).stream()
+        .anyMatch(target -> !target.supersedes(crossing.id()));
   }
 }

@@ -192,6 +192,13 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
       deletion.addLateText(segment.slice().getText(), ids);
     }
     ids.addAll(JoinConflicts.findUnseenJoins(nodes, text, deletion));
+    // The deleter may have seen the text in a host that has been moved away.
+    if (Joins.findCarriedMarker(node) != null && !node.listOverriddenMarkers().isEmpty()) {
+      node.getList(EntryKind.KEEP).stream()
+          .mapToLong(Entry::id)
+          .filter(id -> !deletion.covers(id))
+          .forEach(ids::add);
+    }
     if (isPartOfShownText(node) && !deletion.covers(node.id)) {
       ids.add(node.id);
     }

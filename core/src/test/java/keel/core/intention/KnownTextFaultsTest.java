@@ -36,13 +36,11 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail
   void joinAfterCrossedJoinsKeepsTheParagraphs() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 6009507);
   }
 
   @Test
-  @ExpectedToFail
   void joinAndItsUndoReviveNoParagraph() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 16007);
   }

@@ -39,9 +39,8 @@ class KnownTreeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("two undos remove all copies of a boundary")
   void undosReviveNoDeletedText() {
-    checkSeeds(WorkloadType.STRUCTURE, 5028552);
+    checkSeeds(WorkloadType.STRUCTURE, 5028552, 8251185);
   }
 
   @Test
@@ -56,14 +55,14 @@ class KnownTreeFaultsTest {
 
   @Test
   void laterSplitOrJoinClosesNoConflict() {
-    checkSeeds(WorkloadType.NESTING, 8053902, 8084320, 8088653, 8107424, 8249794);
+    checkSeeds(WorkloadType.NESTING, 8053902, 8084320, 8088653, 8107424, 8235119, 8249794, 8326923);
     checkSeeds(WorkloadType.STRUCTURE, 8050938, 8060381);
   }
 
   @Test
   void separatedTextMissesNoMoveOfItsHost() {
     checkSeeds(WorkloadType.NESTING, 8022441);
-    checkSeeds(WorkloadType.STRUCTURE, 8010068);
+    checkSeeds(WorkloadType.STRUCTURE, 8010068, 8204641, 8240990);
   }
 
   @Test

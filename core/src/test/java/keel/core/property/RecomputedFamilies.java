@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import keel.core.state.Entry;
 import keel.core.state.EntryOrder;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
 import keel.core.state.SiteTable;
 
@@ -54,7 +56,11 @@ final class RecomputedFamilies {
                 0,
                 entries.stream()
                     .filter(Entry.Ranged.class::isInstance)
-                    .mapToLong(Entry::id)
+                    .map(Entry::id)
+                    .collect(Collectors.toMap(PackedIds::getSiteIndex, id -> id, Math::max))
+                    .values()
+                    .stream()
+                    .mapToLong(id -> id)
                     .sorted()
                     .toArray()));
       }

@@ -22,7 +22,6 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that names the state that its author saw merges as a concurrent edit does. */
 class BaseStateTest {
@@ -99,18 +98,12 @@ class BaseStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the authors of ids are kept on the heap",
-      withExceptions = AssertionError.class)
   void ownEditCoversNoMoveOfAnotherAuthorAfterARestart() {
     assertThat(deleteAfterLocalMove("C", Peer::restartWithoutUndoHistory).getNode("x").state())
         .isEqualTo(NodeState.LIVE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a delete marker's context ends before the first unseen id of a site",
-      withExceptions = AssertionError.class)
   void deletionCoversOwnMoveAfterAnotherAuthorTypedOnThePeer() {
     Peer peer = Scenario.createPeers("R(S(a'Stop.' b'Drain.' c'Open.'))", 1).getFirst();
     List<Id> version = new ArrayList<>();
@@ -121,6 +114,32 @@ class BaseStateTest {
         new Operation.Delete(peer.getId("S")),
         new Operation.Base(version, Map.of(), List.of(ownEdit)));
     assertThat(peer.getNode("c").state()).isEqualTo(NodeState.DELETED);
+    assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:a");
+  }
+
+  @Test
+  void requestMergesWithAnotherClientOfItsPeerAsWithAnotherPeer() {
+    SoftAssertions softly = new SoftAssertions();
+    for (var request : createRequests().entrySet()) {
+      for (var otherEdit : createRemoteEdits().entrySet()) {
+        List<Peer> peers = Scenario.createPeers(TREE, 2);
+        Peer peer = peers.getLast();
+        List<Id> version = List.of(peer.log.getLast().getId());
+        otherEdit.getValue().accept(peer);
+        Id ownEdit = peer.setAttribute("P", "role", "own");
+        peer.apply(
+            request.getValue().apply(peer),
+            new Operation.Base(version, Map.of(), List.of(ownEdit)));
+        Peer.synchronize(peers);
+        peer.restart();
+        assertThat(peer.describeState()).isEqualTo(peers.getFirst().describeState());
+        softly
+            .assertThat(List.<Object>of(peer.renderTree(), peer.describeConflicts()))
+            .as("%s against %s", request.getKey(), otherEdit.getKey())
+            .isEqualTo(runRace(request.getValue(), otherEdit.getValue(), true));
+      }
+    }
+    softly.assertAll();
   }
 
   /** Deletes C and y, after moving y and without seeing that x was moved to {@code destination}. */

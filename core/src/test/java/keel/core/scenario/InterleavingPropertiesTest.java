@@ -9,7 +9,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that three peers insert at one position stay whole, in lists with a random history. */
 class InterleavingPropertiesTest {
@@ -126,7 +125,6 @@ class InterleavingPropertiesTest {
   }
 
   @Test
-  @ExpectedToFail("the sites of one device are ordered by their start, as if none were concurrent")
   void runOfARestartedCopyOfADeviceStaysWhole() {
     List<Peer> peers = Scenario.createPeers("p", 3);
     for (Peer peer : peers) {

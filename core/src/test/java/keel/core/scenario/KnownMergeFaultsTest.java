@@ -19,9 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Each test asserts the right result of a merge that has an open fault. */
 class KnownMergeFaultsTest {
   @Test
-  @ExpectedToFail(
-      value = "clients of one peer are distinguished only by their author names",
-      withExceptions = AssertionError.class)
   void delayedDeletionKeepsWhatAnotherClientOfItsPeerMovedIn() {
     Peer peer = Scenario.createPeers("P(C(a) D(x))", 1).getFirst();
     Id seenEdit = peer.log.getLast().getId();
@@ -44,9 +41,6 @@ class KnownMergeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site remembers only its 16 latest inserts of a list",
-      withExceptions = AssertionError.class)
   void runStaysWholeAfterManyInsertsElsewhereInItsList() {
     List<Peer> peers = Scenario.createPeers("P(a b c)", 2);
     for (Peer peer : peers) {

@@ -64,7 +64,6 @@ class OverriddenEditTest {
   }
 
   @Test
-  @ExpectedToFail("any move or deletion retires all rejected moves")
   void unrelatedEditDoesNotKeepAMoveRejected() {
     List<Peer> peers = Scenario.createPeers("P(x y z w)", 3);
     Id move = peers.get(0).moveNode("x", "y", 0);
@@ -238,7 +237,6 @@ class OverriddenEditTest {
   }
 
   @Test
-  @ExpectedToFail("a split at the end of the same site's own part stays in that site's run of keys")
   void secondSplitAtTheEndLeavesAppendedText() {
     List<Peer> peers = Scenario.createPeers("P(p'Stop. Open. ')", 2);
     Peer peer = peers.getFirst();
