@@ -10,6 +10,7 @@ import {
   pasteAt,
   test,
 } from "./open-import";
+import { OpenSection } from "./open-section";
 import { clickAction, sendClipboardEvent } from "./support";
 
 const QUANTITY_MODULE = {
@@ -388,3 +389,34 @@ for (const { files, stored, expected } of [
     await expect(panel).toContainText(`Grease. ${expected}`);
   });
 }
+
+test("a copy keeps the warning of a paragraph that an earlier release imported", async ({
+  openImport,
+}) => {
+  const formatModule = (name: string, content: string) =>
+    `<dmodule><content><description><warning id="w">${name} hazard</warning>${content}</description></content></dmodule>`;
+  const section = await openImport({
+    "modules.xml": `<modules>${formatModule("Panel", '<para>Top</para><para warningRefs="w">Open <internalRef internalRefId="w"/></para><para>End</para>')}${formatModule("Deck", "<para>Walk</para>")}</modules>`,
+  });
+  const { page, peer } = section;
+  // An earlier release stated no scopes.
+  const lines = await peer.exportNodes();
+  const { id: node } = lines.find(({ text }) => text.startsWith("Open"))!;
+  const range = { node, from: 5, to: 6, type: "internalRef" };
+  await peer.submitEdit(
+    "Ben",
+    ...lines.map(
+      ({ id }) => ({ op: "setAttribute", node: id, name: "keel-scope", value: null }) as const,
+    ),
+    { op: "removeMark", ...range },
+    { op: "addMark", ...range, attributes: { internalRefId: "w", "keel-object": "" } },
+  );
+  await page.reload();
+  await expect(page.locator(".ProseMirror")).toContainText("End");
+  const copy = await copyText(section, "To|p", "E|nd");
+  const target = await peer.findNodeId("Walk");
+  await page.goto(page.url().replace(/[0-9a-z]+-[0-9a-z]+$/, target));
+  await expect(page.locator(".ProseMirror")).toContainText("Walk");
+  await pasteAt(new OpenSection(page, peer, target), "Walk|", copy);
+  await expectPrinted(section, "Walkp Warning: Panel hazard Open Panel hazard");
+});

@@ -21,7 +21,12 @@ import {
   omitIds,
   type PageNode,
 } from "../model/page-model";
-import { findMarkPresentation, hasConditions, type HtmlNode } from "../model/presentation";
+import {
+  findMarkPresentation,
+  setMarkPresentation,
+  hasConditions,
+  type HtmlNode,
+} from "../model/presentation";
 import { isGridPart, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
@@ -91,7 +96,7 @@ export function cutSelection(
 
 /** Returns a whole copy of `root`, whose descendants are in `subtree`. */
 export function copySubtree(root: PageNode, subtree: PageNode[]): CopiedNode {
-  const { id, type, label, text, marks } = root;
+  const { id, type, label, text } = root;
   const children = root.children.flatMap((child) =>
     subtree.filter((node) => node.id === child).map((node) => copySubtree(node, subtree)),
   );
@@ -99,7 +104,7 @@ export function copySubtree(root: PageNode, subtree: PageNode[]): CopiedNode {
     type,
     label,
     text,
-    marks,
+    marks: copyMarks(root),
     attributes: copyAttributes(root),
     children,
     original: { node: id },
@@ -184,7 +189,7 @@ class Copier {
     const targets = marks.map((mark) => findMarkPresentation(mark)?.link?.node ?? null);
     return {
       text: node[field].slice(from, to),
-      marks,
+      marks: copyMarks(node, marks),
       targets,
       isFragment: to - from < node[field].length,
     };
@@ -290,7 +295,26 @@ function readConditions(path: PageNode[]): Attributes | undefined {
   return entries.length > 0 ? Object.fromEntries(entries) : undefined;
 }
 
-function copyAttributes({ attributes }: PageNode): Attributes {
+/** Returns the attributes of `element`, which is `node` or one of its marks, with the scope of its references. */
+function bindScope(
+  { presentation }: PageNode,
+  { type, attributes }: Pick<PageNode, "type" | "attributes">,
+): Attributes {
+  const scopes = presentation?.copyScopes ?? {};
+  return Object.hasOwn(scopes, type) ? { "keel-scope": scopes[type]!, ...attributes } : attributes;
+}
+
+function copyMarks(node: PageNode, marks = node.marks): PageNode["marks"] {
+  return marks.map((mark) => {
+    const copy = { ...mark, attributes: bindScope(node, mark) };
+    const presentation = findMarkPresentation(mark);
+    if (presentation) setMarkPresentation(copy, presentation);
+    return copy;
+  });
+}
+
+function copyAttributes(node: PageNode): Attributes {
+  const attributes = bindScope(node, node);
   const isCopied = ([name]: [string, string]) => !LAYOUT_ATTRIBUTE.test(name);
   return Object.fromEntries(Object.entries(omitIds(attributes)).filter(isCopied));
 }

@@ -117,7 +117,7 @@ export function createEmptyNode(
 export function omitIds(attributes: Attributes): Attributes {
   return Object.fromEntries(
     Object.entries(attributes).filter(
-      ([name]) => !/^((xml:)?id|keel-alias|keel-split-from)$/.test(name),
+      ([name]) => !/^((xml:)?id|keel-alias|keel-unselected|keel-split-from)$/.test(name),
     ),
   );
 }

@@ -49,6 +49,8 @@ export interface Presentation extends GeneratedText {
   marks?: MarkPresentation[];
   titleFootnotes?: Footnote[];
   footnotes?: Footnote[];
+  /** By type, the `keel-scope` for a copy of the node or of a mark that states none. */
+  copyScopes?: Record<string, string>;
   reusedNode?: NodeId;
   reused?: HtmlNode[];
 }

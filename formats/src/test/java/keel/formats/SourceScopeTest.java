@@ -37,7 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id, key or path names the same element after a move, a further import and an export. */
 class SourceScopeTest {
@@ -346,21 +345,6 @@ class SourceScopeTest {
         .forEach(operation -> applyEdit(document, operation));
     assertThat(printText(document))
         .endsWith("Deck hazard Deck step • Warning: Panel hazard Panel step");
-  }
-
-  @Test
-  @ExpectedToFail("a copy does not tell which module its original stands in")
-  void copyKeepsTheWarningOfAStepThatAnEarlierReleaseImported() throws IOException {
-    Document document = createUnboundModules();
-    NodeView step = findNode(document, "Panel step");
-    applyEdit(
-        document,
-        new Operation.Insert(
-            listIds(document, "dmodule").getLast(),
-            Position.LAST,
-            new NodeContent(
-                step.type(), "", step.text(), step.attributes(), List.of(), List.of())));
-    assertThat(printText(document)).doesNotContain("Deck hazard Panel step");
   }
 
   @Test
