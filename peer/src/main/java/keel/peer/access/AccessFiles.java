@@ -159,9 +159,18 @@ final class AccessFiles {
     for (long id : state.listRevocationIds()) {
       names.add(STATE_FILE_NAME + '.' + HexFormat.of().toHexDigits(id));
     }
-    names.add(STATE_FILE_NAME);
     byte[] file = encodeFile(state.encode());
-    names.forEach(name -> directory.writeSideFile(name, file));
+    try {
+      names.forEach(name -> directory.writeSideFile(name, file));
+    } catch (StorageException e) {
+      // An empty copy fits on a full disk, and its name makes the next start wait for the
+      // revocation.
+      names.removeAll(directory.listSideFiles(STATE_FILE_PATTERN));
+      names.forEach(name -> directory.writeSideFile(name, new byte[0]));
+      throw e;
+    }
+    names.add(STATE_FILE_NAME);
+    directory.writeSideFile(STATE_FILE_NAME, file);
     for (String name : directory.listSideFiles(STATE_FILE_PATTERN)) {
       if (!names.contains(name)) {
         directory.deleteSideFile(name);

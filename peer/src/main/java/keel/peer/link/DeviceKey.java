@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -55,7 +57,7 @@ public final class DeviceKey {
   public static DeviceKey loadOrCreate(Path file) throws IOException {
     if (Files.exists(file)) {
       try {
-        return decode(file, Files.readAllBytes(file));
+        return decode(file, readFile(file));
       } catch (MalformedDataException | GeneralSecurityException e) {
         Path damagedFile = createTemporarySibling(file, ".damaged");
         Files.move(file, damagedFile, ATOMIC_MOVE);
@@ -80,7 +82,7 @@ public final class DeviceKey {
    */
   public static @Nullable DeviceId findId(Path file) throws IOException {
     try {
-      return decode(file, Files.readAllBytes(file)).getId();
+      return decode(file, readFile(file)).getId();
     } catch (NoSuchFileException | MalformedDataException | GeneralSecurityException e) {
       return null;
     }
@@ -97,6 +99,20 @@ public final class DeviceKey {
   /** Returns the DER of the X.509 SubjectPublicKeyInfo. */
   byte[] getEncodedPublicKey() {
     return encodedPublicKey.clone();
+  }
+
+  /**
+   * A file that cannot be opened may be held by another program; one that cannot be read is
+   * damaged.
+   */
+  private static byte[] readFile(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (FileSystemException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new MalformedDataException("cannot read " + file + ": " + e.getMessage());
+    }
   }
 
   /** On POSIX file systems, a temporary file has mode 0600 from its creation. */

@@ -56,6 +56,14 @@ class CredentialsTest {
     assertThat(directory).isDirectoryContaining("glob:**.damaged");
   }
 
+  /** A directory opens, and then fails each read, as a file with a bad sector does. */
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void unreadableKeyIsReplaced() throws Exception {
+    Path file = Files.createSymbolicLink(directory.resolve("device.key"), directory);
+    assertThat(DeviceKey.loadOrCreate(file).getId()).isEqualTo(DeviceKey.findId(file));
+  }
+
   @Test
   @DisabledOnOs(OS.WINDOWS)
   void keyFileIsReadableByItsOwnerOnly() throws Exception {
