@@ -1,11 +1,14 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +34,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reverts concurrent splices of one text together. The inverse of each would find the text changed
  * by the other. If all edits of a text from some point on are reverted, and its paragraph breaks
- * are the same, it returns to what it showed at that point. Used by one thread.
+ * are the same, it returns to what it showed at that point. The families that joins connect are one
+ * text, whose id is the lowest of theirs. Used by one thread.
  */
 final class ConcurrentSplices {
   private final NodeSource current;
   private final LongPredicate isReverted;
 
-  /** The texts that reverted edits of several sites change, and no other edit between those. */
-  private final LongSet familyIds = new LongOpenHashSet();
+  /**
+   * By family, the texts that reverted edits of several sites change, and no other edit between
+   * those.
+   */
+  private final Long2LongMap textIds = new Long2LongOpenHashMap();
 
   private final NodeReplay replay;
   private final Long2ObjectMap<Baseline> baselines = new Long2ObjectLinkedOpenHashMap<>();
@@ -50,68 +57,72 @@ final class ConcurrentSplices {
       NodeSource current, Collection<Edit> edits, LongSet nodeIds, LongPredicate isReverted) {
     this.current = current;
     this.isReverted = isReverted;
-    Map<Long, Long> sitesByFamily = new HashMap<>();
+    Map<Long, Long> sitesByText = new HashMap<>();
+    Long2LongMap knownTextIds = new Long2LongOpenHashMap();
+    LongSet sharedTextIds = new LongOpenHashSet();
     for (Edit edit : edits) {
       for (long id : EditOutline.read(edit, current.sites, nodeIds).heads.keySet()) {
-        if (sitesByFamily.computeIfAbsent(id, _ -> edit.site()) != edit.site()
-            && isSelfContained(current, current.getNode(id))) {
-          familyIds.add(id);
+        if (!knownTextIds.containsKey(id)) {
+          List<Node> families = listFamilies(current, id);
+          families.forEach(family -> knownTextIds.put(family.id, families.getFirst().id));
+        }
+        if (sitesByText.computeIfAbsent(knownTextIds.get(id), _ -> edit.site()) != edit.site()) {
+          sharedTextIds.add(knownTextIds.get(id));
         }
       }
     }
-    replay = new NodeReplay(current, familyIds, true);
+    textIds.putAll(knownTextIds);
+    textIds.values().retainAll(sharedTextIds);
+    replay = new NodeReplay(current, textIds.keySet(), true);
   }
 
   /** Replays the next edit in causal order. */
   void addEdit(Edit edit) {
-    if (familyIds.isEmpty()) {
+    if (textIds.isEmpty()) {
       return;
     }
-    for (long id : EditOutline.read(edit, current.sites, familyIds).heads.keySet()) {
-      Node family = replay.getNodes().findNode(id);
-      if (!isReverted.test(current.sites.pack(edit.getId()))) {
-        if (baselines.remove(id) != null) {
-          familyIds.remove(id);
-        }
-      } else if (family == null || !isSelfContained(replay.getNodes(), family)) {
-        baselines.remove(id);
-        familyIds.remove(id);
-      } else if (!baselines.containsKey(id)) {
+    LongSet editedIds = EditOutline.read(edit, current.sites, textIds.keySet()).heads.keySet();
+    for (long id : editedIds.longStream().map(textIds).distinct().toArray()) {
+      boolean isRevertedEdit = isReverted.test(current.sites.pack(edit.getId()));
+      if (isRevertedEdit ? replay.getNodes().findNode(id) == null : baselines.remove(id) != null) {
+        textIds.values().removeAll(LongSet.of(id));
+      } else if (isRevertedEdit && !baselines.containsKey(id)) {
+        NodeSource nodes = replay.getNodes();
         baselines.put(
             id,
             new Baseline(
-                readTexts(replay.getNodes(), family),
-                listBreakIds(replay.getNodes(), family),
-                listHeadIds(family)));
+                listSlices(nodes, id).stream().map(TextSlice::getText).toList(),
+                listBreakIds(nodes, id),
+                listHeadIds(nodes, id)));
       }
     }
     EditDecoder.inspect(edit, current.sites, replay);
     replay.finishEdit();
   }
 
-  /**
-   * Returns what replaces the inverses of the splices of {@code familyId}, or null to keep them.
-   */
-  @Nullable List<Inverse> findInverses(long familyId) {
-    Baseline baseline = baselines.get(familyId);
-    if (baseline == null) {
-      return null;
-    }
-    Node family = current.getNode(familyId);
-    if (!listBreakIds(current, family).equals(baseline.breakIds)
-        || !listHeadIds(family).stream()
+  /** Returns the id of the text to which {@code familyId} belongs. */
+  long getTextId(long familyId) {
+    return textIds.getOrDefault(familyId, familyId);
+  }
+
+  /** Returns what replaces the inverses of the splices of {@code textId}, or null to keep them. */
+  @Nullable List<Inverse> findInverses(long textId) {
+    Baseline baseline = baselines.get(textId);
+    if (baseline == null
+        || !listBreakIds(current, textId).equals(baseline.breakIds)
+        || !listHeadIds(current, textId).stream()
             .allMatch(id -> isReverted.test(id) || baseline.headIds.contains(id))) {
       return null;
     }
     List<Inverse> inverses = new ArrayList<>();
-    List<Text> shown = readTexts(current, family);
+    List<TextSlice> shown = listSlices(current, textId);
     for (int index = 0; index < shown.size(); index++) {
       Text before = baseline.texts.get(index);
-      Text after = shown.get(index);
+      Text after = shown.get(index).getText();
       for (TextDifference difference : TextDifference.compute(before, after, current.sites)) {
         inverses.add(
             new Inverse.RevertSplice(
-                familyId,
+                shown.get(index).family().id,
                 difference.getRemoved(before),
                 difference.getInserted(after),
                 null,
@@ -119,49 +130,54 @@ final class ConcurrentSplices {
       }
     }
     for (TextConflict conflict :
-        listHosts(current, family).stream()
+        listHosts(current, textId).stream()
             .flatMap(host -> TextConflicts.findOpen(current, host).stream())
             .toList()) {
       if (conflict.versions().stream().allMatch(side -> isReverted.test(side.author()))) {
         conflict
             .entries()
             .forEach(
-                sides -> inverses.add(new Inverse.RevertEntry(familyId, sides.content(), true)));
+                sides ->
+                    inverses.add(new Inverse.RevertEntry(sides.family(), sides.content(), true)));
       }
     }
     return inverses;
   }
 
-  private static boolean isSelfContained(NodeSource nodes, Node family) {
-    return Joins.listConnectedFamilies(nodes, family).size() == 1;
+  private static List<Node> listFamilies(NodeSource nodes, long familyId) {
+    return Joins.listConnectedFamilies(nodes, nodes.getNode(familyId)).stream()
+        .sorted(Comparator.comparingLong(family -> family.id))
+        .toList();
   }
 
   /** Returns the members that are not joined to another. */
-  private static List<Node> listHosts(NodeSource nodes, Node family) {
-    return TextSlice.listMembers(family)
-        .longStream()
+  private static List<Node> listHosts(NodeSource nodes, long textId) {
+    return listFamilies(nodes, textId).stream()
+        .flatMapToLong(family -> TextSlice.listMembers(family).longStream())
         .mapToObj(nodes::getNode)
         .filter(member -> !Joins.isJoined(nodes, member))
         .toList();
   }
 
   /** Returns, for each paragraph, its id and then the ids of the members that it shows. */
-  private static List<Long> listBreakIds(NodeSource nodes, Node family) {
-    return listHosts(nodes, family).stream()
+  private static List<Long> listBreakIds(NodeSource nodes, long textId) {
+    return listHosts(nodes, textId).stream()
         .flatMap(
             host -> Stream.concat(Stream.of(host), NodeText.of(nodes, host).listMembers().stream()))
         .map(member -> member.id)
         .toList();
   }
 
-  private static List<Text> readTexts(NodeSource nodes, Node family) {
-    return listHosts(nodes, family).stream()
+  private static List<TextSlice> listSlices(NodeSource nodes, long textId) {
+    return listHosts(nodes, textId).stream()
         .flatMap(host -> NodeText.of(nodes, host).listSlices().stream())
-        .map(TextSlice::getText)
         .toList();
   }
 
-  private static List<Long> listHeadIds(Node family) {
-    return family.getList(EntryKind.TEXT_HEAD).stream().map(Entry::id).toList();
+  private static List<Long> listHeadIds(NodeSource nodes, long textId) {
+    return listFamilies(nodes, textId).stream()
+        .flatMap(family -> family.getList(EntryKind.TEXT_HEAD).stream())
+        .map(Entry::id)
+        .toList();
   }
 }

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -208,27 +207,26 @@ public final class RevertPlanner {
   }
 
   private void combineConcurrentSplices() {
-    Map<Long, Long> timestampsByFamily = new LinkedHashMap<>();
+    Map<Long, Long> timestampsByText = new LinkedHashMap<>();
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertSplice splice
           && UnseenText.UNKNOWN_WORD.equals(splice.before())) {
-        timestampsByFamily.put(splice.node(), getTimestamp(splice));
+        timestampsByText.put(concurrentSplices.getTextId(splice.node()), getTimestamp(splice));
       }
     }
-    List<Inverse> combined = new ArrayList<>();
-    LongSet combinedIds = new LongLinkedOpenHashSet();
-    for (long family : timestampsByFamily.keySet()) {
-      List<Inverse> own = concurrentSplices.findInverses(family);
-      if (own != null) {
-        combined.addAll(own);
-        combinedIds.add(family);
-      }
-    }
+    Map<Long, List<Inverse>> combined = new LinkedHashMap<>();
+    timestampsByText
+        .keySet()
+        .forEach(id -> combined.computeIfAbsent(id, concurrentSplices::findInverses));
     inverses.removeIf(
-        inverse -> inverse instanceof Inverse.RevertSplice && combinedIds.contains(inverse.node()));
-    combined.forEach(
         inverse ->
-            addInverse(inverse, Objects.requireNonNull(timestampsByFamily.get(inverse.node()))));
+            inverse instanceof Inverse.RevertSplice
+                && combined.containsKey(concurrentSplices.getTextId(inverse.node())));
+    timestampsByText.forEach(
+        (id, timestamp) ->
+            combined
+                .getOrDefault(id, List.of())
+                .forEach(inverse -> addInverse(inverse, timestamp)));
   }
 
   private Operation createOperation(List<Inverse> selected) {

@@ -12,7 +12,6 @@ import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer reverts the edits of another one from the history alone. */
 class RevertTest {
@@ -211,14 +210,25 @@ class RevertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Concurrent splices are combined only within one text family",
-      withExceptions = AssertionError.class)
   void revertsConcurrentEditsOfJoinedParagraphs() {
     shareEdit(author.joinText("q", "p"));
     reverter.revertEdits(
         author.replaceText("p", "50", "70"), shareEdit(reverter.replaceText("p", "50", "90")));
     assertThat(reverter.getText("p")).startsWith("Torque to 50 Nm");
+  }
+
+  @Test
+  void revertsConcurrentEditsOfBothJoinedParagraphs() {
+    shareEdit(author.joinText("q", "p"));
+    String expected = author.getText("p");
+    Id[] edits = {
+      author.spliceText("p", expected.length() - 2, 1, "7"),
+      author.replaceText("p", "50", "70"),
+      reverter.spliceText("p", expected.length() - 2, 1, "9"),
+      shareEdit(reverter.replaceText("p", "50", "90"))
+    };
+    reverter.revertEdits(edits);
+    assertThat(reverter.getText("p")).isEqualTo(expected);
   }
 
   @Test
