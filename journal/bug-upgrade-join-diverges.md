@@ -7,5 +7,5 @@
 - **Not built:** keeping both entries in one block. Stored compositions already divide them.
 - **Test:** `FormatOneEditsTest.joinInSeveralBlocksKeepsAConcurrentPart`.
 - **Cost:** not measured; one pass over a family's joins when they change.
-- **Open:** a peer that has already diverged raises the alarm and still needs `keel rejoin`; `FormatTwoUpgradeTest.paragraphThatFormatTwoWronglyDeletedReturns` shows it.
-  Resolving such parts again during the migration has not been tried.
+- **Peers that had already diverged:** opening a checkpoint of format 2 resolves such parts again, which takes one pass over its records
+  (`FormatTwoUpgradeTest.paragraphThatFormatTwoWronglyDeletedReturns`).

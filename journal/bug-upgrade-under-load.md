@@ -1,7 +1,10 @@
-# The upgrade from 0.1.0 under load still fails at times (open)
+# The upgrade from 0.1.0 under load failed in 2 of 10 runs
 
 - **Found by** `keel-check run --peers 4 --nodes 10000 --rounds 2 --upgrade-from`. A seed does not fix the timing.
-- **Showed:** seed 9 had two paragraphs in the wrong order after splits, joins and undos. Two runs before the last
-  [text fix](bug-upgrade-fuses-numbers.md) had an extra space in some exports.
-- **Cause:** not diagnosed. The order may be one of the faults of overlapping joins that need no upgrade.
-- **Test:** none, and no fix has been tried.
+- **Two words were fused.** `FormatOneHead` pieced a recorded word together from the characters of removed neighbours, and so took its space for removed.
+  It now prefers a contiguous match, and a space shares the fate of the word before it.
+  Test: `FormatOneEditsTest.wordOfFormatOneIsNotPiecedTogetherFromRemovedNeighbors`.
+- **One peer listed a conflict more than the others.** A merge with format 1 restored a word in a deleted paragraph, and the check for late edits
+  trusted a flag that covers only stored text. Test: `wordThatAMergeRestoresInADeletedParagraphIsAConflictInEachOrder`.
+- **Open:** format 1 records no white space, so the spaces are inferred. A throwaway fuzzer that loads both releases still fuses two words, inside a listed conflict,
+  in about 1 of 1,000 histories. An earlier run had two paragraphs in the wrong order; that has not recurred.

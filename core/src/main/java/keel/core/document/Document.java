@@ -95,6 +95,18 @@ public final class Document extends StateView {
     return new Document(Header.decode(store.readHeader()), store, deviceId, random, null);
   }
 
+  /**
+   * As {@link #open}, for a state that further edits will extend. It corrects what format 2 has
+   * derived wrongly, which takes one pass over such a store.
+   */
+  public static Document openForEditing(NodeStore store, int deviceId, RandomGenerator random) {
+    Document document = open(store, deviceId, random);
+    if (document.header.isFormatTwo && store.hasMemoryArea()) {
+      FormatTwoRepair.repairRecords(store, document.transaction);
+    }
+    return document;
+  }
+
   /** Returns an independent document with the state of {@code snapshot}, to try an edit on. */
   public static Document copyOf(DocumentSnapshot snapshot, RandomGenerator random) {
     Document copy =

@@ -38,6 +38,9 @@ final class Header {
   /** Whether format 2 has guessed what some edits did to deleted nodes. No merge sets it. */
   boolean isProvisional;
 
+  /** Whether format 2 has written the store; not stored. */
+  boolean isFormatTwo;
+
   /** Shared by a document and its snapshots; not stored. */
   ConflictCache conflicts = new ConflictCache();
 
@@ -117,6 +120,7 @@ final class Header {
               + ", but this release reads version "
               + Edit.FORMAT_VERSION);
     }
+    header.isFormatTwo = formatVersion == MIN_FORMAT_VERSION;
     long startTimestamp = header.sites.getStartTimestamp(SiteTable.INITIAL_SITE);
     int siteCount = input.readCount();
     header.sites.reserveCapacity(1 + siteCount + siteCount / 16);

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -101,7 +101,7 @@ final class FamilyVersions {
 
   /** An edit of format 1 may have removed any character between its keys. */
   private void addUnrecordedRemovals() {
-    Map<Long, List<FormatOneHead.CodeUnit>> removals = new LinkedHashMap<>();
+    Map<Entry.WordChange, List<FormatOneHead.CodeUnit>> removals = new LinkedHashMap<>();
     RangeIndex<Entry.Tombstone> tombstones =
         new RangeIndex<>(
             family.listTombstones(), Entry.Tombstone::key, Entry.Tombstone::getLastKey, sites);
@@ -120,18 +120,18 @@ final class FamilyVersions {
                   new Lifetime(change.id(), Change.COMMON, removal)));
         }
         removals.put(
-            removal.id(),
+            change,
             FormatOneHead.findSharedRemovals(
                 family, change, overlapping, heads.upgradedSites, sites));
       }
     }
-    Predicate<FormatOneHead.CodeUnit> isKept =
-        FormatOneHead.findKeptSeparators(removals.values(), tombstones, sites);
+    BiPredicate<Entry.WordChange, FormatOneHead.CodeUnit> isKept =
+        FormatOneHead.findKeptSeparators(family.text, removals.values(), tombstones, sites);
     removals.forEach(
-        (id, units) ->
+        (change, units) ->
             units.stream()
-                .filter(isKept.negate())
-                .forEach(unit -> addCharacterRemoval(unit, getChange(id))));
+                .filter(unit -> !isKept.test(change, unit))
+                .forEach(unit -> addCharacterRemoval(unit, getChange(change.id()))));
   }
 
   /**

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.Edit;
@@ -126,19 +126,23 @@ final class FormatOneHead {
     return List.copyOf(removals);
   }
 
-  /**
-   * Returns a test for the separators that a merge has removed apart from their word, which none of
-   * {@code removals} has.
-   */
-  static Predicate<CodeUnit> findKeptSeparators(
+  /** Returns a test for the separators after a word that none of {@code removals} has. */
+  static BiPredicate<Entry.WordChange, CodeUnit> findKeptSeparators(
+      Text text,
       Collection<List<CodeUnit>> removals,
       RangeIndex<Entry.Tombstone> tombstones,
       SiteTable sites) {
     Set<int[]> removedKeys = new TreeSet<>((left, right) -> OrderKeys.compare(left, right, sites));
     removals.forEach(units -> units.forEach(unit -> removedKeys.add(getKey(unit))));
-    return unit -> {
+    return (change, unit) -> {
       int[] previous = OrderKeys.addOffset(getKey(unit), -OrderKeys.OFFSET_STEP);
-      return Objects.requireNonNull(unit.tombstone).characters().isBlank()
+      String characters = Objects.requireNonNull(unit.tombstone).characters();
+      boolean precedesWord =
+          OrderKeys.compare(previous, change.first(), sites) < 0
+              && text.getRankAfter(previous, sites) == text.getRank(getKey(unit), sites);
+      boolean followsWord = characters.substring(0, unit.index).endsWith(change.word());
+      return Words.isSeparator(unit.value)
+          && (characters.isBlank() || precedesWord || followsWord)
           && !removedKeys.contains(previous)
           && tombstones.listOverlapping(previous, previous).stream()
               .flatMap(tombstone -> listUnits(tombstone).stream())
@@ -157,12 +161,11 @@ final class FormatOneHead {
       Node family, Entry.WordChange change, IntSet upgradedSites, SiteTable sites) {
     Text text = sliceText(family, change, sites);
     boolean isRemoved =
-        text.getCharacters().contains(change.word())
-            && Arrays.stream(text.getRuns())
-                .noneMatch(
-                    run ->
-                        hasOldCopy(run, upgradedSites)
-                            && Arrays.equals(run.getKey(run.length() - 1), change.last()));
+        Arrays.stream(text.getRuns())
+            .noneMatch(
+                run ->
+                    hasOldCopy(run, upgradedSites)
+                        && Arrays.equals(run.getKey(run.length() - 1), change.last()));
     return isRemoved ? OrderKeys.addOffset(change.last(), OrderKeys.OFFSET_STEP) : change.last();
   }
 
@@ -231,6 +234,18 @@ final class FormatOneHead {
 
   /** Returns units with a tombstone, without which {@code units} read {@code word}; or none. */
   private static List<CodeUnit> listUnmatched(List<CodeUnit> units, String word) {
+    // A word that was typed whole must not be pieced together from removed neighbours.
+    StringBuilder characters = new StringBuilder();
+    units.forEach(unit -> characters.append(unit.value));
+    for (int start = word.isEmpty() ? -1 : characters.indexOf(word);
+        start >= 0;
+        start = characters.indexOf(word, start + 1)) {
+      List<CodeUnit> others = new ArrayList<>(units);
+      others.subList(start, start + word.length()).clear();
+      if (others.stream().allMatch(unit -> unit.tombstone != null)) {
+        return others;
+      }
+    }
     // For each index, the offsets from which the units from there on can give the rest of the word.
     BitSet[] starts = new BitSet[units.size() + 1];
     starts[units.size()] = new BitSet();

@@ -70,7 +70,8 @@ final class PartResolver {
 
   void resolve() {
     while (!joinedFamilies.isEmpty()) {
-      invalidateJoinedParts(nodes.getNode(joinedFamilies.removeFirstLong()));
+      Node family = nodes.getNode(joinedFamilies.removeFirstLong());
+      invalidateJoinedParts(family, NodeTable.getBefore(family));
     }
     while (!changedNodes.isEmpty()) {
       Node node = nodes.getNode(changedNodes.removeFirstLong());
@@ -172,8 +173,7 @@ final class PartResolver {
   }
 
   /** Only its join tells a marker of format 1 from a deletion, and a later block may bring that. */
-  private void invalidateJoinedParts(Node family) {
-    Node old = NodeTable.getBefore(family);
+  void invalidateJoinedParts(Node family, @Nullable Node old) {
     Set<Entry> oldJoins = old == null ? Set.of() : new HashSet<>(old.getList(EntryKind.JOIN));
     for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
       if (!oldJoins.contains(join)) {

@@ -59,6 +59,11 @@ public final class TreeResolver {
     onListChanged(node, kind);
   }
 
+  /** Has the parts that a format-1 join of {@code family} seems to delete resolved again. */
+  public void invalidateJoinedParts(Node family) {
+    parts.invalidateJoinedParts(family, null);
+  }
+
   /** Reports that the list of {@code kind} in {@code node} has changed. */
   public void onListChanged(Node node, EntryKind kind) {
     if (kind == EntryKind.JOIN) {

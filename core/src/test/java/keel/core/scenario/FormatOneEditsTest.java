@@ -9,11 +9,14 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import keel.core.Change;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.MemoryNodeStore;
 import keel.core.MergeRules;
+import keel.core.NodeRecord;
 import keel.core.codec.Composer;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
@@ -158,6 +161,65 @@ class FormatOneEditsTest {
 
     assertThat(peers)
         .allSatisfy(peer -> assertThat(peer.getText("p") + listSides(peer)).doesNotContain("?"));
+  }
+
+  @Test
+  void conflictThatFormatTwoDidNotIndexIsListed() {
+    Peer peer = createPeer(1);
+    peer.replaceText("p", "ar", "ox");
+    peer.receiveEdits(readEdits("deletion"));
+    DocumentSnapshot snapshot = peer.document.createSnapshot();
+    byte[] header = snapshot.encodeHeader();
+    header[0] = 2;
+    List<NodeRecord> unindexed = new ArrayList<>();
+    snapshot
+        .encodeChangedRecords()
+        .forEachRemaining(record -> unindexed.add(new NodeRecord(record.key(), record.bytes())));
+
+    Document upgraded =
+        Document.openForEditing(
+            MemoryNodeStore.EMPTY.withChanges(header, unindexed.iterator()),
+            0,
+            new SplittableRandom(1));
+
+    assertThat(upgraded.createSnapshot().listConflicts())
+        .hasSize(1)
+        .isEqualTo(snapshot.listConflicts());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the late-edit flag covers only stored text",
+      withExceptions = AssertionError.class)
+  void wordThatAMergeRestoresInADeletedParagraphIsAConflictInEachOrder() {
+    List<Edit> edits = readEdits("erased neighbor");
+    List<Peer> peers = List.of(createPeer(1), createPeer(2));
+    peers.getFirst().receiveEdits(edits.subList(0, 1));
+    peers.getFirst().replaceText("p", "61 62 ", "");
+    peers.getFirst().receiveEdits(edits);
+    peers.getLast().deleteNode("p");
+    peers.getLast().receiveEdits(edits.subList(0, 1));
+    Peer.synchronize(peers);
+
+    assertThat(peers)
+        .allSatisfy(
+            peer ->
+                assertThat(peer.document.createSnapshot().listConflicts())
+                    .as(peer.getText("p") + listSides(peer))
+                    .extracting(Conflict::kind)
+                    .contains(Conflict.Kind.EDITED_WHILE_DELETED));
+  }
+
+  @Test
+  void wordOfFormatOneIsNotPiecedTogetherFromRemovedNeighbors() {
+    List<Edit> edits = readEdits("erased around");
+    Peer peer = createPeer(1);
+    peer.receiveEdits(edits.subList(0, 4));
+    List.of("[12] ", "[2] ", "[1] ").forEach(word -> peer.replaceText("p", word, ""));
+    peer.spliceText("p", 0, 0, "[7] ");
+    peer.receiveEdits(edits);
+
+    assertThat(peer.getText("p")).isIn("[12] " + TEXT, "[7] " + TEXT);
   }
 
   @Test

@@ -28,7 +28,7 @@ public final class TableReplay {
     this.disk = disk;
     this.base = base;
     writer = new CheckpointWriter(disk, fileNumbers);
-    document = Document.open(base, 0, new SplittableRandom(0));
+    document = Document.openForEditing(base, 0, new SplittableRandom(0));
     store = base;
   }
 

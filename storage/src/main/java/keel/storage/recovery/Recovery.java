@@ -121,7 +121,7 @@ public record Recovery(
     Document document =
         Failures.decode(
             FileNames.CHECKPOINT,
-            () -> Document.open(checkpoint.store(), manifest.deviceId(), random));
+            () -> Document.openForEditing(checkpoint.store(), manifest.deviceId(), random));
     for (LogContent log : logs) {
       replayLog(document, history, log);
       if (log.composition() != null) {

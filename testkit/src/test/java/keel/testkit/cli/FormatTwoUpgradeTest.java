@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs this build on the data that format 2 wrote; see testkit/fixtures/README.md. */
 class FormatTwoUpgradeTest {
@@ -126,12 +125,12 @@ class FormatTwoUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the migration keeps a wrongly inherited deletion",
-      withExceptions = AssertionError.class)
   void paragraphThatFormatTwoWronglyDeletedReturns() throws Exception {
-    PeerClient client = workspace.startPeer(copyFixture("diverged")).createClient();
-    assertThat(client.getExport("manual")).contains("Never open it under pressure.");
+    PeerProcess peer = workspace.startPeer(copyFixture("diverged"));
+    String export = peer.createClient().getExport("manual");
+    assertThat(export).contains("Never open it under pressure.");
+    peer.restart();
+    assertThat(peer.createClient().getExport("manual")).isEqualTo(export);
   }
 
   @ParameterizedTest
