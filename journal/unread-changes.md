@@ -33,18 +33,4 @@ characters in a merge's patch are now candidates too, with the authors of the un
 The list was empty while the history had any gap. It now has the stored edits, and says so if unread ones are missing. A node that
 [a gap affects](revert.md#history-gaps) has a change of the kind `unknown`. Marking the list as read covers the missing edits, because they may never arrive.
 
-## What remains
-
-A replay has no tree, so it cannot know that a live descendant kept a node from being deleted or joined. The list then has the move that
-caused the difference, but not the difference. It can also list a join that a descendant has always blocked as a split. An exact answer
-needs the whole tree at the mark, as a release has it. Both tests in `ReviewPropertiesTest` leave out such cases; the seeds are from a run
-without those exclusions and with `-Dkeel.seedFactor=6`.
-
-| Test | Seeds | Fault |
-| --- | --- | --- |
-| `unreadChangesCoverEachVisibleDifference` | 0, 16, 48, 68; about 1 in 10 | A deleted node becomes retained, or ceases to be, without an item. |
-| | 21, 105, 198, 308, 342 | Its join thereby takes or loses effect, which changes the host's text. |
-| `historyGivesTheEarlierLabelsAndTexts` | 7, 108, 184, 185 | A node that was already retained is listed as split off. |
-| | 281, also with the exclusion | An empty retained node has been joined since, and the earlier text lacks its paragraph break. |
-| | Paragraph seed 61, also with the exclusion | The list has a join where the two whole states differ in a text. The cause is not known. |
-| `RevertPropertiesTest` | 14501 | Repeating a reverted split changed the order of two siblings. An ordinary undo does the same. |
+Deleted nodes that a descendant retains are in [a note of their own](bug-unread-retained-nodes.md).

@@ -28,6 +28,7 @@ import keel.peer.link.DeviceKey;
 import keel.peer.link.Invitation;
 import keel.peer.link.NettyTransport;
 import keel.peer.past.StateReader;
+import keel.peer.review.ReadMarks;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
@@ -142,6 +143,7 @@ public final class Manuals {
     DataDirectory directory = new DataDirectory(source);
     List<String> sideFileNames = new ArrayList<>(StoredAccess.listFileNames(directory));
     sideFileNames.add(Synchronizer.ADDRESS_FILE_NAME);
+    sideFileNames.add(ReadMarks.FILE_NAME);
     DataDirectory copy = new DataDirectory(target);
     VerificationReport report =
         directory.copyTo(

@@ -206,6 +206,37 @@ class ChangeListingApiTest {
     assertThat(listValues("/changes?reader=Ben", "kind")).isNotEmpty();
   }
 
+  @Test
+  void restoredBackupKeepsUnreadChanges(@TempDir Path backup) throws Exception {
+    changeTorque(fuel);
+    Manuals.copyManual(directory, backup);
+    peer.close();
+    peer = PeerFixture.startPeer(backup, null);
+    assertThat(listValues("/changes?reader=Ben", "node")).containsExactly(fuel.get(1));
+  }
+
+  @Test
+  void retainedSectionThatLosesItsLastChildIsListedAsDeleted(@TempDir Path otherDirectory)
+      throws Exception {
+    String moved = peer.insertNode("root", "{'type':'para','text':'Vent'}").getFirst();
+    try (PeerFixture other = PeerFixture.startPeer(otherDirectory, peer.getInvitation())) {
+      peer.waitUntilIdentical(other);
+      other.setOnline(false);
+      other.applyEdit("{'op':'delete','node':'%s'}", fuel.getFirst());
+      moveNode(moved, fuel.getFirst());
+      other.setOnline(true);
+      peer.waitUntilIdentical(other);
+    }
+    String token = listValues("/changes?reader=Ben", "readToken").getFirst();
+    peer.sendPost("/changes/read", "{'reader':'Ben','readToken':'%s'}".formatted(token)).getJson();
+    moveNode(moved, "root");
+    restartPeer();
+    assertThat(listValues("/changes?reader=Ben", "kind"))
+        .containsExactlyInAnyOrder("moved", "deleted");
+    assertThat(listValues("/changes?reader=Ben", "node"))
+        .containsExactlyInAnyOrder(moved, fuel.getFirst());
+  }
+
   private void restartPeer() throws Exception {
     peer.close();
     peer = PeerFixture.startPeer(directory, null);

@@ -9,13 +9,16 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import keel.core.Change;
 import keel.core.Conflict;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeRecord;
+import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.Position;
@@ -28,6 +31,7 @@ import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
 import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
+import keel.core.history.ReadMark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -223,6 +227,16 @@ public final class DocumentSnapshot extends StateView {
   public List<Change> listChangesSince(DocumentSnapshot before, Collection<Id> candidates) {
     return ChangeFinder.listOutermostChanges(
         before.toComparedState(), toComparedState(), candidates);
+  }
+
+  public ReadMark createReadMark() {
+    return new ReadMark(
+        FixedVersion.copyOf(header.version),
+        Set.copyOf(
+            Arrays.stream(findIndexed(RecordIndex.RETAINED))
+                .filter(id -> nodes.isVisible(id) && nodes.getNode(id).state == NodeState.RETAINED)
+                .mapToObj(header.sites::unpack)
+                .toList()));
   }
 
   /** Starts a history of the changes that {@code ids} had up to this state. */

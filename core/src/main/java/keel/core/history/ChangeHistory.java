@@ -12,17 +12,20 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import keel.core.Change;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
-import keel.core.Version;
+import keel.core.NodeState;
 import keel.core.codec.EditDecoder;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
+import keel.core.tree.Deletions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names how some nodes changed between any two points of their history. It decodes their edits
@@ -59,10 +62,10 @@ public final class ChangeHistory {
   }
 
   /**
-   * Returns what {@code node} has now and lacked after the edits of {@code read}. A reader knows
-   * their own edits too, up to the first unread one by another author.
+   * Returns what {@code node} has now and lacked at {@code mark}. A reader knows their own edits
+   * too, up to the first unread one by another author.
    */
-  public List<Change> listUnreadChanges(Id node, Version read, String reader) {
+  public List<Change> listUnreadChanges(Id node, ReadMark mark, String reader) {
     if (!hasSources(node)) {
       return List.of(createUnknownChange(node));
     }
@@ -70,12 +73,45 @@ public final class ChangeHistory {
     ComparedState before =
         replayEdits(
             node,
+            replayed -> findState(replayed, mark),
             edit -> {
-              boolean isRead = read.contains(edit.getId());
+              boolean isRead = mark.version().contains(edit.getId());
               hasUnreadEdit[0] |= !isRead && !edit.getAuthor().equals(reader);
               return isRead || !hasUnreadEdit[0];
             });
-    return ChangeFinder.listChanges(before, current, List.of(node));
+    List<Change> changes = ChangeFinder.listChanges(before, current, List.of(node));
+    Change.Kind kind = findRetentionChange(node, before);
+    if (kind != null && changes.stream().noneMatch(change -> change.node().equals(node))) {
+      changes.add(new Change(node, kind, null, "", "", null));
+    }
+    return changes;
+  }
+
+  /** Returns whether the descendants of the deleted {@code id} have shown or hidden it. */
+  private Change.@Nullable Kind findRetentionChange(Id id, ComparedState before) {
+    NodeState state = Objects.requireNonNull(current.findNode(id)).state;
+    Node old = before.findNode(id);
+    NodeState oldState = old == null ? state : old.state;
+    if (oldState == state || oldState == NodeState.LIVE || state == NodeState.LIVE) {
+      return null;
+    }
+    return state.isVisible() ? Change.Kind.RESTORED : Change.Kind.DELETED;
+  }
+
+  /** A replay lacks the ancestors that delete a node, and the descendants that retain it. */
+  private NodeState findState(Node replayed, ReadMark mark) {
+    if (mark.retainedNodes().contains(sites.unpack(replayed.id))) {
+      return NodeState.RETAINED;
+    }
+    Node parent = current.nodes().getParent(replayed);
+    return parent != null
+            && Deletions.isReachedBy(
+                current.nodes(),
+                parent,
+                replayed,
+                marker -> mark.version().contains(sites.unpack(marker)))
+        ? NodeState.DELETED
+        : replayed.state;
   }
 
   /** Returns what the consecutive edits of one site from {@code first} to {@code last} changed. */
@@ -88,10 +124,14 @@ public final class ChangeHistory {
     ComparedState before =
         replayEdits(
             node,
+            replayed -> replayed.state,
             isEarlier.and(
                 edit -> edit.site() != first.site() || edit.lastCounter() < first.firstCounter()));
     ComparedState after =
-        replayEdits(node, isEarlier.or(edit -> edit.getId().equals(last.getId())));
+        replayEdits(
+            node,
+            replayed -> replayed.state,
+            isEarlier.or(edit -> edit.getId().equals(last.getId())));
     Node present = Objects.requireNonNull(current.findNode(node));
     // Text that has been split off since was in an earlier member.
     Id owner = after.findNode(node) == null ? current.findSharedPredecessor(present, after) : node;
@@ -110,7 +150,8 @@ public final class ChangeHistory {
   }
 
   /** {@code isIncluded} is asked in causal order. */
-  private ComparedState replayEdits(Id node, Predicate<Edit> isIncluded) {
+  private ComparedState replayEdits(
+      Id node, Function<Node, NodeState> states, Predicate<Edit> isIncluded) {
     NodeReplay replay = new NodeReplay(current.nodes(), LongList.of(sites.pack(node)), true);
     FixedVersion.Builder version = new FixedVersion.Builder();
     SortedMap<Integer, StoredStep> steps = new TreeMap<>();
@@ -123,6 +164,8 @@ public final class ChangeHistory {
         version.accept(step.edit.site(), step.edit.lastCounter());
       }
     }
+    replay.resolveNodes();
+    replay.setStates(states);
     replay.finishEdit();
     return new ComparedState(replay.getNodes(), version.build(), current.nodes());
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keel.core.Change;
 import keel.core.Edit;
 import keel.core.Id;
@@ -130,6 +131,69 @@ public final class EditSubjects {
     }
     editedNodes.forEach(causesByMember::remove);
     return causesByMember;
+  }
+
+  /**
+   * A move or deletion can show or hide a deleted ancestor, and cover split-off parts. Returns, for
+   * each node that has changed so between two marks, the {@code editedNodes} that can have caused
+   * that, which may be none.
+   */
+  public Map<Id, List<Id>> findIndirectChanges(
+      Collection<Id> editedNodes, ReadMark before, ReadMark present) {
+    Map<Id, List<Id>> causesByNode = new HashMap<>();
+    Stream.concat(before.retainedNodes().stream(), present.retainedNodes().stream())
+        .filter(id -> before.retainedNodes().contains(id) != present.retainedNodes().contains(id))
+        .filter(present.version()::contains)
+        .forEach(id -> causesByNode.put(id, new ArrayList<>()));
+    for (Id edited : causesByNode.isEmpty() ? List.<Id>of() : editedNodes) {
+      List<Id> starts = new ArrayList<>(listFormerHolders(edited, before.version()));
+      starts.add(edited);
+      for (Id start : starts) {
+        Node node = current.getNode(current.sites.pack(start));
+        do {
+          List<Id> causes = causesByNode.get(current.sites.unpack(node.id));
+          if (causes != null) {
+            causes.add(edited);
+          }
+          node = current.getParent(node);
+        } while (node != null && node.state != NodeState.LIVE);
+      }
+    }
+    for (Id edited : editedNodes) {
+      for (Id part : listInheritingParts(edited, before.version())) {
+        causesByNode.computeIfAbsent(part, _ -> new ArrayList<>()).add(edited);
+      }
+    }
+    return causesByNode;
+  }
+
+  /** Returns the parts of {@code version} that a later move or deletion of {@code id} covers. */
+  private List<Id> listInheritingParts(Id id, Version version) {
+    Node node = current.getNode(current.sites.pack(id));
+    LongSet newIds =
+        LongOpenHashSet.toSet(
+            Arrays.stream(node.getEntries())
+                .filter(entry -> entry instanceof Entry.Ranged && entry.id() != node.id)
+                .mapToLong(Entry::id)
+                .filter(entryId -> !version.contains(current.sites.unpack(entryId))));
+    List<Id> parts = new ArrayList<>();
+    for (EntryKind kind : newIds.isEmpty() ? List.<EntryKind>of() : Boundaries.KINDS) {
+      Boundaries boundaries = current.getNode(node.getFamily(kind)).getBoundaries(kind);
+      boundaries.stream()
+          .skip(
+              node.isUndonePart()
+                  ? boundaries.countBefore(node.getBoundaryKey(), current.sites)
+                  : Math.max(0, boundaries.findMember(node.id)))
+          .map(boundary -> current.getNode(boundary.member()))
+          .takeWhile(
+              part ->
+                  Arrays.stream(part.getEffectiveEntries())
+                      .anyMatch(entry -> newIds.contains(entry.id())))
+          .map(part -> current.sites.unpack(part.id))
+          .filter(version::contains)
+          .forEach(parts::add);
+    }
+    return parts;
   }
 
   /** Returns whether {@code edit} creates no node, and changes no position or value. */

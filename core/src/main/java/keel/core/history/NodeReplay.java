@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import keel.core.Id;
 import keel.core.NodeState;
@@ -95,6 +96,11 @@ public final class NodeReplay implements StepSink {
       }
     }
     unresolvedIds.clear();
+  }
+
+  /** Gives each resolved node of the current edit the state that only a tree can tell. */
+  void setStates(Function<Node, NodeState> states) {
+    nodes.getTouchedNodes().forEach(node -> node.state = states.apply(node));
   }
 
   /** A member that is not replayed passes everything on. */

@@ -2,8 +2,10 @@ package keel.core.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
@@ -126,6 +128,17 @@ public final class Deletions {
       }
     }
     return node.isPlain;
+  }
+
+  /**
+   * Returns whether a delete marker whose id {@code isSelected} reaches {@code node} under {@code
+   * parent}.
+   */
+  public static boolean isReachedBy(
+      NodeSource nodes, Node parent, Node node, LongPredicate isSelected) {
+    return Arrays.stream(descend(findReaching(nodes, parent), node))
+        .flatMap(deletion -> deletion.markers().stream())
+        .anyMatch(marker -> isSelected.test(marker.id()));
   }
 
   /** Returns whether the markers that apply to {@code node} itself delete it. */

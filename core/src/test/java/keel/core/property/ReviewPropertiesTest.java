@@ -14,11 +14,9 @@ import java.util.stream.Stream;
 import keel.core.Change;
 import keel.core.Edit;
 import keel.core.Id;
-import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Replacement;
-import keel.core.Version;
 import keel.core.document.BulkEdit;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
@@ -27,6 +25,7 @@ import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeHistory;
 import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
+import keel.core.history.ReadMark;
 import keel.core.search.SearchText;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -116,11 +115,24 @@ class ReviewPropertiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the replay gives another earlier text than the state at the read mark had",
-      withExceptions = AssertionError.class)
   void historyGivesTheEarlierTextOfEachNode() {
     checkEarlierValues(new RandomHistory(281, false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replay lacks the undone deletion of an ancestor",
+      withExceptions = AssertionError.class)
+  void earlierTextOmitsAParagraphThatWasRestoredAndThenJoined() {
+    checkEarlierValues(new RandomHistory(1343, true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the removal of a boundary names no part",
+      withExceptions = AssertionError.class)
+  void unreadChangesCoverAPartThatAnotherSplitReplaces() {
+    checkUnreadChanges(new RandomHistory(873, true));
   }
 
   /** Returns the number of checked changes. */
@@ -141,19 +153,9 @@ class ReviewPropertiesTest {
             .collect(Collectors.toSet());
     for (Change change : after.listChangesSince(before, nodes)) {
       if (!change.before().equals(change.after()) && visible.contains(change.node())) {
-        List<Change> replayed =
-            changes.listUnreadChanges(change.node(), before.getVersion(), "reader");
-        // A replay has no tree, so it cannot know that a live child keeps a node from being
-        // joined.
-        if (replayed.stream()
-            .noneMatch(
-                other ->
-                    other.kind() == Change.Kind.SPLIT
-                        && visible.contains(other.node())
-                        && before.getNode(other.node()).state() == NodeState.RETAINED)) {
-          changeCount++;
-          assertThat(replayed).contains(change);
-        }
+        changeCount++;
+        assertThat(changes.listUnreadChanges(change.node(), before.createReadMark(), "reader"))
+            .contains(change);
       }
     }
     for (Edit edit : listEdits(replica)) {
@@ -168,36 +170,20 @@ class ReviewPropertiesTest {
   /** A node that reads differently is named in the unread changes, or one of its ancestors is. */
   @Test
   void unreadChangesCoverEachVisibleDifference() {
-    int[] checkedCount = {0};
-    RandomHistory.forEachSeed(
-        100, history -> checkedCount[0] += checkUnreadChanges(history) ? 1 : 0);
-    assertThat(checkedCount[0]).isGreaterThan(20);
+    int[] differenceCount = {0};
+    RandomHistory.forEachSeed(100, history -> differenceCount[0] += checkUnreadChanges(history));
+    assertThat(differenceCount[0]).isGreaterThan(100);
   }
 
   @Test
   void unreadChangesCoverAParagraphThatOnlyAMergeHasChanged() {
-    assertThat(checkUnreadChanges(new RandomHistory(150, false))).isTrue();
-    assertThat(checkUnreadChanges(new RandomHistory(56, true))).isTrue();
-    assertThat(checkUnreadChanges(new RandomHistory(196, true))).isTrue();
+    assertThat(checkUnreadChanges(new RandomHistory(150, false))).isPositive();
+    assertThat(checkUnreadChanges(new RandomHistory(56, true))).isPositive();
+    assertThat(checkUnreadChanges(new RandomHistory(196, true))).isPositive();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A replay has no tree, so it misses that a node is retained",
-      withExceptions = AssertionError.class)
-  void unreadChangesCoverRetainedNodes() {
-    RandomHistory.forEachSeed(100, history -> checkUnreadChanges(history, true));
-  }
-
-  private static boolean checkUnreadChanges(RandomHistory history) {
-    return checkUnreadChanges(history, false);
-  }
-
-  /**
-   * Returns false, without a check, if {@code history} leads to a retained node that is not
-   * allowed.
-   */
-  private static boolean checkUnreadChanges(RandomHistory history, boolean allowsRetained) {
+  /** Returns the number of checked differences. */
+  private static int checkUnreadChanges(RandomHistory history) {
     history.runSteps(40);
     history.synchronizeAll();
     Replica replica = history.replicas.getFirst();
@@ -205,11 +191,8 @@ class ReviewPropertiesTest {
     history.runSteps(12);
     history.synchronizeAll();
     DocumentSnapshot after = replica.document.createSnapshot();
-    if (!allowsRetained && (hasRetainedNode(before) || hasRetainedNode(after))) {
-      return false;
-    }
-
-    Set<Id> named = listNamedNodes(before.getVersion(), after, listEdits(replica));
+    int differenceCount = 0;
+    Set<Id> named = listNamedNodes(before.createReadMark(), after, listEdits(replica));
     Map<Id, String> oldContent = describeContent(before);
     Map<Id, String> content = describeContent(after);
     for (NodeView node : Dumps.listAllNodes(after)) {
@@ -217,9 +200,10 @@ class ReviewPropertiesTest {
         assertThat(Stream.iterate(node.id(), Objects::nonNull, after::findParent))
             .as("%s, which was %s", node, oldContent.get(node.id()))
             .containsAnyElementsOf(named);
+        differenceCount++;
       }
     }
-    return true;
+    return differenceCount;
   }
 
   @Test
@@ -231,7 +215,7 @@ class ReviewPropertiesTest {
           history.runSteps(60);
           history.synchronizeAll();
           Replica replica = history.replicas.getFirst();
-          Version read = replica.document.createSnapshot().getVersion();
+          ReadMark read = replica.document.createSnapshot().createReadMark();
           int gapEnd = 1 + history.random.nextInt(replica.log.size());
           history.runSteps(30);
           history.synchronizeAll();
@@ -301,17 +285,19 @@ class ReviewPropertiesTest {
     return nodes.stream().filter(check::canReplay).toList();
   }
 
-  private static Set<Id> listNamedNodes(Version read, DocumentSnapshot snapshot, List<Edit> edits) {
+  private static Set<Id> listNamedNodes(
+      ReadMark read, DocumentSnapshot snapshot, List<Edit> edits) {
     EditSubjects subjects = snapshot.createEditSubjects();
     List<Id> edited =
         edits.stream()
-            .filter(edit -> !read.contains(edit.getId()))
+            .filter(edit -> !read.version().contains(edit.getId()))
             .flatMap(edit -> subjects.listSubjects(edit).stream())
             .toList();
     List<Id> reported =
         Stream.concat(edited.stream(), subjects.findMergedMembers(edited).keySet().stream())
-            .map(node -> subjects.findReportedNode(node, id -> !read.contains(id)))
-            .toList();
+            .map(node -> subjects.findReportedNode(node, id -> !read.version().contains(id)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    reported.addAll(subjects.findIndirectChanges(edited, read, snapshot.createReadMark()).keySet());
     ChangeHistory changes = snapshot.startChangeHistory(reported);
     edits.forEach(changes::addEdit);
     return reported.stream()
@@ -322,12 +308,6 @@ class ReviewPropertiesTest {
                     ? Stream.of(change.node(), change.source())
                     : Stream.of(change.node()))
         .collect(Collectors.toSet());
-  }
-
-  /** Whether a node is retained depends on its descendants, which a replay does not have. */
-  private static boolean hasRetainedNode(DocumentSnapshot snapshot) {
-    return Dumps.exportSubtree(snapshot, snapshot.getRootId()).stream()
-        .anyMatch(node -> node.state() == NodeState.RETAINED);
   }
 
   private static Map<Id, String> describeContent(DocumentSnapshot snapshot) {

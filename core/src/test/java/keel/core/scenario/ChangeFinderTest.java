@@ -122,7 +122,8 @@ class ChangeFinderTest {
     assertThat(
             subjects.stream()
                 .flatMap(
-                    node -> history.listUnreadChanges(node, before.getVersion(), "reader").stream())
+                    node ->
+                        history.listUnreadChanges(node, before.createReadMark(), "reader").stream())
                 .distinct())
         .containsExactlyInAnyOrderElementsOf(changes);
   }

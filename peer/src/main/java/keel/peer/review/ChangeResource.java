@@ -14,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keel.core.Change;
 import keel.core.Id;
-import keel.core.Version;
+import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.history.EditSubjects;
 import keel.formats.Json;
@@ -61,7 +61,9 @@ final class ChangeResource {
   ChangeResource(ApiContext context, PresentationQueries queries, DataDirectory directory) {
     this.context = context;
     this.queries = queries;
-    marks = ReadMarks.open(directory, context.replica().getDocument().getVersion());
+    marks =
+        ReadMarks.open(
+            directory, context.replica().getDocument().createSnapshot().createReadMark());
     cache = new ExpiringValue<>(context.network());
     pagedListings = new ListingCache<>(context.network());
   }
@@ -100,7 +102,7 @@ final class ChangeResource {
       body.nextDocument();
       body.expectObject();
       String name = "";
-      Version version = null;
+      ReadMarks.Token decoded = null;
       for (String field = body.nextField(); field != null; field = body.nextField()) {
         switch (field) {
           case "reader" -> name = EditRequest.readAuthor(body);
@@ -110,8 +112,8 @@ final class ChangeResource {
               throw body.createError(
                   "is that of a listing which omits the unread changes outside its node, expected that of a listing without node");
             }
-            version = ReadMarks.decodeToken(token);
-            if (version == null) {
+            decoded = ReadMarks.Token.decode(token);
+            if (decoded == null) {
               throw body.createError("is malformed, expected the readToken of a listing");
             }
           }
@@ -120,11 +122,16 @@ final class ChangeResource {
       }
       body.expectEnd();
       String reader = name;
-      Version read = version != null ? version : context.replica().getDocument().copyVersion();
+      ReadMarks.Token read = decoded;
+      DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
       exchange.runStepOn(
           context.requestWorker(),
           _ -> {
-            marks.advanceVersion(reader, read);
+            marks.advanceMark(
+                reader,
+                read != null
+                    ? read
+                    : ReadMarks.Token.between(marks.getMark(reader), snapshot.createReadMark()));
             exchange.sendJson(json -> json.writeStringField("reader", reader));
           });
     }
@@ -141,14 +148,14 @@ final class ChangeResource {
         unread.selectSections(
             node ->
                 isInSubtree.test(node)
-                    || subjects.listFormerHolders(node, unread.mark).stream()
+                    || subjects.listFormerHolders(node, unread.mark.version()).stream()
                         .anyMatch(isInSubtree));
     json.writeBooleanField("complete", unread.missingCounterCount == 0);
     json.writeStringField("listing", listing);
     json.writeStringField(
         "readToken",
         sections.equals(unread.getSections())
-            ? ReadMarks.encodeToken(unread.mark, unread.version)
+            ? ReadMarks.Token.between(unread.mark, unread.end).encode()
             : PARTIAL_TOKEN);
     json.writeNumberField("editCount", unread.editCount);
     json.writeNumberField("ownEditCount", unread.ownEditCount);
@@ -181,7 +188,7 @@ final class ChangeResource {
     }
     UnreadEdits unread = cache.takeValue(); // An exception leaves it incomplete.
     if (unread == null || !unread.reader.equals(key.reader) || !isValid(unread, history)) {
-      unread = new UnreadEdits(key.reader, marks.getVersion(key.reader));
+      unread = new UnreadEdits(key.reader, marks.getMark(key.reader));
     }
     if (!getListingId(unread).equals(key.listing)) {
       unread.advanceTo(history, presenter);
@@ -191,10 +198,10 @@ final class ChangeResource {
   }
 
   private boolean isValid(UnreadEdits unread, StoredHistory history) {
-    return unread.mark.getDigest() == marks.getVersion(unread.reader).getDigest()
-        && SiteRanges.subtract(unread.version, history.snapshot().getVersion()).isEmpty()
+    return unread.mark.version().getDigest() == marks.getMark(unread.reader).version().getDigest()
+        && SiteRanges.subtract(unread.end.version(), history.snapshot().getVersion()).isEmpty()
         && unread.missingCounterCount
-            == history.edits().countMissingCounters(unread.mark, unread.version);
+            == history.edits().countMissingCounters(unread.mark.version(), unread.end.version());
   }
 
   /** Writes the first sections that have a net change, and returns how many it has examined. */
@@ -271,6 +278,6 @@ final class ChangeResource {
   }
 
   private static String getListingId(UnreadEdits unread) {
-    return Long.toHexString(unread.version.getDigest());
+    return Long.toHexString(unread.end.version().getDigest());
   }
 }

@@ -1,6 +1,7 @@
 package keel.peer.review;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -13,10 +14,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import keel.core.Change;
 import keel.core.Edit;
-import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Version;
 import keel.core.history.EditSubjects;
+import keel.core.history.ReadMark;
 import keel.formats.presentation.Presenter;
 import keel.storage.segment.SiteRanges;
 
@@ -56,14 +57,14 @@ final class UnreadEdits {
   record Section(Id id, List<Id> nodes, boolean affectsReader) {}
 
   final String reader;
-  final Version mark;
+  final ReadMark mark;
   final Set<String> authors = new HashSet<>();
-  Version version;
+  ReadMark end;
   int editCount;
   int ownEditCount;
   boolean isTruncated;
 
-  /** The counters between {@link #mark} and {@link #version} whose edits are in a history gap. */
+  /** The counters between {@link #mark} and {@link #end} whose edits are in a history gap. */
   long missingCounterCount;
 
   private final Map<Id, Activity> activities = new HashMap<>();
@@ -79,21 +80,21 @@ final class UnreadEdits {
   private Set<Id> reportedOwnNodes = Set.of();
   private List<Section> sections = List.of();
 
-  UnreadEdits(String reader, Version mark) {
+  UnreadEdits(String reader, ReadMark mark) {
     this.reader = reader;
     this.mark = mark;
-    version = mark;
+    end = mark;
   }
 
   /** Adds the stored edits since the previous call. */
   void advanceTo(StoredHistory history, Presenter presenter) {
     Version target = history.snapshot().getVersion();
-    SiteRanges added = SiteRanges.subtract(target, version);
+    SiteRanges added = SiteRanges.subtract(target, end.version());
     if (added.isEmpty()) {
       return;
     }
     EditSubjects subjects = history.snapshot().createEditSubjects();
-    long missingCount = history.edits().countMissingCounters(version, target);
+    long missingCount = history.edits().countMissingCounters(end.version(), target);
     missingCounterCount += missingCount;
     long[] remainingCount = {added.countCounters() - missingCount};
     position += 1L << Integer.SIZE;
@@ -112,7 +113,7 @@ final class UnreadEdits {
               return remainingCount[0] > 0 && editCount < maxCount;
             });
     isTruncated |= remainingCount[0] > 0;
-    version = FixedVersion.copyOf(target);
+    end = history.snapshot().createReadMark();
     groupBySection(
         subjects, new Containers(history.snapshot(), presenter), new DocumentOrder(presenter.tree));
   }
@@ -121,7 +122,7 @@ final class UnreadEdits {
   UnreadEdits copyResult() {
     UnreadEdits copy = new UnreadEdits(reader, mark);
     copy.authors.addAll(authors);
-    copy.version = version;
+    copy.end = end;
     copy.editCount = editCount;
     copy.ownEditCount = ownEditCount;
     copy.isTruncated = isTruncated;
@@ -195,26 +196,52 @@ final class UnreadEdits {
   /** Returns, sorted by id, the edited nodes and those that a text merge has changed. */
   private Map<Id, Activity> collectActivities(EditSubjects subjects) {
     Map<Id, Activity> changed = new TreeMap<>(activities);
-    for (Map.Entry<Id, List<Id>> member :
-        subjects.findMergedMembers(activities.keySet()).entrySet()) {
-      Activity merged = new Activity();
-      for (Id edited : member.getValue()) {
-        Activity cause = Objects.requireNonNull(activities.get(edited));
-        cause.kindsByAuthor.forEach(
-            (author, kinds) -> merged.addEdit(author, kinds, cause.timeMillis, cause.position));
-      }
-      changed.put(member.getKey(), merged);
+    subjects
+        .findMergedMembers(activities.keySet())
+        .forEach((member, causes) -> changed.put(member, mergeActivities(causes)));
+    return changed;
+  }
+
+  private Activity mergeActivities(Collection<Id> editedNodes) {
+    Activity merged = new Activity();
+    for (Id edited : editedNodes) {
+      Activity cause = Objects.requireNonNull(activities.get(edited));
+      cause.kindsByAuthor.forEach(
+          (author, kinds) -> merged.addEdit(author, kinds, cause.timeMillis, cause.position));
     }
+    return merged;
+  }
+
+  /** Returns the nodes that others have changed through a descendant or an earlier part. */
+  private Map<Id, Activity> collectIndirectChanges(EditSubjects subjects) {
+    Map<Id, Activity> changed = new HashMap<>();
+    Set<Id> edited = new HashSet<>(activities.keySet());
+    edited.addAll(ownPositions.keySet());
+    Activity all = mergeActivities(activities.keySet());
+    subjects
+        .findIndirectChanges(edited, mark, end)
+        .forEach(
+            (node, causes) ->
+                changed.put(
+                    node,
+                    causes.isEmpty()
+                        ? all
+                        : mergeActivities(
+                            causes.stream().filter(activities::containsKey).toList())));
+    changed.values().removeIf(activity -> activity.kindsByAuthor.isEmpty());
     return changed;
   }
 
   private void groupBySection(EditSubjects subjects, Containers containers, Comparator<Id> order) {
-    Predicate<Id> isNew = id -> !mark.contains(id) && !ownSites.contains(id.site());
+    Predicate<Id> isNew = id -> !mark.version().contains(id) && !ownSites.contains(id.site());
     Map<Id, Activity> reported = new HashMap<>();
     Map<Id, List<Id>> nodesBySection = new HashMap<>();
     Map<Id, Activity> changed = collectActivities(subjects);
+    Map<Id, Activity> indirectChanges = collectIndirectChanges(subjects);
+    indirectChanges.forEach(changed::putIfAbsent);
     for (Id edited : changed.keySet()) {
-      Id node = subjects.findReportedNode(edited, isNew);
+      Id node =
+          indirectChanges.containsKey(edited) ? edited : subjects.findReportedNode(edited, isNew);
       // The deletion or insertion of a subtree has its own author, whoever has edited in it.
       if (reported.putIfAbsent(node, changed.getOrDefault(node, changed.get(edited))) == null) {
         nodesBySection
