@@ -1,8 +1,10 @@
 package keel.core;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -19,6 +21,8 @@ final class NumberTokens {
       "(?<=(?<![\\p{L}\\p{N}])\\p{N}{1,3})[\\p{Zs}'’]"
           + "(?=\\p{N}{3}(?!\\p{N})|\\p{N}+/\\p{N}|[¼-¾⅐-⅞])";
 
+  private static final Pattern GROUP_SEPARATOR = Pattern.compile(GROUP_SEPARATOR_REGEX);
+
   /** By level: a grouped number, a signed range or fraction, a decimal, a single digit. */
   private static final List<Pattern> TOKEN_PATTERNS =
       List.of(
@@ -27,6 +31,13 @@ final class NumberTokens {
           compileTokenPattern(SIGN_REGEX + RANGE_REGEX),
           compileTokenPattern("\\p{N}(?:[.,\\p{N}]*\\p{N})?"),
           compileTokenPattern("\\p{N}"));
+
+  /** The tokens of one number with its sign, and the {@code words} since the previous number. */
+  record Operand(int start, int end, String words) {
+    boolean hasSimilarSeparator(Operand other) {
+      return words.isEmpty() || other.words.isEmpty() || words.equals(other.words);
+    }
+  }
 
   final List<String> oldTokens;
   final List<String> newTokens;
@@ -68,6 +79,42 @@ final class NumberTokens {
         .results()
         .filter(token -> token.group(1) != null)
         .toList();
+  }
+
+  /** Returns the numbers in a range of {@code tokens}, or none if a token is part of a number. */
+  static List<Operand> listOperands(List<String> tokens, int start, int end) {
+    List<Operand> operands = new ArrayList<>();
+    StringBuilder words = new StringBuilder();
+    for (int index = start; index < end; index++) {
+      if (startsWith(tokens, index, Character::isLetter)) {
+        words.append(tokens.get(index));
+      } else if (startsWith(tokens, index, Character::isDigit)
+          && !startsWith(tokens, index - 1, Character::isLetter)) {
+        if (startsWith(tokens, index - 1, Character::isDigit)
+            || startsWith(tokens, index + 1, Character::isDigit)
+            || isAfterGroupSeparator(tokens, index)) {
+          return List.of();
+        }
+        boolean hasSign =
+            index > start
+                && "-+−.".contains(tokens.get(index - 1))
+                && !startsWith(tokens, index - 2, Character::isLetterOrDigit);
+        operands.add(new Operand(hasSign ? index - 1 : index, index + 1, words.toString()));
+        words.setLength(0);
+      }
+    }
+    return operands;
+  }
+
+  private static boolean isAfterGroupSeparator(List<String> tokens, int index) {
+    return index >= 2
+        && GROUP_SEPARATOR
+            .matcher(String.join("", tokens.subList(index - 2, Math.min(tokens.size(), index + 3))))
+            .find();
+  }
+
+  private static boolean startsWith(List<String> tokens, int index, IntPredicate isAccepted) {
+    return index >= 0 && index < tokens.size() && isAccepted.test(tokens.get(index).codePointAt(0));
   }
 
   /** Returns whether a common run of {@code length} characters divides no number needlessly. */

@@ -70,10 +70,11 @@ public record RangeReplacement(int from, int to, String insert) {
   }
 
   /**
-   * New text gets the marks of the first old character. A mark does not cover what is inserted
-   * before its first character, or after its last.
+   * Adds the operations for one of the {@link #listParts}. New text gets the marks of the first old
+   * character. A mark does not cover what is inserted before its first character, or after its
+   * last.
    */
-  private void planSplice(NodeView node, List<Operation> operations) {
+  public void planSplice(NodeView node, List<Operation> operations) {
     Id id = node.id();
     if (from == to || insert.isEmpty()) {
       operations.add(new Operation.Splice(id, from, to - from, insert, null));

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.stream.IntStream;
+import keel.core.NumberTokens.Operand;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a {@link RangeReplacement} so that the marks inside it keep their meaning. Used once. */
@@ -13,6 +15,9 @@ final class ReplacementDiff {
   private static final int MAX_SKIPPED_TOKEN_COUNT = 32;
 
   private static final int MAX_PART_COUNT = 100;
+
+  /** Bounds the depth of the recursion, as an unchanged number adds no part. */
+  private static final int MAX_ANCHOR_COUNT = 300;
 
   /** The old and the new tokens that correspond, as ranges of indexes. */
   private record Segment(int oldStart, int oldEnd, int newStart, int newEnd) {}
@@ -31,6 +36,7 @@ final class ReplacementDiff {
 
   private final int[] newOffsets;
   private final List<RangeReplacement> parts = new ArrayList<>();
+  private int anchorCount;
 
   ReplacementDiff(RangeReplacement range, String text, List<Mark> marks) {
     this.range = range;
@@ -55,15 +61,24 @@ final class ReplacementDiff {
     return parts;
   }
 
-  /** Keeps the longest common run or else a marked number, and compares what is on each side. */
+  /**
+   * Keeps a marked number of a series, else the longest common run, else any marked number, and
+   * compares what is on each side.
+   */
   private void addDifferences(Segment segment) {
     Segment run = findCommonRun(segment);
-    Segment number = run == null || createPart(run).insert().isBlank() ? pairNumber(segment) : null;
+    Segment number = pairInSeries(segment);
+    if (number == null && run != null) {
+      number = findMovedNumber(segment, run);
+    }
+    if (number == null && (run == null || createPart(run).insert().isBlank())) {
+      number = pairNumber(segment);
+    }
     Segment anchor = number != null ? number : run;
-    if (anchor != null && parts.size() < MAX_PART_COUNT) {
+    if (anchor != null && parts.size() < MAX_PART_COUNT && anchorCount++ < MAX_ANCHOR_COUNT) {
       addDifferences(
           new Segment(segment.oldStart, anchor.oldStart, segment.newStart, anchor.newStart));
-      if (number != null) {
+      if (number != null && !isUnchanged(number)) {
         parts.add(createPart(number));
       }
       addDifferences(new Segment(anchor.oldEnd, segment.oldEnd, anchor.newEnd, segment.newEnd));
@@ -138,6 +153,69 @@ final class ReplacementDiff {
   }
 
   /**
+   * Pairs the first marked number of a series or range with the new one of the same index, so that
+   * "20, 30" by "30, 40" leaves no mark on 30. Other words between the numbers may reorder them.
+   */
+  private @Nullable Segment pairInSeries(Segment segment) {
+    List<Operand> oldOperands =
+        NumberTokens.listOperands(tokens.oldTokens, segment.oldStart, segment.oldEnd);
+    List<Operand> newOperands =
+        NumberTokens.listOperands(tokens.newTokens, segment.newStart, segment.newEnd);
+    if (oldOperands.size() < 2
+        || oldOperands.size() != newOperands.size()
+        || !IntStream.range(1, oldOperands.size())
+            .allMatch(
+                index -> oldOperands.get(index).hasSimilarSeparator(newOperands.get(index)))) {
+      return null;
+    }
+    for (int index = 0; index < oldOperands.size(); index++) {
+      Operand before = oldOperands.get(index);
+      Operand after = newOperands.get(index);
+      if (hasOwnMark(oldOffsets[before.start()], oldOffsets[before.end()])) {
+        return new Segment(before.start(), before.end(), after.start(), after.end());
+      }
+    }
+    return null;
+  }
+
+  /** Returns a marked number whose side of {@code run} has no new number, if the other has it. */
+  private @Nullable Segment findMovedNumber(Segment segment, Segment run) {
+    List<Operand> newOperands =
+        NumberTokens.listOperands(tokens.newTokens, segment.newStart, segment.newEnd);
+    for (Operand before :
+        NumberTokens.listOperands(tokens.oldTokens, segment.oldStart, segment.oldEnd)) {
+      boolean precedesRun = before.end() <= run.oldStart;
+      if ((!precedesRun && before.start() < run.oldEnd)
+          || !exponents.isEmpty()
+          || newOperands.stream()
+              .anyMatch(
+                  after -> precedesRun ? after.end() <= run.newStart : run.newEnd <= after.start())
+          || !hasOwnMark(oldOffsets[before.start()], oldOffsets[before.end()])) {
+        continue;
+      }
+      for (Operand after : newOperands) {
+        Segment number = new Segment(before.start(), before.end(), after.start(), after.end());
+        if ((after.end() <= run.newStart || run.newEnd <= after.start()) && isUnchanged(number)) {
+          return number;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isUnchanged(Segment segment) {
+    RangeReplacement part = createPart(segment);
+    return part.insert().equals(text.substring(part.from(), part.to()));
+  }
+
+  private boolean hasOwnMark(int start, int end) {
+    List<Mark> overlapping =
+        marks.stream().filter(mark -> mark.from() < end && start < mark.to()).toList();
+    return overlapping.stream().anyMatch(mark -> mark.from() == start && mark.to() == end)
+        && overlapping.stream().allMatch(mark -> mark.from() <= start && end <= mark.to());
+  }
+
+  /**
    * Pairs the first number that has its own mark with the new number of the same index, if both
    * sides have equally many. A single old number pairs with all new ones, as in "60 to 70".
    */
@@ -154,10 +232,7 @@ final class ReplacementDiff {
     for (int index = 0; index < oldNumbers.size(); index++) {
       int start = part.from() + oldNumbers.get(index).start();
       int end = part.from() + oldNumbers.get(index).end();
-      List<Mark> overlapping =
-          marks.stream().filter(mark -> mark.from() < end && start < mark.to()).toList();
-      if (overlapping.stream().anyMatch(mark -> mark.from() == start && mark.to() == end)
-          && overlapping.stream().allMatch(mark -> mark.from() <= start && end <= mark.to())) {
+      if (hasOwnMark(start, end)) {
         MatchResult last = isSingle ? newNumbers.getLast() : newNumbers.get(index);
         return new Segment(
             findTokenIndex(oldOffsets, start),

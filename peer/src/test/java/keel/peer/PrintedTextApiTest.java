@@ -2,6 +2,8 @@ package keel.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -161,6 +163,58 @@ class PrintedTextApiTest {
                 .matcher(peer.sendGet("/export?format=html&sinceRelease=A").body())
                 .results())
         .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "50&#160;Nm",
+    "<emphasis>50 </emphasis> Nm",
+    "50<indexterm><primary>torque</primary></indexterm> Nm",
+    "50 <indexterm><primary>torque</primary></indexterm> Nm",
+    "<?start?>50<?end?> N<!--unit-->m",
+    "50<anchor xml:id='torque'/> Nm",
+    "50<footnote><para>or 50<?end?><indexterm><primary>cold</primary></indexterm> Nm</para></footnote> Nm"
+  })
+  void replacementMatchesAcrossSpacesAndObjectsAndKeepsThem(String markup) throws Exception {
+    importChapter("<title>Pump</title><para>Tighten to " + markup + ".</para>");
+    String original = peer.getExport("manual");
+    replaceWord("50 Nm", "777 Nm");
+    assertThat(peer.exportDocument("html").replaceAll("(?s)^.*Tighten|<[^>]*>", ""))
+        .contains("to 777")
+        .doesNotContain("50");
+    replaceWord("777 Nm", "50 Nm");
+    assertThat(peer.getExport("manual")).isEqualTo(original);
+  }
+
+  @Test
+  void replacementMatchesAcrossNoPrintedObject() throws Exception {
+    importChapter(
+        "<title xml:id='pump'>Pump</title><para>50<xref linkend='pump'/> Nm, 50 <inlinemediaobject><imageobject><imagedata fileref='max.png'/></imageobject></inlinemediaobject> Nm, 5<sbr/>0 Nm, 5<?split?>0 Nm</para>");
+    assertThat(countMatches("50 Nm")).isEqualTo(1);
+  }
+
+  @Test
+  void wholeWordsExcludePartsOfANumberWithASignedExponent() throws Exception {
+    importChapter(
+        "<title>Pump</title><para>6 at 10: 10<superscript>-6</superscript> 10<superscript>+6</superscript> 1.5E-6 10⁻⁶</para>");
+    replaceWord("6", "8");
+    replaceWord("10", "12");
+    assertThat(peer.exportDocument("html"))
+        .contains("8 at 12: 10<sup>-6</sup> 10<sup>+6</sup> 1.5E-6 10⁻⁶");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 10⁶", "−6, 10⁻⁶", "12, 10¹²"})
+  void searchFindsAMarkedExponentByItsSuperscriptCharacters(String exponent, String query)
+      throws Exception {
+    importChapter(
+        "<title>Pump</title><para>10<superscript>%s</superscript></para><para>%s</para>"
+            .formatted(exponent, query));
+    assertThat(
+            peer.sendGet("/search?q=" + URLEncoder.encode(query, StandardCharsets.UTF_8))
+                .getJson()
+                .get("items"))
+        .hasSize(2);
   }
 
   private int countMatches(String find) throws Exception {

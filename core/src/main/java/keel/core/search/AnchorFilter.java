@@ -4,11 +4,12 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.List;
+import keel.core.Mark;
 
 /**
  * Skips, eight bytes at a time, UTF-8 text that lacks a term. The anchor is the rarest three
  * consecutive characters of any term. Bytes pass if they have it in ASCII, or have a multibyte
- * character that is ignored or folds to one of its characters. Immutable.
+ * character that is ignored, is an object or folds to one of its characters. Immutable.
  */
 public final class AnchorFilter {
   private static final VarHandle WORDS =
@@ -103,6 +104,7 @@ public final class AnchorFilter {
       int codePoint = Utf8.decodeSequence(bytes, start, to);
       return codePoint >= Character.MIN_SUPPLEMENTARY_CODE_POINT
           || SearchText.isIgnored(codePoint)
+          || codePoint == Mark.OBJECT_CHARACTER
           || (codePoint >= 0 && anchor.indexOf(SearchText.foldCharacter((char) codePoint)) >= 0);
     }
     for (int offset = 0; offset < anchor.length(); offset++) {

@@ -13,13 +13,18 @@ import java.util.regex.Pattern;
  */
 public final class SearchText {
   private static final String FRACTIONS = "¼½¾⅐⅑⅒⅓⅔⅕⅖⅗⅘⅙⅚⅛⅜⅝⅞";
+
+  /** In a term, where superscript digits follow a number. It matches "^" or nothing. */
+  private static final String EXPONENT_MARKER = "⌃";
+
+  private static final Pattern EXPONENT_START = Pattern.compile("(?<=\\d)(?=[⁺⁻]?[⁰¹²³⁴-⁹])");
   private static final Pattern SPACED_PRODUCT = Pattern.compile("(?<=\\d) *x *(?=\\d)");
 
   /**
    * The characters of a term that a matching text may spell in another way, or put spaces beside.
    */
   private static final Pattern VARIABLE_CHARACTERS =
-      Pattern.compile("(?<=\\d)x| ?\\d(?=/)|(?<=/)\\d+");
+      Pattern.compile("(?<=\\d)x| ?\\d(?=/)|(?<=/)\\d+|(?<=\\d)" + EXPONENT_MARKER);
 
   /** Latin, Greek and Cyrillic. */
   private static final char[] FOLDED = createFoldingTable(0, 0x530);
@@ -79,6 +84,11 @@ public final class SearchText {
    */
   private static int matchCharacter(char character, String term, int offset) {
     char folded = foldCharacter(character);
+    if (term.startsWith(EXPONENT_MARKER, offset)
+        && isDigit(term, offset - 1)
+        && offset + 1 < term.length()) {
+      return character == '^' ? 1 : folded == term.charAt(offset + 1) ? 2 : 0;
+    }
     if (folded != '/' || !isFraction(character)) {
       return folded == term.charAt(offset) ? 1 : 0;
     }
@@ -136,8 +146,9 @@ public final class SearchText {
         || codePoint == 0x2060;
   }
 
-  /** Returns {@code text} folded and without combining accents. */
-  public static String foldTerm(String text) {
+  /** Returns {@code source} folded and without combining accents. */
+  public static String foldTerm(String source) {
+    String text = EXPONENT_START.matcher(source).replaceAll(EXPONENT_MARKER);
     StringBuilder term = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
       if (isFraction(text.charAt(index))) {
@@ -187,7 +198,8 @@ public final class SearchText {
   private static char replaceVariant(char character) {
     return switch (character) {
       case '×' -> 'x';
-      case '‐', '‑', '‒', '–', '—', '−' -> '-';
+      case '‐', '‑', '‒', '–', '—', '−', '⁻', '₋' -> '-';
+      case '⁺', '₊' -> '+';
       case '‘', '’', 'ʼ', '′' -> '\'';
       case '“', '”', '„', '″' -> '"';
       case '⁄', '∕' -> '/';

@@ -145,6 +145,50 @@ class ReplacementTest {
     assertThat(peer.describeMarks("p")).containsExactly("value:-5", "value:10", "value:20");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "20, 30, 40 Nm|20 30 40|30, 40, 50 Nm|30 40 50",
+        "20, 30 and 40 Nm|20 30 40|about 30, 40, 50 lbf|30 40 50",
+        "20, 30, 40|30|30, 40, 40|40",
+        "2–3|2 3|1–2|1 2",
+        "2–3|2 3|-1 to 2|-1 2",
+        "20/30|20 30|30/20|30 20",
+        "M8: 20, 30|20 30|30, 40|30 40",
+        "4 bolts at 50|50|50 Nm on 4 bolts|50",
+        "4 at 50 Nm|50|50 Nm on 4|50"
+      })
+  void marksOfASeriesKeepTheirIndexes(String find, String values, String replace, String expected) {
+    peer.insertNode("M", 0, "p'" + find + "'");
+    List.of(values.split(" ", -1)).forEach(value -> peer.addMark("p", value, "value"));
+    peer.apply(new Operation.Replace(peer.getId("p"), new Replacement(find, replace, true, false)));
+    assertThat(peer.getText("p")).isEqualTo(replace);
+    assertThat(String.join(" ", peer.describeMarks("p")).replace("value:", "")).isEqualTo(expected);
+  }
+
+  /** In the arguments, _ is a space and ~ is a no-break space. */
+  @ParameterizedTest
+  @CsvSource({
+    "5_m;5~m;5__m;5m, 5_m, 6_m, 6_m;6~m;6__m;5m",
+    "5_m;5~m;5__m, 5_m, 5~m, 5~m;5~m;5~m",
+    "5_m;5~m, 5~m, 6~m, 6_m;6~m",
+    "a_b__c, __, _, a_b_c",
+    "a_b~c, ~, -, a_b-c"
+  })
+  void singleSpaceMatchesAnySpaces(String text, String find, String replace, String expected) {
+    peer.insertNode("M", 0, "p'" + decodeSpaces(text) + "'");
+    peer.apply(
+        new Operation.Replace(
+            peer.getId("p"),
+            new Replacement(decodeSpaces(find), decodeSpaces(replace), true, false)));
+    assertThat(peer.getText("p")).isEqualTo(decodeSpaces(expected));
+  }
+
+  private static String decodeSpaces(String text) {
+    return text.replace('_', ' ').replace('~', '\u00a0');
+  }
+
   private void assertMarkedReplacement(
       String find, String marked, String markType, String expected) {
     peer.insertNode("M", 0, "p'" + find + "'");

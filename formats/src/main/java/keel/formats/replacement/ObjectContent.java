@@ -10,6 +10,7 @@ import keel.core.Mark;
 import keel.core.RangeReplacement;
 import keel.formats.xml.Fragments;
 import keel.formats.xml.InlineContent;
+import keel.formats.xml.Reserved;
 import keel.formats.xml.XmlNode;
 
 /** The XML content of an object, such as a footnote, as one text with a mark for each element. */
@@ -33,8 +34,8 @@ final class ObjectContent {
   }
 
   /** Call it in descending order of offset. New text goes where the first old character was. */
-  void replaceRange(RangeReplacement match) {
-    for (RangeReplacement part : match.listParts(text.toString(), marks).reversed()) {
+  void replaceRange(RunningText.Match match) {
+    for (RangeReplacement part : match.parts().reversed()) {
       if (part.from() == part.to()) {
         insertText(root, match, part);
       } else {
@@ -44,7 +45,7 @@ final class ObjectContent {
   }
 
   /** As under a mark, an element that is only a part of {@code match} does not grow at its ends. */
-  private void insertText(XmlNode parent, RangeReplacement match, RangeReplacement insertion) {
+  private void insertText(XmlNode parent, RunningText.Match match, RangeReplacement insertion) {
     int offset = insertion.from();
     int index = 0;
     for (XmlNode child : parent.getChildren()) {
@@ -108,8 +109,11 @@ final class ObjectContent {
       if (node.isText()) {
         leavesByOffset.put(from, node);
         text.append(node.text);
-      } else if (node.getChildren().isEmpty()) {
+      } else if (node.getChildren().isEmpty() || node.name.equals("indexterm")) {
         text.append(Mark.OBJECT_CHARACTER);
+        Map<String, String> attributes = new TreeMap<>(node.attributes);
+        attributes.put(Reserved.OBJECT, "");
+        marks.add(new Mark(from, text.length(), node.name, attributes));
       } else {
         appendNodes(node.getChildren());
         marks.add(markIndex, new Mark(from, text.length(), node.name, node.attributes));

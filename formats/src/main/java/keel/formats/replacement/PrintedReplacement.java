@@ -1,7 +1,5 @@
 package keel.formats.replacement;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -20,6 +18,7 @@ import keel.core.RangeReplacement;
 import keel.core.Replacement;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
+import keel.formats.replacement.RunningText.Match;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Titles;
@@ -34,6 +33,8 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
   private static final Set<String> SCRIPT_STYLES = Set.of("superscript", "subscript");
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  private static final Pattern EXPONENT_SIGN = Pattern.compile("(?<=[\\p{L}\\p{N}])[-+−–]\\d");
 
   /** A position inside a number, or after a letter inside a word of a script that uses spaces. */
   private static final Pattern TOKEN_INTERIOR =
@@ -98,10 +99,7 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
                   node.state()),
               operations);
     }
-    IntList offsets = listTextMatches(node);
-    for (int index = offsets.size() - 1; index >= 0; index--) {
-      replacement.createRange(offsets.getInt(index)).planOperations(node, operations);
-    }
+    listPartsDescending(listTextMatches(node)).forEach(part -> part.planSplice(node, operations));
     return operations;
   }
 
@@ -111,19 +109,22 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
   }
 
   private InlineContent replaceInText(NodeView node) {
-    IntList offsets = listTextMatches(node);
-    List<Mark> marks = new ArrayList<>(node.marks());
-    for (int index = offsets.size() - 1; index >= 0; index--) {
-      for (RangeReplacement part :
-          replacement
-              .createRange(offsets.getInt(index))
-              .listParts(node.text(), node.marks())
-              .reversed()) {
-        marks.replaceAll(mark -> mapMark(mark, part));
-      }
+    return applyMatches(new InlineContent(node.text(), node.marks()), listTextMatches(node));
+  }
+
+  private static InlineContent applyMatches(InlineContent content, List<Match> matches) {
+    StringBuilder text = new StringBuilder(content.text());
+    List<Mark> marks = new ArrayList<>(content.marks());
+    for (RangeReplacement part : listPartsDescending(matches)) {
+      text.replace(part.from(), part.to(), part.insert());
+      marks.replaceAll(mark -> mapMark(mark, part));
     }
     marks.removeIf(mark -> mark.from() >= mark.to());
-    return new InlineContent(replacement.replaceMatches(node.text(), offsets), marks);
+    return new InlineContent(text.toString(), marks);
+  }
+
+  private static List<RangeReplacement> listPartsDescending(List<Match> matches) {
+    return matches.stream().flatMap(match -> match.parts().stream()).toList().reversed();
   }
 
   /** The text that {@code part} inserts gets the marks of the first character that it removes. */
@@ -147,27 +148,28 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
   }
 
   private String replaceInLabel(NodeView node) {
-    return replacement.replaceMatches(node.label(), listLabelMatches(node));
+    return applyMatches(new InlineContent(node.label(), List.of()), listLabelMatches(node)).text();
   }
 
-  private IntList listLabelMatches(NodeView node) {
+  private List<Match> listLabelMatches(NodeView node) {
     if (!replacement.occursIn(node.label())) {
-      return IntList.of();
+      return List.of();
     }
     PresentedText title = presenter.presentNode(getPresentedNode(node), true).title();
     boolean isAligned = title.source().startsWith(node.label());
-    return listMatches(node.label(), isAligned ? title.spans() : List.of());
+    return listMatches(
+        new InlineContent(node.label(), List.of()), isAligned ? title.spans() : List.of());
   }
 
   /** After a rename, the text of a title node is no longer printed. */
-  private IntList listTextMatches(NodeView node) {
+  private List<Match> listTextMatches(NodeView node) {
     return isTitleNode(node)
             && !Titles.computeLabel(node.text())
                 .equals(
                     presenter
                         .findLabelNode(presenter.findTitleOwner(getPresentedNode(node)))
                         .label())
-        ? IntList.of()
+        ? List.of()
         : listMatches(node, new InlineContent(node.text(), node.marks()));
   }
 
@@ -180,8 +182,8 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
       }
       ObjectContent object = readObject(mark);
       InlineContent content = object.getContent();
-      IntList offsets = listMatches(node, content);
-      if (offsets.isEmpty()
+      List<Match> matches = listMatches(node, content);
+      if (matches.isEmpty()
           || !presenter
               .presentContent(getPresentedNode(node), text.extractRange(mark.from(), mark.to()))
               .spans()
@@ -189,14 +191,12 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
               .allMatch(PresentedText.Span::isPrinted)) {
         continue;
       }
-      for (int index = offsets.size() - 1; index >= 0; index--) {
-        object.replaceRange(replacement.createRange(offsets.getInt(index)));
-      }
+      matches.reversed().forEach(object::replaceRange);
       Map<String, String> attributes = new TreeMap<>(mark.attributes());
       attributes.put(Reserved.OBJECT, object.formatXml());
       changes.add(
           new ObjectChange(
-              mark, new Mark(mark.from(), mark.to(), mark.type(), attributes), offsets.size()));
+              mark, new Mark(mark.from(), mark.to(), mark.type(), attributes), matches.size()));
     }
     return changes;
   }
@@ -205,31 +205,39 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     return new ObjectContent(object.attributes().getOrDefault(Reserved.OBJECT, ""));
   }
 
-  private IntList listMatches(NodeView holder, InlineContent content) {
-    return replacement.occursIn(content.text())
-        ? listMatches(
-            content.text(), presenter.presentContent(getPresentedNode(holder), content).spans())
-        : IntList.of();
+  private List<Match> listMatches(NodeView holder, InlineContent content) {
+    return replacement.occursIn(content.text().replace(String.valueOf(Mark.OBJECT_CHARACTER), ""))
+        ? listMatches(content, presenter.presentContent(getPresentedNode(holder), content).spans())
+        : List.of();
   }
 
   /**
    * Generated words end a word or number. A match may include their position, unless it would read
    * the characters on both sides as one word or number.
    */
-  private IntList listMatches(String text, List<PresentedText.Span> spans) {
+  private List<Match> listMatches(InlineContent content, List<PresentedText.Span> spans) {
+    RunningText running = new RunningText(content, spans);
+    String text = running.text;
     BitSet partEnds = new BitSet();
     BitSet scriptEdges = new BitSet();
+    BitSet signEdges = new BitSet();
     partEnds.set(text.length());
+    Matcher sign = EXPONENT_SIGN.matcher(text).useTransparentBounds(true);
     for (PresentedText.Span span : spans) {
-      if (!span.generated().before().isEmpty()) {
-        partEnds.set(span.from());
+      int from = running.mapOffset(span.from());
+      int to = running.mapOffset(span.to());
+      if (!span.generated().before().isEmpty() || (span.note() != null && span.isPrinted())) {
+        partEnds.set(from);
       }
       if (!span.generated().after().isEmpty()) {
-        partEnds.set(span.to());
+        partEnds.set(to);
       }
       if (SCRIPT_STYLES.contains(span.style())) {
-        scriptEdges.set(span.from());
-        scriptEdges.set(span.to());
+        scriptEdges.set(from);
+        scriptEdges.set(to);
+        if (replacement.isWholeWord() && sign.region(from, to).lookingAt()) {
+          signEdges.set(from, from + 2);
+        }
       }
     }
     BitSet tokenEnds = new BitSet();
@@ -238,15 +246,19 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     partEnds.stream().filter(end -> interior.region(end, end).matches()).forEach(tokenEnds::set);
     BitSet candidates = findMatchesInParts(text, partEnds);
     candidates.or(findMatchesInParts(text, tokenEnds));
-    IntList offsets = new IntArrayList();
+    List<Match> matches = new ArrayList<>();
     int previousEnd = 0;
     for (int offset : candidates.stream().toArray()) {
-      if (offset >= previousEnd && !misreadsNumber(offset, scriptEdges)) {
-        offsets.add(offset);
-        previousEnd = offset + replacement.find().length();
+      RangeReplacement range = replacement.createRange(text, offset);
+      if (offset >= previousEnd
+          && !signEdges.get(offset)
+          && !signEdges.get(range.to())
+          && !misreadsNumber(text.substring(offset, range.to()), offset, scriptEdges)) {
+        matches.add(running.createMatch(range));
+        previousEnd = range.to();
       }
     }
-    return offsets;
+    return matches;
   }
 
   /** Searches each part of {@code text} separately, and returns the offsets in {@code text}. */
@@ -262,10 +274,10 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
   }
 
   /** Returns whether the occurrence at {@code offset} would change, say, 10³ as the number 103. */
-  private boolean misreadsNumber(int offset, BitSet scriptEdges) {
+  private boolean misreadsNumber(String occurrence, int offset, BitSet scriptEdges) {
     return !scriptEdges.isEmpty()
         && DIGITS
-            .matcher(replacement.find())
+            .matcher(occurrence)
             .results()
             .filter(
                 number ->
