@@ -1,5 +1,8 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import keel.core.state.Run;
+import keel.core.state.Entry.Tombstone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -66,7 +69,7 @@ record SideReverter(
   }
 
   /** Applies the {@code skipped} inverses to the sides that have their text, and returns those. */
-  List<RevertSplice> revertHiddenSides(Node family, List<RevertSplice> skipped) {
+  List<RevertSplice> revertHiddenSides(Node family, List<RevertSplice> skipped, boolean keepsSides) {
     List<RevertSplice> applied = new ArrayList<>();
     for (OpenSide open : listSides(family, _ -> true)) {
       List<RevertSplice> splices =
@@ -74,7 +77,7 @@ record SideReverter(
       if (splices.isEmpty() || !open.isOpen()) {
         continue;
       }
-      if (tryRevertSide(open, splices)) {
+      if (!keepsSides && tryRevertSide(open, splices, splices.size() == skipped.size())) {
         applied.addAll(splices);
       } else if (edit.isByUndoingAuthor(open.side.author())) {
         clearBases(open);
@@ -83,12 +86,12 @@ record SideReverter(
     return applied;
   }
 
-  /** Shows a hidden side at {@code reverted} if the shown text is now its base. */
-  void promoteSide(SplicedRange reverted) {
-    Node family = reverted.family();
-    for (OpenSide open : listSides(family, each -> each.containsRange(reverted))) {
+  /** Shows a hidden side if {@code reverted} was part of its winner, which is now its base. */
+  void promoteSide(Node family, RevertSplice reverted) {
+    SplicedRange range = getRange(family, reverted);
+    for (OpenSide open : listSides(family, each -> each.containsRange(range))) {
       Text shown = open.getRange().slice(family.text, edit.sites);
-      if (!open.side.hasBase(shown, edit.sites) || !hasWholeWords(open.getRange(), shown)) {
+      if (!open.side.hasBase(shown, edit.sites) || !isPartOfWinner(reverted, open) || !hasOrderedKeys(open) || !hasWholeWords(open.getRange(), shown)) {
         continue;
       }
       Text hidden = open.side.toText(edit.sites);
@@ -117,10 +120,31 @@ record SideReverter(
     }
   }
 
-  private boolean tryRevertSide(OpenSide open, List<RevertSplice> splices) {
+  private static boolean isPartOfWinner(RevertSplice splice, OpenSide open) {
+    LongArrayList ids = new LongArrayList();
+    for (Run run : splice.inserted().getRuns()) {
+      run.slice(0, 1).forEachId(ids::add);
+      run.forEachId(ids::add);
+    }
+    for (Run run : splice.removed().getRuns()) {
+      open.family.<Tombstone>getList(EntryKind.TOMBSTONE).stream()
+          .filter(tombstone -> tombstone.toRun().countSharedCharacters(run) > 0)
+          .forEach(tombstone -> ids.add(tombstone.id()));
+    }
+    return UndoRecords.streamWinners(open.family, open.entry.winner())
+        .anyMatch(winner -> ids.longStream().anyMatch(id -> PackedIds.isCovered(id, new long[] {winner})));
+  }
+
+  /** Later typing can narrow the bounds of a side, so that restoring it by keys would fuse words. */
+  private boolean hasOrderedKeys(OpenSide open) {
+    return open.getRange().slice(open.side.toText(edit.sites), edit.sites).getCharacters().equals(open.side.text());
+  }
+
+  /** Reverts only a part of the side if the {@code splices} {@code areComplete}. */
+  private boolean tryRevertSide(OpenSide open, List<RevertSplice> splices, boolean areComplete) {
     Text before = open.side.toText(edit.sites);
     Text text = before;
-    boolean hasSeenWords = true;
+    boolean hasSeenWords = areComplete && hasOrderedKeys(open);
     for (RevertSplice splice : splices) {
       SplicedRange range = getRange(open.family, splice);
       int start = text.getRank(range.first(), edit.sites);

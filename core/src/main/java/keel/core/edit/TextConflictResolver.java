@@ -266,7 +266,7 @@ record TextConflictResolver(
       start += segments.get(index - 1).slice().length();
       Node member = segments.get(index).member();
       if (start == offset
-          && host.getChildCount() == 0
+          && member.getDeleteMarkers().stream().noneMatch(marker -> edit.isNew(marker.id())) && host.getChildCount() == 0
           && Joins.listMembers(edit.nodes, member).size() == segments.size() - index
           && edit.nodes.getOwner(member.placement).id == edit.nodes.getOwner(host.placement).id
           && edit.keys.isOrdered(host.placement.key(), member.placement.key())

@@ -1,5 +1,7 @@
 package keel.core.edit;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,8 +37,11 @@ final class TextReverter {
   private @Nullable Reverted lastSkippedStep;
 
   // By family, the steps that updateConflicts has yet to consider.
-  private final Map<Long, List<SplicedRange>> revertedRanges = new LinkedHashMap<>();
+  private final Map<Long, List<Inverse.RevertSplice>> revertedSplices = new LinkedHashMap<>();
   private final Map<Long, List<Inverse.RevertSplice>> skippedSplices = new LinkedHashMap<>();
+
+  /** The families whose sides the undone edits have changed, or had seen. */
+  private final Set<Long> keptFamilies = new HashSet<>();
 
   TextReverter(EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
     this.sides = new SideReverter(edit, texts, marks, sides);
@@ -58,7 +63,7 @@ final class TextReverter {
       marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
       reverted.add(last);
       if (family.hasKind(EntryKind.TEXT_SIDE)) {
-        revertedRanges.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(range);
+        revertedSplices.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(splice);
       }
       return;
     }
@@ -72,13 +77,14 @@ final class TextReverter {
     kept.forEach(step -> marks.restoreMarks(step.range.family(), step.replaced));
     for (Reverted step : kept.reversed()) {
       skippedSplices.computeIfAbsent(step.splice.node(), _ -> new ArrayList<>()).add(step.splice);
-      revertedRanges.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.range);
+      revertedSplices.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.splice);
     }
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
   }
 
   void keepSidesHidden(Node family) {
-    revertedRanges.remove(family.id);
+    revertedSplices.remove(family.id);
+    keptFamilies.add(family.id);
   }
 
   /**
@@ -89,16 +95,17 @@ final class TextReverter {
     skippedSplices.forEach(
         (id, splices) -> {
           Node family = edit.nodes.getNode(id);
-          splices.removeAll(sides.revertHiddenSides(family, splices));
+          splices.removeAll(sides.revertHiddenSides(family, splices, keptFamilies.contains(id)));
           for (Inverse.RevertSplice splice : splices) {
             SplicedRange range =
                 SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
             edit.reportSkipped(range.locateStart(edit.nodes).text().node());
           }
         });
-    revertedRanges.values().forEach(ranges -> ranges.forEach(sides::promoteSide));
+    revertedSplices.forEach((id, splices) -> splices.forEach(splice -> sides.promoteSide(edit.nodes.getNode(id), splice)));
     skippedSplices.clear();
-    revertedRanges.clear();
+    revertedSplices.clear();
+    keptFamilies.clear();
   }
 
   void reset() {

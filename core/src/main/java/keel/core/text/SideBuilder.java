@@ -281,6 +281,11 @@ final class SideBuilder {
     while (!own.isEmpty() && own.getLast().kind == Cell.Kind.BREAK) {
       own.removeLast();
     }
+    for (int index = own.size() - 1; index > 0 && rules != MergeRules.FORMAT_2; index--) {
+      if (own.get(index).kind == Cell.Kind.GAP && own.get(index - 1).kind == Cell.Kind.GAP) {
+        own.remove(index);
+      }
+    }
     return own;
   }
 

@@ -1,5 +1,6 @@
 package keel.core.text;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
@@ -47,6 +48,15 @@ public final class UndoRecords {
         .mapToLong(HiddenSide::author)
         .findFirst()
         .orElse(winner);
+  }
+
+  /** Returns {@code winner}, and the author of each side that a promotion has shown instead. */
+  public static LongStream streamWinners(Node family, long winner) {
+    return LongStream.concat(
+        LongStream.of(winner),
+        listEntries(family, PROMOTION_FLAG).stream()
+            .filter(entry -> entry.winner() == winner)
+            .mapToLong(entry -> entry.sides().getFirst().author()));
   }
 
   static boolean hasFlag(TextSides entry, String flag) {
