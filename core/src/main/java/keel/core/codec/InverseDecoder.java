@@ -84,18 +84,24 @@ public final class InverseDecoder extends ByteEntryDecoder {
       case InverseEncoder.REVERT_VALUES ->
           new Inverse.RevertValues(node, readValues(), readValues());
       case OLD_REVERT_VALUE -> readOldValueChange(node);
-      case InverseEncoder.REVERT_SPLICE, OLD_REVERT_SPLICE ->
+      case InverseEncoder.REVERT_SPLICE_WITH_MARKS,
+          InverseEncoder.REVERT_SPLICE,
+          OLD_REVERT_SPLICE ->
           new Inverse.RevertSplice(
               node,
               createText(readRuns(), input.readString()),
               createText(readRuns(), null),
               tag == OLD_REVERT_SPLICE ? null : readNullableString(),
-              tag == OLD_REVERT_SPLICE ? null : readNullableString());
+              tag == OLD_REVERT_SPLICE ? null : readNullableString(),
+              tag == InverseEncoder.REVERT_SPLICE_WITH_MARKS
+                  ? input.readInt(Integer.MAX_VALUE)
+                  : 0);
       case InverseEncoder.REVERT_BREAK ->
           new Inverse.RevertBreak(node, input.readString(), input.readString(), readInverses());
       case InverseEncoder.REVERT_ENTRY -> new Inverse.RevertEntry(node, readEntry(), readBoolean());
       case InverseEncoder.SKIPPED -> new Inverse.Skipped(node);
-      case InverseEncoder.KEEP_SIDES_HIDDEN -> new Inverse.KeepSidesHidden(node);
+      case InverseEncoder.REVERT_SIDE_CHANGE ->
+          new Inverse.RevertSideChange(node, readInverses(), readInverses());
       case InverseEncoder.REVERT_MARK ->
           new Inverse.RevertMark(node, (Entry.Markup) readEntry(), readBoolean());
       default -> throw new MalformedDataException("inverse with unknown tag " + tag);

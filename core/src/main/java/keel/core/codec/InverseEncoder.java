@@ -33,7 +33,8 @@ public final class InverseEncoder extends ByteEntryEncoder {
   static final int REVERT_BREAK = 21;
   static final int REVERT_ENTRY = 22;
   static final int SKIPPED = 23;
-  static final int KEEP_SIDES_HIDDEN = 30;
+  static final int REVERT_SIDE_CHANGE = 30;
+  static final int REVERT_SPLICE_WITH_MARKS = 31;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -65,12 +66,13 @@ public final class InverseEncoder extends ByteEntryEncoder {
   private void writeInverse(Inverse inverse) {
     switch (inverse) {
       case Inverse.RevertSplice splice -> {
-        writeTag(REVERT_SPLICE, inverse);
+        writeTag(REVERT_SPLICE_WITH_MARKS, inverse);
         writeRuns(splice.removed());
         output.writeString(splice.removed().getCharacters());
         writeRuns(splice.inserted());
         writeNullableString(splice.before());
         writeNullableString(splice.after());
+        output.writeVarint(splice.markHash());
       }
       case Inverse.RevertBreak change -> {
         writeTag(REVERT_BREAK, inverse);
@@ -84,7 +86,11 @@ public final class InverseEncoder extends ByteEntryEncoder {
         writeBoolean(change.wasInserted());
       }
       case Inverse.Skipped _ -> writeTag(SKIPPED, inverse);
-      case Inverse.KeepSidesHidden _ -> writeTag(KEEP_SIDES_HIDDEN, inverse);
+      case Inverse.RevertSideChange change -> {
+        writeTag(REVERT_SIDE_CHANGE, inverse);
+        writeInverses(change.steps());
+        writeInverses(change.splices());
+      }
       case Inverse.DeleteNode _ -> writeTag(DELETE_NODE, inverse);
       case Inverse.RevertDelete delete -> {
         writeTag(REVERT_DELETE, inverse);

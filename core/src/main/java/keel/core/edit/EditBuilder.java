@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import java.util.List;
+import java.util.Objects;
 import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.Id;
@@ -243,8 +244,14 @@ public final class EditBuilder {
     textReverter.changeBreak(() -> splits.splitText(cursor));
   }
 
+  /** Its undo is a new join: a merge would treat the former one as concurrent with this edit. */
   private void separateText(Node node) {
-    textReverter.changeBreak(() -> moves.restoreNode(node));
+    long family = Objects.requireNonNull(Joins.findJoin(edit.nodes, node)).family();
+    textReverter.changeBreak(
+        () -> {
+          edit.runWithoutInverses(() -> moves.restoreNode(node));
+          edit.inverses.add(new Inverse.JoinText(node.id, family));
+        });
   }
 
   private void joinText(Node node, Node target) {
@@ -367,7 +374,8 @@ public final class EditBuilder {
           textReverter.revertMark(node, mark.markup(), mark.wasInserted());
       case Inverse.RevertEntry change ->
           setEntryPresent(node, change.entry(), !change.wasInserted());
-      case Inverse.KeepSidesHidden _ -> textReverter.keepSidesHidden(node);
+      case Inverse.RevertSideChange change ->
+          textReverter.revertSideChange(node, change, this::applyInverse);
       case Inverse.Skipped _ -> {}
     }
   }

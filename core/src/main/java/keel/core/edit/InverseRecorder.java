@@ -194,7 +194,12 @@ final class InverseRecorder implements StepSink {
             new Surroundings(
                 Objects.requireNonNull(splice.before()), Objects.requireNonNull(splice.after())));
     return new Inverse.RevertSplice(
-        family.id, splice.removed(), splice.inserted(), words.before(), words.after());
+        family.id,
+        splice.removed(),
+        splice.inserted(),
+        words.before(),
+        words.after(),
+        splice.markHash());
   }
 
   private void recordMark(Node family, Entry.Markup markup, boolean isInsert, Runnable step) {

@@ -1,8 +1,6 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import keel.core.state.Run;
-import keel.core.state.Entry.Tombstone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -11,12 +9,15 @@ import keel.core.Mark;
 import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.Entry.TextSides;
+import keel.core.state.Entry.Tombstone;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
+import keel.core.state.Inverse;
 import keel.core.state.Inverse.RevertSplice;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.Marks;
@@ -69,7 +70,8 @@ record SideReverter(
   }
 
   /** Applies the {@code skipped} inverses to the sides that have their text, and returns those. */
-  List<RevertSplice> revertHiddenSides(Node family, List<RevertSplice> skipped, boolean keepsSides) {
+  List<RevertSplice> revertHiddenSides(
+      Node family, List<RevertSplice> skipped, boolean keepsSides) {
     List<RevertSplice> applied = new ArrayList<>();
     for (OpenSide open : listSides(family, _ -> true)) {
       List<RevertSplice> splices =
@@ -77,8 +79,10 @@ record SideReverter(
       if (splices.isEmpty() || !open.isOpen()) {
         continue;
       }
+      int start = edit.inverses.size();
       if (!keepsSides && tryRevertSide(open, splices, splices.size() == skipped.size())) {
         applied.addAll(splices);
+        groupInverses(family, start, List.copyOf(splices.reversed()));
       } else if (edit.isByUndoingAuthor(open.side.author())) {
         clearBases(open);
       }
@@ -91,7 +95,10 @@ record SideReverter(
     SplicedRange range = getRange(family, reverted);
     for (OpenSide open : listSides(family, each -> each.containsRange(range))) {
       Text shown = open.getRange().slice(family.text, edit.sites);
-      if (!open.side.hasBase(shown, edit.sites) || !isPartOfWinner(reverted, open) || !hasOrderedKeys(open) || !hasWholeWords(open.getRange(), shown)) {
+      if (!open.side.hasBase(shown, edit.sites)
+          || !isPartOfWinner(reverted, open)
+          || !hasOrderedKeys(open)
+          || !hasWholeWords(open.getRange(), shown)) {
         continue;
       }
       Text hidden = open.side.toText(edit.sites);
@@ -99,6 +106,7 @@ record SideReverter(
       if (open.side.hasMarkChange()
           || TextDifference.findCommonParts(shown, hidden, edit.sites).stream()
               .allMatch(part -> haveSameMarks(markups, family.getList(EntryKind.MARK), part))) {
+        int start = edit.inverses.size();
         closeSide(open, UndoRecords.createPromotion(open.side));
         // A merge ignores a removal that follows its author's restoration, so these removals yield
         // to a concurrent undo by the side's author.
@@ -115,9 +123,33 @@ record SideReverter(
           }
         }
         markups.forEach(markup -> marks.restoreMissingParts(family, markup));
+        groupInverses(family, start, List.of());
         return;
       }
     }
+  }
+
+  /** Returns whether a later splice has taken other words into the range of {@code entry}. */
+  boolean hasRemovedBound(Node family, TextSides entry) {
+    return Stream.of(entry.lower(), entry.upper())
+        .filter(
+            key ->
+                family.text.getRank(key, edit.sites) == family.text.getRankAfter(key, edit.sites))
+        .map(key -> new Run(key, 1, Run.ORIGINAL_ONLY))
+        .anyMatch(
+            bound ->
+                family.listTombstones().stream()
+                    .anyMatch(
+                        each ->
+                            each.toRun().countSharedCharacters(bound) > 0
+                                && OrderKeys.sharesRunPrefix(each.key(), bound.key())));
+  }
+
+  private void groupInverses(Node family, int start, List<Inverse> splices) {
+    List<Inverse> added = edit.inverses.subList(start, edit.inverses.size());
+    List<Inverse> steps = List.copyOf(added);
+    added.clear();
+    edit.inverses.add(new Inverse.RevertSideChange(family.id, steps, splices));
   }
 
   private static boolean isPartOfWinner(RevertSplice splice, OpenSide open) {
@@ -132,12 +164,19 @@ record SideReverter(
           .forEach(tombstone -> ids.add(tombstone.id()));
     }
     return UndoRecords.streamWinners(open.family, open.entry.winner())
-        .anyMatch(winner -> ids.longStream().anyMatch(id -> PackedIds.isCovered(id, new long[] {winner})));
+        .anyMatch(
+            winner ->
+                ids.longStream().anyMatch(id -> PackedIds.isCovered(id, new long[] {winner})));
   }
 
-  /** Later typing can narrow the bounds of a side, so that restoring it by keys would fuse words. */
+  /**
+   * Later typing can narrow the bounds of a side, so that restoring it by keys would fuse words.
+   */
   private boolean hasOrderedKeys(OpenSide open) {
-    return open.getRange().slice(open.side.toText(edit.sites), edit.sites).getCharacters().equals(open.side.text());
+    return open.getRange()
+        .slice(open.side.toText(edit.sites), edit.sites)
+        .getCharacters()
+        .equals(open.side.text());
   }
 
   /** Reverts only a part of the side if the {@code splices} {@code areComplete}. */

@@ -1,6 +1,8 @@
 package keel.core.edit;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
@@ -9,6 +11,8 @@ import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.Marks;
+import keel.core.text.Markups;
 import keel.core.text.Words;
 import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +40,47 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
     TextDifference last = splices.getLast();
     Text removed = before.slice(first.oldIndex(), last.oldIndex() + last.deleteCount());
     Text inserted = family.text.slice(first.newIndex(), last.newIndex() + last.insertCount());
-    Surroundings words = of(family, removed, inserted, nodes.sites).findSurroundings(nodes);
-    return new Inverse.RevertSplice(family.id, removed, inserted, words.before(), words.after());
+    SplicedRange range = of(family, removed, inserted, nodes.sites);
+    Surroundings words = range.findSurroundings(nodes);
+    return new Inverse.RevertSplice(
+        family.id, removed, inserted, words.before(), words.after(), range.hashNumberMarks(words));
+  }
+
+  /**
+   * Returns a positive hash of the marks that start or end among the unchanged digits of the words
+   * at both ends. The characters of the range get their marks only after a splice.
+   */
+  int hashNumberMarks(Surroundings words) {
+    int start = getStart();
+    int end = getEnd();
+    int from =
+        Math.max(
+            0,
+            start
+                - words.before().length()
+                + Words.findStart(words.before(), words.before().length()));
+    int to = Math.min(family.text.length(), end + Words.findEnd(words.after(), 0));
+    int hash = 31 * hashPartialMarks(from, start) + hashPartialMarks(end, to);
+    return Math.floorMod(hash, Integer.MAX_VALUE) + 1;
+  }
+
+  private int hashPartialMarks(int from, int to) {
+    if (from == to
+        || !family.hasKind(EntryKind.MARK)
+        || !Words.hasDigit(family.text.substring(from, to))) {
+      return 0;
+    }
+    int hash = 0;
+    for (Map.Entry<Marks.Format, BitSet> format :
+        Marks.computeCoverage(
+                Markups.renderMarks(
+                    family.getList(EntryKind.MARK), family.text.slice(from, to), sites))
+            .entrySet()) {
+      if (format.getValue().cardinality() < to - from) {
+        hash += format.getKey().type().hashCode() * format.getValue().hashCode();
+      }
+    }
+    return hash;
   }
 
   /** Returns this range, with {@code other} and all between them if one member holds both. */

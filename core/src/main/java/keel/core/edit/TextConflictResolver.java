@@ -20,7 +20,6 @@ import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
-import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -236,22 +235,9 @@ record TextConflictResolver(
       if (joined == null) {
         splitter.accept(texts.findSplitPoint(host, breaks[index], null));
       } else {
-        separateText(joined);
+        separator.accept(joined);
       }
     }
-  }
-
-  /** Its undo is a new join: a merge would treat the former one as concurrent with this edit. */
-  private void separateText(Node member) {
-    long family = Objects.requireNonNull(Joins.findJoin(edit.nodes, member)).family();
-    separator.accept(member);
-    Inverse.RevertBreak change = (Inverse.RevertBreak) edit.inverses.removeLast();
-    edit.inverses.add(
-        new Inverse.RevertBreak(
-            member.id,
-            change.before(),
-            change.after(),
-            List.of(new Inverse.JoinText(member.id, family))));
   }
 
   /**
@@ -266,7 +252,8 @@ record TextConflictResolver(
       start += segments.get(index - 1).slice().length();
       Node member = segments.get(index).member();
       if (start == offset
-          && member.getDeleteMarkers().stream().noneMatch(marker -> edit.isNew(marker.id())) && host.getChildCount() == 0
+          && member.getDeleteMarkers().stream().noneMatch(marker -> edit.isNew(marker.id()))
+          && host.getChildCount() == 0
           && Joins.listMembers(edit.nodes, member).size() == segments.size() - index
           && edit.nodes.getOwner(member.placement).id == edit.nodes.getOwner(host.placement).id
           && edit.keys.isOrdered(host.placement.key(), member.placement.key())

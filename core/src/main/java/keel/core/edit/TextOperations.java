@@ -3,6 +3,7 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
@@ -139,7 +140,7 @@ final class TextOperations {
     }
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     if (SideReverter.hasBaseOfSide(before, range)) {
-      edit.inverses.add(new Inverse.KeepSidesHidden(family.id));
+      edit.inverses.add(new Inverse.RevertSideChange(family.id, List.of(), List.of()));
     }
     sides.closeEqualSides(range);
     edit.inverses.add(splice);

@@ -1,12 +1,12 @@
 package keel.core.edit;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -14,6 +14,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.Text;
+import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ final class TextReverter {
 
   /** The families whose sides the undone edits have changed, or had seen. */
   private final Set<Long> keptFamilies = new HashSet<>();
+
+  /** The families in which this edit has hidden a side again, so its undo may show that side. */
+  private final Set<Long> redoneFamilies = new HashSet<>();
 
   TextReverter(EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
     this.sides = new SideReverter(edit, texts, marks, sides);
@@ -82,6 +86,29 @@ final class TextReverter {
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
   }
 
+  void revertSideChange(Node family, Inverse.RevertSideChange change, Consumer<Inverse> applier) {
+    edit.texts.openText(family);
+    keepSidesHidden(family);
+    List<Inverse.RevertSplice> skipped =
+        skippedSplices.computeIfAbsent(family.id, _ -> new ArrayList<>());
+    int skippedCount = skipped.size();
+    for (Inverse step : change.steps().reversed()) {
+      if (!change.splices().isEmpty()
+          && step instanceof Inverse.RevertEntry(_, Entry.TextSides entry, _)
+          && sides.hasRemovedBound(family, entry)) {
+        edit.reportSkipped(TextLocation.ofKey(edit.nodes, family.id, entry.upper()).text().node());
+        return;
+      }
+      if (skipped.size() == skippedCount) {
+        edit.runWithoutInverses(() -> applier.accept(step));
+      }
+    }
+    edit.inverses.addAll(change.splices());
+    if (change.splices().isEmpty() && !change.steps().isEmpty()) {
+      redoneFamilies.add(family.id);
+    }
+  }
+
   void keepSidesHidden(Node family) {
     revertedSplices.remove(family.id);
     keptFamilies.add(family.id);
@@ -102,10 +129,16 @@ final class TextReverter {
             edit.reportSkipped(range.locateStart(edit.nodes).text().node());
           }
         });
-    revertedSplices.forEach((id, splices) -> splices.forEach(splice -> sides.promoteSide(edit.nodes.getNode(id), splice)));
+    revertedSplices.forEach(
+        (id, splices) ->
+            splices.forEach(splice -> sides.promoteSide(edit.nodes.getNode(id), splice)));
     skippedSplices.clear();
     revertedSplices.clear();
     keptFamilies.clear();
+    for (long id : redoneFamilies) {
+      edit.inverses.removeIf(new Inverse.RevertSideChange(id, List.of(), List.of())::equals);
+    }
+    redoneFamilies.clear();
   }
 
   void reset() {
@@ -180,11 +213,23 @@ final class TextReverter {
     }
     Surroundings earlier = new Surroundings(splice.before(), splice.after());
     Surroundings words = range.findSurroundings(edit.nodes);
+    if (splice.markHash() != 0
+        && splice.markHash() != range.hashNumberMarks(words)
+        && words.hasEdgeWordsOf(earlier)
+        && changesEdgeWord(current, splice)) {
+      return false;
+    }
     // After a skipped step, changed words may be the replacement of the text that was skipped.
     return lastSkipped != null
         ? words.equals(earlier)
         : words.allowsReplacement(
             current.getCharacters(), splice.removed().getCharacters(), earlier);
+  }
+
+  /** Returns false if the splice only added or removed words with their space. */
+  private static boolean changesEdgeWord(Text inserted, Inverse.RevertSplice splice) {
+    String characters = inserted.getCharacters() + splice.removed().getCharacters();
+    return Words.findEnd(characters, 0) == characters.length();
   }
 
   /** Keystrokes at one point had the same text on one side, even if text has come between since. */

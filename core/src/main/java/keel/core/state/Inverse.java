@@ -70,10 +70,21 @@ public sealed interface Inverse {
    * Reverts a splice. Only the keys of {@code inserted} matter.
    *
    * @param before with {@code after}, the words that the splice left beside it; null in format 1
+   * @param markHash of the marks that it left on parts of a number; 0 if unknown
    */
   record RevertSplice(
-      long node, Text removed, Text inserted, @Nullable String before, @Nullable String after)
-      implements Inverse {}
+      long node,
+      Text removed,
+      Text inserted,
+      @Nullable String before,
+      @Nullable String after,
+      int markHash)
+      implements Inverse {
+    public RevertSplice(
+        long node, Text removed, Text inserted, @Nullable String before, @Nullable String after) {
+      this(node, removed, inserted, before, after, 0);
+    }
+  }
 
   /**
    * Applies {@code steps}, which add or remove the paragraph break before the node, unless that
@@ -86,10 +97,12 @@ public sealed interface Inverse {
   record RevertEntry(long node, Entry entry, boolean wasInserted) implements Inverse {}
 
   /**
-   * Reverts nothing. The next splice started from the base of a hidden side, so it is no part of
-   * that conflict, and its undo must not show the side.
+   * Applies {@code steps}, which revert what an undo did to a hidden side. The inverses of that are
+   * {@code splices}, so the next undo decides anew. Both are empty before a splice that started
+   * from the base of a hidden side, and whose undo must therefore not show that side.
    */
-  record KeepSidesHidden(long node) implements Inverse {}
+  record RevertSideChange(long node, List<Inverse> steps, List<Inverse> splices)
+      implements Inverse {}
 
   /** Reverts nothing. It records that the edit, an undo, left the node alone. */
   record Skipped(long node) implements Inverse {}

@@ -1,7 +1,7 @@
 package keel.core.text;
 
-import java.util.stream.LongStream;
 import java.util.List;
+import java.util.stream.LongStream;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;

@@ -184,9 +184,8 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     }
     Text ownText = text.segments().getFirst().slice().getText();
     LongArrayList ids = deletion.findLateEdits(node, ownText);
-    // The context of a marker need not cover the tombstones of a family outside its subtree.
-    if (nodes.getRules() != MergeRules.FORMAT_2 && node.textFamily == node.id) {
-      deletion.excludeUndoneRemovals(node, ownText, ids);
+    if (nodes.getRules() != MergeRules.FORMAT_2) {
+      deletion.excludeUndoneRemovals(text.segments().getFirst().slice().family(), ownText, ids);
     }
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       deletion.addLateText(segment.slice().getText(), ids);

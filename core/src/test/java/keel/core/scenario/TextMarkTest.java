@@ -10,6 +10,7 @@ import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Marks are content. In the expected texts, {@code ^} precedes each marked character. */
 class TextMarkTest {
@@ -323,6 +324,30 @@ class TextMarkTest {
     assertThat(mergeText()).isEqualTo("Limit 206 Pa");
     first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
     assertThat(mergeText()).isEqualTo("Limit 10^6 Pa");
+  }
+
+  @Test
+  void undoOfADigitIsSkippedAfterItsNumberGotAnExponent() {
+    createPeers("Limit 106 Pa", "");
+    Id digit = first.replaceText("t", "1", "2");
+    mergeText();
+    second.addMark("t", "6", "sup");
+    mergeText();
+    assertThat(first.document.listSkippedNodes(first.undoEdit(digit))).hasSize(1);
+    assertThat(mergeText()).isEqualTo("Limit 20^6 Pa");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a revision does not say which marks its client saw",
+      withExceptions = AssertionError.class)
+  void spliceAgainstARevisionCompetesWithALaterExponent() {
+    createPeers("Limit 106 Pa", "");
+    String revision = first.getRevision("t");
+    second.addMark("t", "6", "sup");
+    Peer.synchronize(peers);
+    first.apply(new Operation.Splice(first.getId("t"), 6, 1, "2", revision));
+    assertThat(mergeText()).isIn("Limit 206 Pa", "Limit 10^6 Pa");
   }
 
   @Test

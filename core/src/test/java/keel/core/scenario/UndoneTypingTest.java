@@ -9,7 +9,6 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Typing that its author has undone yields to a concurrent edit. */
 class UndoneTypingTest {
@@ -80,7 +79,6 @@ class UndoneTypingTest {
   }
 
   @Test
-  @ExpectedToFail
   void undoneReplacementIsNoEditOfADeletedPart() {
     colleague.splitText("t", "Nm", "u");
     Peer.synchronize(peers);
@@ -191,6 +189,30 @@ class UndoneTypingTest {
         .flatMap(Conflict::sides)
         .map(Conflict.Side::value)
         .containsExactly("70", replacement);
+  }
+
+  @Test
+  void undoOfARedoShowsNoSideThatWasWithdrawnSince() {
+    Id hiddenEdit = colleague.replaceText("t", "50", "60");
+    Id shownEdit = author.replaceText("t", "50", "75");
+    Peer.synchronize(peers);
+    Id redo = author.undoEdit(author.undoEdit(shownEdit));
+    assertMerge("Set 75 Nm", 1);
+    colleague.undoEdit(hiddenEdit);
+    Peer.synchronize(peers);
+    author.undoEdit(redo);
+    assertMerge("Set 50 Nm", 0);
+  }
+
+  @Test
+  void redoOfAHiddenSideIsSkippedAfterItsRangeHasGrown() {
+    Id hiddenEdit = colleague.replaceText("t", "50", "60");
+    author.replaceText("t", "50", "75");
+    Peer.synchronize(peers);
+    Id undo = colleague.undoEdit(hiddenEdit);
+    author.replaceText("t", "75 Nm", "44 lbf");
+    Peer.synchronize(peers);
+    assertThat(colleague.document.listSkippedNodes(colleague.undoEdit(undo))).hasSize(1);
   }
 
   private Id typeKey(int offset, int deleteCount, String key) {
