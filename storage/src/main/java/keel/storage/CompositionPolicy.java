@@ -27,6 +27,10 @@ public record CompositionPolicy(
 
   /** Returns whether {@code edit} is so large that sending it twice would outweigh any gain. */
   public boolean isSentAlone(Edit edit) {
-    return edit.bytes().length >= maxEditBytes / 8;
+    return edit.bytes().length >= getLargeEditBytes();
+  }
+
+  public int getLargeEditBytes() {
+    return maxEditBytes / 8;
   }
 }

@@ -15,9 +15,6 @@ class StateWithoutHistoryTest {
   private final MemoryDisk disk = new MemoryDisk();
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joiner-sends-whole-manual.md",
-      withExceptions = AssertionError.class)
   void differenceOfOneEditDoesNotGrowWithTheManual() {
     Fixtures.create(runtime, disk, Fixtures.createManual(100, 100));
     Replica source = Fixtures.open(runtime, disk);
@@ -25,7 +22,11 @@ class StateWithoutHistoryTest {
     runtime.await(submitInsert(source, "Open the valve", null));
     Replica joiner = Fixtures.join(runtime, source, new MemoryDisk());
 
-    assertThat(readComposition(joiner, receiver).length).isLessThan(1000);
+    EditRange range = new EditRange(receiver.getSendableVersion(), joiner.getSendableVersion());
+    DifferenceCursor cursor = joiner.readDifference(range, true, true);
+    assertThat(runtime.await(cursor.readNext()))
+        .isEqualTo(new Difference.Edits(Fixtures.readMissing(runtime, source, range.from())));
+    assertThat(runtime.await(cursor.readNext())).isNull();
   }
 
   @Test

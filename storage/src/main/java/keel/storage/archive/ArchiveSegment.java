@@ -35,6 +35,12 @@ public record ArchiveSegment(Position first, Position last, long tag) implements
     return forSummary(log.first(), log.getSummary());
   }
 
+  static ArchiveSegment forEdits(Position position, List<Edit> edits) {
+    SiteRanges ranges = new SiteRanges();
+    edits.forEach(ranges::addEdit);
+    return forSummary(position, ranges.encode());
+  }
+
   static ArchiveSegment forSummary(Position position, byte[] summary) {
     return new ArchiveSegment(
         position,

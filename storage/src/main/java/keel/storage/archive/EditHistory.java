@@ -52,6 +52,19 @@ public final class EditHistory {
     compositions = new KeptCompositions(disk);
   }
 
+  /**
+   * Starts the archive of a join with {@code edits}, and returns the gap before them and their
+   * marker.
+   */
+  public static List<Checkpoint.Gap> writeAfterFirstGap(
+      Disk disk, SiteRanges missing, List<Edit> edits) throws IOException {
+    int gapPart = Math.clamp(2 * missing.countCounters(), 1, Integer.MAX_VALUE / 2);
+    ArchiveSegment.forEdits(new Position(0, gapPart + 1), edits).writeEdits(disk, edits, missing);
+    return List.of(
+        new Checkpoint.Gap(0, gapPart, missing.encode()),
+        new Checkpoint.Gap(0, gapPart + 1, new byte[0]));
+  }
+
   public KeptCompositions getCompositions() {
     return compositions;
   }
@@ -137,6 +150,19 @@ public final class EditHistory {
     List<EditSegment> all = listSegments();
     all.add(currentLog.createSegment());
     return new SegmentSearch(disk, all, gaps);
+  }
+
+  /** Returns the edits before the log {@code firstLog} that follow the last gap before it. */
+  public StoredEdits createLastRun(long firstLog) {
+    List<EditSegment> run = listSegments();
+    run.removeIf(segment -> segment.first().sequence() >= firstLog);
+    for (Checkpoint.Gap gap : gaps.reversed()) {
+      if (gap.sequence() < firstLog) {
+        run.removeIf(segment -> segment.first().compareTo(gap.getPosition()) < 0);
+        break;
+      }
+    }
+    return new SegmentSearch(disk, run, List.of());
   }
 
   /** Returns the edits that are stored in no form but as part of the state. */
@@ -309,11 +335,8 @@ public final class EditHistory {
       List<Edit> edits,
       SiteRanges rest) {
     Checkpoint.Gap gap = gaps.get(gapIndex);
-    SiteRanges written = new SiteRanges();
-    edits.forEach(written::addEdit);
     ArchiveSegment segment =
-        ArchiveSegment.forSummary(
-            new Position(gap.sequence(), findPreviousPart(gap) + 1), written.encode());
+        ArchiveSegment.forEdits(new Position(gap.sequence(), findPreviousPart(gap) + 1), edits);
     Failures.IoSupplier<SiteRanges> predecessors = planPredecessors(checkpoint, segment.first());
     return Tasks.runOnWorker(
             environment,

@@ -15,6 +15,7 @@ import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import keel.storage.task.Tasks;
 import keel.storage.transfer.LiveChunks;
+import keel.storage.transfer.RecentHistory;
 import keel.storage.transfer.TransferImage;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +56,16 @@ final class CheckpointServer {
 
   private CompletableFuture<CheckpointSource> openImage() {
     if (checkpointer.isLongMergeRunning() && canOmitLog()) {
-      TableStore store = getStore(); // The merge may end before the sampling does.
-      return getDictionary().thenApply(dictionary -> createImage(store, dictionary));
+      // The merge may end before the sampling does.
+      RecentHistory history = checkpointer.createRecentHistory();
+      return getDictionary().thenApply(dictionary -> createImage(history, dictionary));
     }
     return checkpointer.enqueueJob(
         () -> {
           var _ = getDictionary(); // Sampling and the checkpoint run on two workers.
           return writeCheckpoint()
               .thenCompose(_ -> getDictionary())
-              .thenApply(dictionary -> createImage(getStore(), dictionary));
+              .thenApply(dictionary -> createImage(checkpointer.createRecentHistory(), dictionary));
         });
   }
 
@@ -118,8 +120,8 @@ final class CheckpointServer {
     return sampledTable.dictionary();
   }
 
-  private CheckpointSource createImage(TableStore store, TokenDictionary dictionary) {
-    return keepImage(new TransferImage(environment, manifest, store, dictionary));
+  private CheckpointSource createImage(RecentHistory history, TokenDictionary dictionary) {
+    return keepImage(new TransferImage(environment, manifest, history, dictionary));
   }
 
   private CheckpointSource keepImage(TransferImage image) {

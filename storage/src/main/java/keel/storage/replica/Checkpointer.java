@@ -33,6 +33,7 @@ import keel.storage.table.TableStore;
 import keel.storage.task.JobQueue;
 import keel.storage.task.Tasks;
 import keel.storage.transfer.CheckpointDownload;
+import keel.storage.transfer.RecentHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,13 @@ final class Checkpointer {
 
   Checkpoint getCheckpoint() {
     return checkpoint;
+  }
+
+  RecentHistory createRecentHistory() {
+    return new RecentHistory(
+        checkpoint.store(),
+        history.createLastRun(checkpoint.firstLog()),
+        environment.compositionPolicy());
   }
 
   long getLogBytes() {
@@ -259,7 +267,7 @@ final class Checkpointer {
         environment,
         replica.getManifest().manualId(),
         fileNumbers,
-        store -> enqueueJob(() -> installCheckpoint(store)).thenApply(_ -> replica));
+        (store, _) -> enqueueJob(() -> installCheckpoint(store)).thenApply(_ -> replica));
   }
 
   /**

@@ -157,6 +157,11 @@ public final class DurableReplica implements Replica {
     return state.isComplete() ? added.addToDigest(state.getVersion().getDigest()) : 0;
   }
 
+  /** Restores the idempotency keys of those of {@code edits} that this device has made. */
+  void restoreKeys(List<Edit> edits) {
+    returnedEdits.examineEdits(edits);
+  }
+
   SalvageQueue getSalvage() {
     return salvage;
   }

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.core.document.Document;
@@ -14,6 +15,7 @@ import keel.storage.Manifest;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
+import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ManifestFile;
 import keel.storage.file.DiskFiles;
@@ -56,14 +58,15 @@ public final class JoinTarget implements CheckpointDownload.Target {
   }
 
   @Override
-  public CompletableFuture<Replica> commitCheckpoint(TableStore store) {
+  public CompletableFuture<Replica> commitCheckpoint(TableStore store, List<Edit> recentEdits) {
     RandomGenerator random = new SplittableRandom(environment.random().nextLong());
-    return Tasks.callOnWorker(environment, () -> createReplica(store, random))
+    return Tasks.callOnWorker(environment, () -> createReplica(store, recentEdits, random))
         .thenApply(
             created -> {
               ownsLock = false;
               // After a repair, the first reader must see this directory's saved edits.
               requireSalvagedEdits(created);
+              created.restoreKeys(recentEdits);
               return created;
             });
   }
@@ -76,6 +79,22 @@ public final class JoinTarget implements CheckpointDownload.Target {
     }
   }
 
+  /** Archives the last {@code edits} of {@code version}, and returns the gaps of its checkpoint. */
+  private List<Checkpoint.Gap> writeRecentEdits(Version version, List<Edit> edits)
+      throws IOException {
+    SiteRanges missing = SiteRanges.subtract(version, FixedVersion.EMPTY);
+    if (edits.isEmpty()) {
+      return List.of(new Checkpoint.Gap(0, missing.encode()));
+    }
+    for (Edit edit : edits.reversed()) {
+      if (missing.getLastCounter(edit.site()) != edit.lastCounter()) {
+        throw Failures.createCorrupt("the received history", edit + " is out of order");
+      }
+      missing.removeSuffix(edit.site(), edit.firstCounter() - 1);
+    }
+    return EditHistory.writeAfterFirstGap(disk, missing, edits);
+  }
+
   /** The manual is committed, so only a new start can go on after a failure. */
   private static void requireSalvagedEdits(DurableReplica replica) {
     try {
@@ -85,12 +104,11 @@ public final class JoinTarget implements CheckpointDownload.Target {
     }
   }
 
-  private DurableReplica createReplica(TableStore store, RandomGenerator random)
-      throws IOException {
+  private DurableReplica createReplica(
+      TableStore store, List<Edit> recentEdits, RandomGenerator random) throws IOException {
     Version version =
         Failures.decode("the received header", () -> Document.open(store, 0, random).getVersion());
-    SiteRanges missing = SiteRanges.subtract(version, FixedVersion.EMPTY);
-    ManifestFile.commit(disk, store, List.of(new Checkpoint.Gap(0, missing.encode())));
+    ManifestFile.commit(disk, store, writeRecentEdits(version, recentEdits));
     try {
       return new DurableReplica(
           disk, lock, environment, Recovery.read(disk, manifest, random), fileNumbers);

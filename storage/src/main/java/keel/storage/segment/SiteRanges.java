@@ -169,13 +169,15 @@ public final class SiteRanges {
 
   /** Removes the counters of each site from the first one in {@code other} on. */
   public void removeSuffixes(SiteRanges other) {
-    other.forEachRange(
-        (site, from, _) -> {
-          Range range = ranges.remove(site);
-          if (range != null) {
-            addRange(site, range.from, Math.min(range.to, from));
-          }
-        });
+    other.forEachRange((site, from, _) -> removeSuffix(site, from));
+  }
+
+  /** Removes the counters of {@code site} above {@code counter}. */
+  public void removeSuffix(long site, int counter) {
+    Range range = ranges.remove(site);
+    if (range != null) {
+      addRange(site, range.from, Math.min(range.to, counter));
+    }
   }
 
   /** Removes and returns the counters that {@code version} holds. */

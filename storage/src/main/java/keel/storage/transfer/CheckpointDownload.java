@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import keel.core.Edit;
 import keel.storage.CheckpointReceiver;
 import keel.storage.Replica;
 import keel.storage.StorageEnvironment;
@@ -34,7 +35,10 @@ public final class CheckpointDownload implements CheckpointReceiver {
       return BlockFileWriter.SYNC_INTERVAL_BYTES;
     }
 
-    CompletableFuture<Replica> commitCheckpoint(TableStore store);
+    /**
+     * {@code recentEdits} are the last of {@code store} in causal order, and need not be stored.
+     */
+    CompletableFuture<Replica> commitCheckpoint(TableStore store, List<Edit> recentEdits);
 
     /** Reports that the download is closed, and that no commit is running or will start. */
     default void releaseResources() {}
@@ -119,7 +123,7 @@ public final class CheckpointDownload implements CheckpointReceiver {
     TableStore store = decoder.getStore();
     isCommitting = true;
     return target
-        .commitCheckpoint(store)
+        .commitCheckpoint(store, decoder.getRecentEdits())
         .whenComplete(
             (committed, cause) -> {
               isCommitting = false;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
@@ -30,6 +31,7 @@ final class ChunkDecoder implements AutoCloseable {
   private final List<RecordTable> memorySegments = new ArrayList<>();
   private final List<RecordTable> liveTables = new ArrayList<>();
   private @Nullable TableCopier copier;
+  private List<Edit> recentEdits = List.of();
   private byte[] header = new byte[0];
   private int liveChunkCount = Integer.MAX_VALUE;
   private int chunkCount = Integer.MAX_VALUE;
@@ -49,6 +51,10 @@ final class ChunkDecoder implements AutoCloseable {
   /** Returns the parts that are complete. */
   TableStore getStore() {
     return new TableStore(header, List.copyOf(liveTables), List.copyOf(memorySegments), isComplete);
+  }
+
+  List<Edit> getRecentEdits() {
+    return recentEdits;
   }
 
   /** Stores the chunk that follows those stored so far, and returns whether it was the last. */
@@ -84,6 +90,7 @@ final class ChunkDecoder implements AutoCloseable {
 
       case SEGMENT_BYTES -> copyBytes(chunk);
       case SEGMENT_END -> memorySegments.add(finishCopy(chunk));
+      case RECENT_EDITS -> recentEdits = RecentHistory.decodeEdits(chunk.body());
     }
     if (nextIndex == liveChunkCount) {
       liveTables.addAll(liveWriter.finish());
@@ -104,6 +111,7 @@ final class ChunkDecoder implements AutoCloseable {
           nextIndex >= liveChunkCount && nextIndex < chunkCount && copier == null;
       case SEGMENT_BYTES -> nextIndex >= liveChunkCount && nextIndex < chunkCount - 1;
       case SEGMENT_END -> nextIndex >= liveChunkCount && nextIndex < chunkCount;
+      case RECENT_EDITS -> nextIndex == chunkCount - 1 && copier == null;
     };
   }
 

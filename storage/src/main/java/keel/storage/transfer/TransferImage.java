@@ -50,7 +50,9 @@ public final class TransferImage implements CheckpointSource {
     /** The next bytes of the file of a memory-area segment. The newest segment comes first. */
     SEGMENT_BYTES,
     /** The last bytes of such a file. */
-    SEGMENT_END
+    SEGMENT_END,
+    /** A Zstandard frame of the length-prefixed edits of a {@link RecentHistory}, or nothing. */
+    RECENT_EDITS
   }
 
   /** Each column of a live chunk has its own code table, which smaller chunks would repeat. */
@@ -68,12 +70,16 @@ public final class TransferImage implements CheckpointSource {
   private final List<ChunkPlan> chunks = new ArrayList<>();
   private final int liveChunkCount;
 
-  /** {@code dictionary} must depend only on {@code store}, as the id of the image does. */
+  /**
+   * {@code dictionary} must depend only on the store of {@code history}, as the id of the image
+   * does.
+   */
   public TransferImage(
       StorageEnvironment environment,
       Manifest manifest,
-      TableStore store,
+      RecentHistory history,
       TokenDictionary dictionary) {
+    TableStore store = history.store();
     this.dictionary = dictionary;
     this.environment = environment;
     long hash = Hashes.combine(manifest.deviceId(), Arrays.hashCode(store.header()));
@@ -91,6 +97,9 @@ public final class TransferImage implements CheckpointSource {
         tables.subList(0, Math.max(0, tables.size() - 1)),
         DELETED_CHUNK_BLOCK_COUNT);
     store.memorySegments().forEach(this::planFile);
+    if (history.maxBytes() > 0) {
+      chunks.add(new ChunkPlan(Kind.RECENT_EDITS, history::encodeEdits));
+    }
   }
 
   @Override
