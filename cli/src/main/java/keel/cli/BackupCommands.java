@@ -37,7 +37,8 @@ final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
-      return copyManual(data.directory, backupDirectory);
+      return printReport(
+          data.directory, backupDirectory, Manuals.copyManual(data.directory, backupDirectory));
     }
   }
 
@@ -62,16 +63,20 @@ final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
-      return copyManual(backupDirectory, data.directory);
+      return printReport(
+          backupDirectory, data.directory, Manuals.restoreManual(backupDirectory, data.directory));
     }
   }
 
-  private static int copyManual(Path source, Path target) throws IOException {
-    VerificationReport report = Manuals.copyManual(source, target);
+  private static int printReport(Path source, Path target, VerificationReport report)
+      throws IOException {
     System.out.printf(
         "Copied %s to %s and verified it (edits: %d, visible nodes: %d)%n",
         source, target, report.editCount(), report.nodeCount());
     VerifyCommand.printPictures(target, report);
+    for (String note : new DataDirectory(target).readRepairNotes()) {
+      System.err.println("warning: in " + source + ", " + note);
+    }
     for (String problem : StoredAccess.verifyFiles(new DataDirectory(target))) {
       System.err.println("warning: in " + source + " and its copy, " + problem);
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import keel.peer.Manuals;
 import keel.peer.access.Device;
+import keel.peer.past.StateReader;
 import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -29,7 +30,7 @@ final class RejoinCommand implements Callable<Integer> {
                         || device.status() == Device.Status.LINKED)) {
       throw new IOException(data.directory + " knows no other peer to fetch the manual from");
     }
-    directory.prepareRejoin();
+    directory.prepareRejoin(StateReader.createReadOnly(data.directory)::discardStates);
     System.out.println(
         "Run `keel serve` on " + data.directory + " while another peer is reachable.");
     return ExitCode.OK;

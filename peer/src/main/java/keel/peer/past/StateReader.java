@@ -90,6 +90,13 @@ public abstract class StateReader {
     cache.copyStates(listReleaseKeys(), openCacheDisk(target));
   }
 
+  /**
+   * See {@link StateCache#discardStates}. A stored release has its hash, and may be the only copy.
+   */
+  public final void discardStates() {
+    cache.discardStates(listReleaseKeys());
+  }
+
   final List<String> listReleaseKeys() {
     return cache.listKeys().stream().filter(key -> key.startsWith(RELEASE_KEY_PREFIX)).toList();
   }

@@ -152,6 +152,11 @@ public final class BlobStore {
 
   /** Copies every blob to the empty {@code target}, and verifies it. A failure leaves it empty. */
   public void copyTo(BlobStore target) {
+    copyTo(target, false);
+  }
+
+  /** As {@link #copyTo(BlobStore)}; with {@code skipsDamaged}, a damaged blob is no failure. */
+  public void copyTo(BlobStore target, boolean skipsDamaged) {
     if (!Failures.call(target.disk::listFiles).isEmpty()) {
       throw new StorageException(
           StorageException.Code.MANUAL_EXISTS,
@@ -160,6 +165,9 @@ public final class BlobStore {
     Listing listing = listBlobs();
     try {
       for (String hash : listing.hashes) {
+        if (skipsDamaged && Failures.findDamage(() -> verifyBlob(hash)) != null) {
+          continue;
+        }
         Blob blob = readBlob(hash);
         if (blob != null) {
           target.writeBlob(blob, listing.unsentHashes.contains(hash));

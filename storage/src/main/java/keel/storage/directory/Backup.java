@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import keel.storage.Manifest;
 import keel.storage.StorageException;
@@ -17,12 +18,14 @@ import keel.storage.checkpoint.ManifestFile;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
 import keel.storage.log.LogMirror;
 import keel.storage.recovery.LogRestorer;
+import keel.storage.recovery.Recovery;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
@@ -41,7 +44,12 @@ final class Backup {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
 
   private static final List<String> IGNORED_TARGET_NAMES =
-      List.of("lock", "lost+found", "join.html", BlobStore.DIRECTORY_NAME);
+      List.of(
+          "lock",
+          "lost+found",
+          "join.html",
+          BlobStore.DIRECTORY_NAME,
+          DataDirectory.REPAIR_DIRECTORY_NAME);
 
   private final Disk source;
   private final Disk target;
@@ -74,7 +82,7 @@ final class Backup {
   }
 
   /** Fills the locked, empty target. After a failure it is empty again. */
-  VerificationReport copyManual(Runnable beforeCommit) throws IOException {
+  VerificationReport copyManual(Failures.IoConsumer<Recovery> beforeCommit) throws IOException {
     try {
       takeSnapshot();
       ManifestFile.begin(target, targetManifest);
@@ -91,13 +99,14 @@ final class Backup {
             Code.CORRUPT,
             "the copy of " + source + " failed verification: " + report.problems().getFirst());
       }
-      beforeCommit.run();
+      beforeCommit.accept(Recovery.read(target, targetManifest, new SplittableRandom(0)));
       DiskFiles.commitRename(target, FileNames.PENDING_MANIFEST, FileNames.MANIFEST);
       return report;
     } catch (IOException | RuntimeException e) {
       DiskFiles.deleteQuietly(target, FileNames.MANIFEST);
       openFiles.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
       contents.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
+      sideFileNames.forEach(name -> DiskFiles.deleteQuietly(target, name));
       DiskFiles.deleteQuietly(target, FileNames.PENDING_MANIFEST);
       throw e;
     } finally {

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import keel.core.Edit;
@@ -48,6 +49,7 @@ import keel.storage.recovery.LogTail;
 import keel.storage.recovery.Recovery;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.Repair;
+import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
 import keel.storage.replica.DurableReplica;
 import keel.storage.replica.JoinTarget;
@@ -60,6 +62,9 @@ import org.jspecify.annotations.Nullable;
  * failures by {@link StorageException}.
  */
 public final class DataDirectory {
+  /** The subdirectory in which a restore repairs a damaged backup. */
+  public static final String REPAIR_DIRECTORY_NAME = "repaired-backup";
+
   private static final int MAX_VERIFY_ATTEMPTS = 10;
   private static final int CREATION_PART_BYTES = 128 << 10;
 
@@ -220,14 +225,31 @@ public final class DataDirectory {
         throw e;
       }
     }
-    Closeable lock = acquireLock(false);
-    try {
-      Failures.run(() -> Migration.migrateFiles(disk));
-      Failures.run(new Repair(disk)::repairFiles);
-    } finally {
-      DiskFiles.closeQuietly(lock);
-    }
+    repairFiles();
     return openIfPresent(environment);
+  }
+
+  private void repairFiles() {
+    callLocked(
+        false,
+        () -> {
+          Migration.migrateFiles(disk);
+          new Repair(disk).repairFiles();
+          return true;
+        });
+  }
+
+  /** Copies the files, as they are, to the new directory {@code target}, and repairs them there. */
+  public void copyAndRepair(DataDirectory target, List<String> sideFileNames) {
+    Failures.run(target.disk::createDirectory);
+    for (String name : Failures.call(disk::listFiles)) {
+      if (FileNames.isReserved(name)
+          || SalvageFile.isSalvageName(name)
+          || sideFileNames.contains(name)) {
+        Failures.run(() -> DiskFiles.writeFile(target.disk, name, DiskFiles.readFile(disk, name)));
+      }
+    }
+    target.repairFiles();
   }
 
   /**
@@ -235,10 +257,16 @@ public final class DataDirectory {
    * stored edits that the other peers lack.
    */
   public void prepareRejoin() {
+    prepareRejoin(() -> {});
+  }
+
+  /** As {@link #prepareRejoin()}; {@code afterLock} runs before any file changes. */
+  public void prepareRejoin(Runnable afterLock) {
     requireManifest();
     callLocked(
         false,
         () -> {
+          afterLock.run();
           Migration.migrateFiles(disk);
           new Repair(disk).discardManual();
           return true;
@@ -309,14 +337,18 @@ public final class DataDirectory {
           StrayFiles.checkAbsent(view, manifest.deviceId());
           Recovery recovery = Recovery.read(view, manifest, new SplittableRandom());
           new LogRestorer(view, manifest.deviceId()).checkLogsComplete();
-          return new StoredManual(
-              manifest,
-              recovery.document(),
-              recovery.history().createStoredEdits(recovery.logs().getLast().index()),
-              DiskFiles.measureSizes(disk),
-              recovery.checkpoint().store().hasMemoryArea(),
-              recovery.history().listGaps().isEmpty());
+          return createStoredManual(recovery);
         });
+  }
+
+  private StoredManual createStoredManual(Recovery recovery) throws IOException {
+    return new StoredManual(
+        recovery.manifest(),
+        recovery.document(),
+        recovery.history().createStoredEdits(recovery.logs().getLast().index()),
+        DiskFiles.measureSizes(disk),
+        recovery.checkpoint().store().hasMemoryArea(),
+        recovery.history().listGaps().isEmpty());
   }
 
   /** Checks every checksum and the tree's invariants. Takes no lock, so the peer may be running. */
@@ -341,26 +373,31 @@ public final class DataDirectory {
    * sideFileNames} that exist, with a new device id. The peer may be running.
    */
   public VerificationReport copyTo(DataDirectory target, List<String> sideFileNames) {
-    return copyTo(target, sideFileNames, () -> {});
+    return copyTo(target, sideFileNames, _ -> {});
   }
 
   /**
-   * As {@link #copyTo(DataDirectory, List)}. {@code beforeCommit} runs once the edits are copied,
-   * to copy the blobs that they name.
+   * As {@link #copyTo(DataDirectory, List)}. {@code beforeCommit} gets the copied manual, to copy
+   * the other files that it needs.
    */
   public VerificationReport copyTo(
-      DataDirectory target, List<String> sideFileNames, Runnable beforeCommit) {
+      DataDirectory target, List<String> sideFileNames, Consumer<StoredManual> beforeCommit) {
     Manifest manifest = requireManifest();
     int deviceId = new SecureRandom().nextInt(Integer.MAX_VALUE);
-    Failures.run(() -> Backup.checkEmpty(target.disk));
-    Failures.run(target.disk::createDirectory);
+    target.createEmptyDirectory();
     return target.callLocked(
         false,
         () -> {
           Backup.checkEmpty(target.disk);
           return new Backup(view, manifest, target.disk, deviceId, sideFileNames)
-              .copyManual(beforeCommit);
+              .copyManual(recovery -> beforeCommit.accept(target.createStoredManual(recovery)));
         });
+  }
+
+  /** Fails with {@code MANUAL_EXISTS} if the directory exists and is not empty. */
+  public void createEmptyDirectory() {
+    Failures.run(() -> Backup.checkEmpty(disk));
+    Failures.run(disk::createDirectory);
   }
 
   /** Returns the names that match {@code pattern}. Needs no lock. */

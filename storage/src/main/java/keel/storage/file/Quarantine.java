@@ -11,7 +11,7 @@ import keel.storage.disk.Disk;
  * repairs.txt}, one a line. Nothing reads the former, and the user may delete both.
  */
 public record Quarantine(Disk disk) {
-  private static final String NOTES = "repairs.txt";
+  public static final String NOTES = "repairs.txt";
 
   public List<String> readNotes() throws IOException {
     byte[] text = DiskFiles.readFileIfPresent(disk, NOTES);

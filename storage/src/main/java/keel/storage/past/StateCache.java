@@ -145,6 +145,18 @@ public final class StateCache {
     return new PastState(document, base);
   }
 
+  /**
+   * Discards what a diverged manual may have left. The states {@code keptKeys} stay readable, but
+   * no replay starts from them.
+   */
+  public void discardStates(List<String> keptKeys) {
+    if (!listKeys().isEmpty()) {
+      keptKeys.forEach(key -> Failures.run(() -> files.markSuspect(key)));
+      Failures.run(() -> files.deleteOtherFiles(keptKeys));
+      Failures.run(disk::syncDirectory);
+    }
+  }
+
   /** Copies those of the states {@code keys} that are intact to {@code target}. */
   public void copyStates(List<String> keys, Disk target) {
     keys.forEach(key -> Failures.run(() -> copyState(key, target)));
@@ -159,6 +171,9 @@ public final class StateCache {
     StateFiles copies = new StateFiles(target);
     TableStore copy =
         copies.copyTables(store, store.listTables(), new AtomicLong(createFileNumber()));
+    if (files.listSuspectKeys().contains(key)) {
+      copies.markSuspect(key);
+    }
     copies.commitStore(key, copy);
     TableStore verified = copies.openStore(key);
     if (verified == null) {
@@ -260,8 +275,9 @@ public final class StateCache {
   private List<Base> listBases(Version version, History history) throws IOException {
     List<Base> bases =
         new ArrayList<>(List.of(new Base(FixedVersion.EMPTY, () -> TableStore.EMPTY)));
+    List<String> suspectKeys = files.listSuspectKeys();
     for (String key : files.listKeys()) {
-      Version stored = files.readVersion(key);
+      Version stored = suspectKeys.contains(key) ? null : files.readVersion(key);
       if (stored != null) {
         bases.add(new Base(stored, () -> files.openStore(key)));
       }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateFiles {
   private static final String SUFFIX = ".state";
+  private static final String SUSPECT_SUFFIX = ".suspect";
   private static final int COPIED_BLOCK_COUNT = 64;
 
   private final Disk disk;
@@ -105,11 +106,23 @@ final class StateFiles {
     disk.syncDirectory();
   }
 
+  /** Returns the states that may have come from a diverged manual. An empty file marks each. */
+  List<String> listSuspectKeys() throws IOException {
+    List<String> names = disk.listFiles();
+    return listKeys().stream().filter(key -> names.contains(key + SUSPECT_SUFFIX)).toList();
+  }
+
+  void markSuspect(String key) throws IOException {
+    DiskFiles.replaceFile(disk, key + SUSPECT_SUFFIX, new byte[0]);
+    disk.syncDirectory();
+  }
+
   /** Deletes every file that none of the states {@code keptKeys} uses. */
   void deleteOtherFiles(Collection<String> keptKeys) throws IOException {
     Set<String> usedNames = new HashSet<>();
     for (String key : keptKeys) {
       usedNames.add(key + SUFFIX);
+      usedNames.add(key + SUSPECT_SUFFIX);
       var _ =
           readCheckpoint(
               key,

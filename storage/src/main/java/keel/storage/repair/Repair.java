@@ -85,7 +85,8 @@ public final class Repair {
     if (problem != null) {
       throw new StorageException(
           StorageException.Code.CORRUPT,
-          problem + " in both copies; restore it from a backup, or join in an empty directory");
+          problem
+              + " in both copies; replace it by the `manifest` of any `keel backup` of this manual, which keeps the saved edits");
     }
     Manifest manifest = ManifestFile.read(disk);
     if (manifest != null) {

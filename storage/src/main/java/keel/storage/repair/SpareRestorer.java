@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,22 @@ record SpareRestorer(Disk disk, Quarantine quarantine) {
       }
     }
     disk.syncDirectory();
+    for (ArchiveSegment segment : ArchiveSegment.selectCurrent(disk.listFiles())) {
+      restoreHeader(segment.getFileName());
+    }
+  }
+
+  /** The header is constant, and its damage would make every intact block unreadable. */
+  private void restoreHeader(String name) throws IOException {
+    byte[] bytes = DiskFiles.readFile(disk, name);
+    if (bytes.length > FileFormat.HEADER_BYTES && !FileFormat.EDIT_SEGMENT.hasHeader(name, bytes)) {
+      quarantine.addNote(name + " is corrupt: invalid header at offset 0; it is written again");
+      quarantine.copyFile(name);
+      System.arraycopy(
+          FileFormat.EDIT_SEGMENT.encodeHeader(), 0, bytes, 0, FileFormat.HEADER_BYTES);
+      DiskFiles.replaceFile(disk, name, bytes);
+      disk.syncDirectory();
+    }
   }
 
   private @Nullable String findDamage(String name) {

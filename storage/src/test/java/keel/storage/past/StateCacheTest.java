@@ -256,6 +256,30 @@ class StateCacheTest {
   }
 
   @Test
+  void stateThatARejoinKeepsIsNoBaseOfAReplay() {
+    Replica joiner = Fixtures.join(runtime, origin, new MemoryDisk());
+    StateCache cache = openCache(disk);
+    Expected expected = new Expected(joiner.getDocument());
+    buildState(cache, "a", expected, joiner);
+    buildState(cache, "b", expected, joiner);
+    Fixtures.saveInserts(runtime, joiner, 1);
+    Version later = joiner.getDocument().copyVersion();
+    Fixtures.saveInserts(runtime, joiner, 1);
+    runtime.await(joiner.writeCheckpoint());
+    assertThat(cache.canBuild(later, captureHistory(joiner))).isTrue();
+
+    cache.discardStates(List.of("a"));
+
+    MemoryDisk backup = new MemoryDisk();
+    cache.copyStates(cache.listKeys(), backup);
+    for (StateCache reopened : List.of(openCache(disk), openCache(backup))) {
+      assertThat(reopened.listKeys()).containsExactly("a");
+      expected.assertMatches(reopened.findState("a"));
+      assertThat(reopened.canBuild(later, captureHistory(joiner))).isFalse();
+    }
+  }
+
+  @Test
   void dateIsNotShiftedByOneFastOrSlowClock() {
     long timeMillis = runtime.nowMillis + 1000;
     long yearMillis = Duration.ofDays(365).toMillis();

@@ -141,6 +141,36 @@ class OnlyCopyTest {
   }
 
   @Test
+  void damagedHeaderOfAnArchiveFileWithoutASpareCostsNoEdit() throws IOException {
+    Replica laptop = createAndOpen(runtime, disk);
+    archiveInserts(laptop);
+    MemoryDisk damaged = disk.copyAfterKill();
+    damaged.deleteFile(listNames(Kind.SPARE).getLast());
+    damaged.flipBit(listNames(Kind.EDITS).getLast(), 8);
+
+    assertThat(listEdits(openOrRepair(damaged))).isEqualTo(listEdits(laptop));
+    assertVerifies(damaged);
+  }
+
+  @Test
+  void manifestOfAnotherDevicesBackupKeepsTheSavedEdits() throws IOException {
+    Replica laptop = join(runtime, origin, disk);
+    archiveInserts(laptop);
+    saveInserts(runtime, laptop, 2);
+    MemoryDisk otherDisk = new MemoryDisk();
+    join(runtime, origin, otherDisk);
+    MemoryDisk backup = new MemoryDisk();
+    new DataDirectory(otherDisk).copyTo(new DataDirectory(backup), List.of());
+    MemoryDisk damaged = disk.copyAfterKill();
+    DiskFiles.writeFile(damaged, FileNames.MANIFEST, new byte[0]);
+    assertFails(Code.CORRUPT, "keel backup", () -> openOrRepair(damaged));
+
+    damaged.copyFileFrom(backup, FileNames.MANIFEST);
+
+    assertThat(dump(openOrRepair(damaged).getDocument())).isEqualTo(dump(laptop.getDocument()));
+  }
+
+  @Test
   void rejoinKeepsHistoryOfWhichTheOtherPeerHasOnlyTheEffect() throws IOException {
     Replica laptop = join(runtime, origin, disk);
     archiveInserts(laptop);

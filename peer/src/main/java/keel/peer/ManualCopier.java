@@ -1,0 +1,85 @@
+package keel.peer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import keel.peer.access.StoredAccess;
+import keel.peer.past.StateReader;
+import keel.peer.sync.Synchronizer;
+import keel.storage.StorageException;
+import keel.storage.VerificationReport;
+import keel.storage.blob.BlobStore;
+import keel.storage.directory.DataDirectory;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.Quarantine;
+
+/** Copies a data directory with its pictures, access files and irreplaceable releases. */
+record ManualCopier(Path source, Path target) {
+  /** Implements {@link Manuals#copyManual}. */
+  VerificationReport copyManual() {
+    return copyFiles(new DataDirectory(source), listSideFileNames(), false);
+  }
+
+  /** Implements {@link Manuals#restoreManual}. */
+  VerificationReport restoreManual() throws IOException {
+    try {
+      return copyManual();
+    } catch (StorageException e) {
+      if (e.getCode() != StorageException.Code.CORRUPT) {
+        throw e;
+      }
+      return copyRepairedFiles(e);
+    }
+  }
+
+  private VerificationReport copyRepairedFiles(StorageException damage) throws IOException {
+    DataDirectory copy = new DataDirectory(target);
+    copy.createEmptyDirectory();
+    Path path = target.resolve(DataDirectory.REPAIR_DIRECTORY_NAME);
+    deleteDirectory(path);
+    try {
+      DataDirectory repaired = new DataDirectory(path);
+      List<String> sideFileNames = listSideFileNames();
+      new DataDirectory(source).copyAndRepair(repaired, sideFileNames);
+      if (repaired.readManifest() == null) {
+        throw damage;
+      }
+      sideFileNames.add(Quarantine.NOTES);
+      return copyFiles(repaired, sideFileNames, true);
+    } finally {
+      deleteDirectory(path);
+    }
+  }
+
+  private static void deleteDirectory(Path path) throws IOException {
+    Disk disk = Disk.forDirectory(path);
+    disk.listFiles().forEach(name -> DiskFiles.deleteQuietly(disk, name));
+    // On Windows, a mapped table keeps it from being empty.
+    var _ = path.toFile().delete();
+  }
+
+  private List<String> listSideFileNames() {
+    List<String> sideFileNames =
+        new ArrayList<>(StoredAccess.listFileNames(new DataDirectory(source)));
+    sideFileNames.add(Synchronizer.ADDRESS_FILE_NAME);
+
+    return sideFileNames;
+  }
+
+  private VerificationReport copyFiles(
+      DataDirectory directory, List<String> sideFileNames, boolean skipsDamagedBlobs) {
+    DataDirectory copy = new DataDirectory(target);
+    return directory.copyTo(
+        copy,
+        sideFileNames,
+        manual -> {
+          Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
+          if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
+            StateReader.createReadOnly(source).copyReleases(target);
+          }
+          new BlobStore(source).copyTo(new BlobStore(target), skipsDamagedBlobs);
+        });
+  }
+}
