@@ -1,5 +1,8 @@
 package keel.storage;
 
+import keel.storage.segment.SiteRanges;
+import keel.core.FixedVersion;
+import keel.storage.file.FileNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,7 +134,12 @@ public final class Fixtures {
     Checkpoint whole = Checkpoint.read(disk);
     TableStore live =
         new TableStore(whole.store().header(), whole.store().liveTables(), List.of(), false);
-    new Checkpoint(live, List.of(), whole.firstLog(), whole.gaps()).commit(disk);
+    // Format 2 sent no history with a checkpoint.
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.EDITS)) {
+      disk.deleteFile(file.toString());
+    }
+    Checkpoint.Gap gap = new Checkpoint.Gap(0, SiteRanges.subtract(whole.readVersion(), FixedVersion.EMPTY).encode());
+    new Checkpoint(live, List.of(), whole.firstLog(), List.of(gap)).commit(disk);
     return open(runtime, disk);
   }
 

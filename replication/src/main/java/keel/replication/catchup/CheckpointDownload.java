@@ -31,6 +31,9 @@ public final class CheckpointDownload implements Download.Handler {
 
   private static final long FAILURE_BACKOFF_MILLIS = 1000;
 
+  /** Heavy packet loss silences a source, and fails the probes of its address, for seconds. */
+  private static final long MAX_SILENCE_MILLIS = 15_000;
+
   /** The received chunks of one checkpoint. */
   private static final class Progress {
     final Replica.CheckpointSink sink;
@@ -58,6 +61,9 @@ public final class CheckpointDownload implements Download.Handler {
   private @Nullable Progress progress;
   private @Nullable Member source;
   private boolean hasWaited;
+
+  /** Until then, only {@link #source} may continue {@link #progress}, even if it seems unreachable. */
+  private long exclusiveUntilMillis;
 
   CheckpointDownload(Context context, Transfers transfers, CheckpointCache cache) {
     this.cache = cache;
@@ -104,7 +110,7 @@ public final class CheckpointDownload implements Download.Handler {
     Connection chosen =
         sources.stream()
             .filter(other -> !retryMillis.containsKey(other))
-            .filter(other -> progress == null || reservation.admits(other))
+            .filter(other -> progress == null || other.member == source || (now >= exclusiveUntilMillis && reservation.admits(other)))
             .min(
                 Comparator.comparing((Connection other) -> other.roundTrip.isSlow())
                     .thenComparingInt(other -> other.remote.neighborCount()))
@@ -196,7 +202,10 @@ public final class CheckpointDownload implements Download.Handler {
       if (outcome == Outcome.UNAVAILABLE) {
         closeSink(); // The source cannot read the rest.
       } else {
-        reservation.reserveFor(connection, FAILURE_BACKOFF_MILLIS + now - progress.startMillis);
+        long spentMillis = now - progress.startMillis;
+ reservation.reserveFor(connection, FAILURE_BACKOFF_MILLIS + spentMillis);
+ long silenceMillis = connection.getSilenceMillis();
+ exclusiveUntilMillis = now - silenceMillis + Math.min(spentMillis - silenceMillis, MAX_SILENCE_MILLIS);
       }
     }
   }

@@ -1,5 +1,7 @@
 package keel.testkit.cli;
 
+import java.util.List;
+import keel.testkit.process.CommandResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static keel.testkit.cli.Workspace.KEEL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +53,31 @@ class PictureCommandsTest {
       KEEL.runCommand("init", "--data", directory.resolve("moved"), "--import", lines)
           .requireSuccess();
       assertThat(exportHtml(directory.resolve("moved"))).contains(dataUri);
+    }
+  }
+
+  @Test
+  void restoreRepairsADamagedBackupAndOmitsItsDamagedPicture() throws Exception {
+    try (Workspace workspace = new Workspace(directory)) {
+      Path data = workspace.createManual("office");
+      KEEL.runCommand("import", "--data", data, Files.writeString(directory.resolve("pump.svg"), SVG)).requireSuccess();
+      Path backup = directory.resolve("backup");
+      Path restored = directory.resolve("restored");
+      KEEL.runCommand("backup", "--data", data, "--to", backup).requireSuccess();
+      String picture = "blobs/" + Blob.fromContent("", SVG.getBytes(UTF_8)).sha256();
+      for (String name : List.of("manifest", "checkpoint", "00000001-0.wal", picture)) {
+        byte[] bytes = Files.readAllBytes(backup.resolve(name));
+        bytes[20] ^= 1;
+        Files.write(backup.resolve(name), bytes);
+      }
+
+      CommandResult result = KEEL.runCommand("restore", "--data", restored, "--from", backup);
+
+      result.requireSuccess();
+      assertThat(result.toString()).contains("manifest is corrupt");
+      assertThat(Workspace.queryPeer("export", restored)).isEqualTo(Workspace.queryPeer("export", data));
+      assertThat(restored.resolve(picture)).doesNotExist();
+      assertThat(restored.resolve("repaired-backup")).doesNotExist();
     }
   }
 

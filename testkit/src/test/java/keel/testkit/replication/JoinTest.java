@@ -133,6 +133,25 @@ class JoinTest {
   }
 
   @Test
+  void longJoinKeepsItsSourceThroughASilenceOfSeconds() {
+    SimulatedCluster cluster = new SimulatedCluster(4, 3);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(100, 20_000);
+    cluster.awaitConvergence();
+    int chunkCount = founder.replica.openCheckpointSource(0).join().getChunkCount();
+    SimulatedPeer joiner = cluster.joinPeer(founder);
+    joiner.accessLink = new AccessLink(0.5, 0);
+    cluster.network.runUntil(() -> joiner.replica.storedChunkCount >= 60, 60_000);
+
+    founder.side = 1;
+    cluster.network.runFor(6000);
+    cluster.heal();
+    cluster.network.runUntil(() -> joiner.replica.hasManual, 120_000);
+
+    assertThat(joiner.replica.storedChunkCount).isEqualTo(chunkCount);
+  }
+
+  @Test
   void thirtyJoinersUseSeveralSourcesOfChunksThatAreEncodedOnce() {
     SimulatedCluster cluster = new SimulatedCluster(5, 1);
     SimulatedPeer founder = cluster.peers.getFirst();
