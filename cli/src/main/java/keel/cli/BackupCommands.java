@@ -3,7 +3,7 @@ package keel.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import keel.peer.Manuals;
+import keel.peer.ManualCopier;
 import keel.peer.access.StoredAccess;
 import keel.storage.VerificationReport;
 import keel.storage.directory.DataDirectory;
@@ -38,7 +38,9 @@ final class BackupCommands {
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       return printReport(
-          data.directory, backupDirectory, Manuals.copyManual(data.directory, backupDirectory));
+          data.directory,
+          backupDirectory,
+          new ManualCopier(data.directory, backupDirectory).copyManual());
     }
   }
 
@@ -64,7 +66,9 @@ final class BackupCommands {
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       return printReport(
-          backupDirectory, data.directory, Manuals.restoreManual(backupDirectory, data.directory));
+          backupDirectory,
+          data.directory,
+          new ManualCopier(backupDirectory, data.directory).restoreManual());
     }
   }
 

@@ -16,14 +16,14 @@ import keel.storage.file.DiskFiles;
 import keel.storage.file.Quarantine;
 
 /** Copies a data directory with its pictures, access files and irreplaceable releases. */
-record ManualCopier(Path source, Path target) {
-  /** Implements {@link Manuals#copyManual}. */
-  VerificationReport copyManual() {
+public record ManualCopier(Path source, Path target) {
+  /** Makes the empty {@code target} a verified copy. The peer of {@code source} may be running. */
+  public VerificationReport copyManual() {
     return copyFiles(new DataDirectory(source), listSideFileNames(), false);
   }
 
-  /** Implements {@link Manuals#restoreManual}. */
-  VerificationReport restoreManual() throws IOException {
+  /** As {@link #copyManual}, but repairs a copy of damaged files, and omits damaged pictures. */
+  public VerificationReport restoreManual() throws IOException {
     try {
       return copyManual();
     } catch (StorageException e) {

@@ -1,8 +1,5 @@
 package keel.storage;
 
-import keel.storage.segment.SiteRanges;
-import keel.core.FixedVersion;
-import keel.storage.file.FileNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keel.core.DocumentView;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
@@ -23,6 +21,8 @@ import keel.simulateddisk.MemoryDisk;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
+import keel.storage.file.FileNames;
+import keel.storage.segment.SiteRanges;
 import keel.storage.table.TableStore;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -138,7 +138,9 @@ public final class Fixtures {
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.EDITS)) {
       disk.deleteFile(file.toString());
     }
-    Checkpoint.Gap gap = new Checkpoint.Gap(0, SiteRanges.subtract(whole.readVersion(), FixedVersion.EMPTY).encode());
+    Checkpoint.Gap gap =
+        new Checkpoint.Gap(
+            0, SiteRanges.subtract(whole.readVersion(), FixedVersion.EMPTY).encode());
     new Checkpoint(live, List.of(), whole.firstLog(), List.of(gap)).commit(disk);
     return open(runtime, disk);
   }

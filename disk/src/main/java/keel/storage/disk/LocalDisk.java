@@ -58,7 +58,11 @@ public final class LocalDisk implements Disk {
     if (directory.equals(existing)) {
       return;
     }
-    Files.createDirectories(directory, getPermissions("rwx------"));
+    try {
+      Files.createDirectories(directory, getPermissions("rwx------"));
+    } catch (IOException e) {
+      throw existing == null ? e : classifyWriteFailure(e, existing);
+    }
 
     for (Path path = directory.getParent(); path != null; path = path.getParent()) {
       syncPath(path);
@@ -171,6 +175,10 @@ public final class LocalDisk implements Disk {
 
   /** The JDK reports a full disk only by a message in the system's language. */
   IOException classifyWriteFailure(IOException failure) {
+    return classifyWriteFailure(failure, directory);
+  }
+
+  private static IOException classifyWriteFailure(IOException failure, Path directory) {
     try {
       // The usable space reflects a quota on Windows, but not on every Unix file system.
       if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES

@@ -62,7 +62,9 @@ public final class CheckpointDownload implements Download.Handler {
   private @Nullable Member source;
   private boolean hasWaited;
 
-  /** Until then, only {@link #source} may continue {@link #progress}, even if it seems unreachable. */
+  /**
+   * Until then, only {@link #source} may continue {@link #progress}, even if it seems unreachable.
+   */
   private long exclusiveUntilMillis;
 
   CheckpointDownload(Context context, Transfers transfers, CheckpointCache cache) {
@@ -110,7 +112,11 @@ public final class CheckpointDownload implements Download.Handler {
     Connection chosen =
         sources.stream()
             .filter(other -> !retryMillis.containsKey(other))
-            .filter(other -> progress == null || other.member == source || (now >= exclusiveUntilMillis && reservation.admits(other)))
+            .filter(
+                other ->
+                    progress == null
+                        || other.member == source
+                        || (now >= exclusiveUntilMillis && reservation.admits(other)))
             .min(
                 Comparator.comparing((Connection other) -> other.roundTrip.isSlow())
                     .thenComparingInt(other -> other.remote.neighborCount()))
@@ -203,9 +209,10 @@ public final class CheckpointDownload implements Download.Handler {
         closeSink(); // The source cannot read the rest.
       } else {
         long spentMillis = now - progress.startMillis;
- reservation.reserveFor(connection, FAILURE_BACKOFF_MILLIS + spentMillis);
- long silenceMillis = connection.getSilenceMillis();
- exclusiveUntilMillis = now - silenceMillis + Math.min(spentMillis - silenceMillis, MAX_SILENCE_MILLIS);
+        reservation.reserveFor(connection, FAILURE_BACKOFF_MILLIS + spentMillis);
+        long silenceMillis = connection.getSilenceMillis();
+        exclusiveUntilMillis =
+            now - silenceMillis + Math.min(spentMillis - silenceMillis, MAX_SILENCE_MILLIS);
       }
     }
   }

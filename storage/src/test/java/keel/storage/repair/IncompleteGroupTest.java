@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import keel.core.EditRange;
 import keel.core.Operation;
@@ -103,6 +104,23 @@ class IncompleteGroupTest {
         new EditRange(complete.getSendableVersion(), incomplete.getSendableVersion());
 
     assertThat(incomplete.readDifference(missing, true, true)).isNotNull();
+  }
+
+  /** This is why no peer can give a complete one the state that the later edits follow. */
+  @Test
+  void textThatTheLostSourceWroteAndDeletedIsOnNoSurvivingDisk() throws IOException {
+    Replica source = createAndOpen(runtime, new MemoryDisk());
+    byte[] randomBytes = new byte[100_000];
+    runtime.random.nextBytes(randomBytes);
+    runtime.await(Fixtures.submitInsert(source, HexFormat.of().formatHex(randomBytes), null));
+    Fixtures.save(runtime, source, new Operation.Delete(Fixtures.getChapter(source, 0)));
+    MemoryDisk survivingDisk = new MemoryDisk();
+
+    Replica survivor = Fixtures.joinWithoutMemoryArea(runtime, source, survivingDisk);
+
+    assertThat(survivor.getSendableVersion().getDigest())
+        .isEqualTo(source.getSendableVersion().getDigest());
+    assertThat(survivingDisk.getUsedBytes()).isLessThan(randomBytes.length);
   }
 
   private MemoryDisk repairLostTable() throws IOException {

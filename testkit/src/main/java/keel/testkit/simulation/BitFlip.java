@@ -40,6 +40,7 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
         if (random.nextInt(4) > 0) {
           machine.disk.flipBit(name, offset * 8L + random.nextInt(8));
         } else {
+          machine.diskRecord.hasUnreadableSector = true;
           machine.disk.makeUnreadable(name, offset);
         }
       }
@@ -48,14 +49,21 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
     }
   }
 
-  /** One bit may cost replies. A second may cost anything. */
+  /** One bit may cost replies. A second in another copy of the same data may cost anything. */
   private void recordDamage(String name) {
     DiskRecord disk = machine.diskRecord;
     disk.hasDamagedReplies |= name.endsWith(".replies");
-    if (++disk.flippedBitCount > 1
+    disk.flippedBitCount++;
+    if (disk.damagedFiles.stream().anyMatch(earlier -> getStem(earlier).equals(getStem(name)))
         || (disk.lacksRedundancy && name.matches(".*\\.(mirror|checkpoint)"))) {
       disk.damaged.set(0, simulation.ledger.getEditCount());
       disk.hasDamagedReplies = true;
     }
+    disk.damagedFiles.add(name);
+  }
+
+  /** Returns what the names of a file and of its second copy have in common. */
+  private static String getStem(String name) {
+    return name.endsWith("checkpoint") ? "checkpoint" : name.replaceFirst("\\..*", "");
   }
 }

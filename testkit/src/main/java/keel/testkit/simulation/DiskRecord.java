@@ -24,6 +24,11 @@ final class DiskRecord {
 
   int flippedBitCount;
 
+  /** The files with a flipped bit or an unreadable sector, once for each. */
+  final List<String> damagedFiles = new ArrayList<>();
+
+  boolean hasUnreadableSector;
+
   /** Whether a power loss or an I/O error has occurred since the last undisturbed start. */
   boolean mayLackMirroredRecords;
 
@@ -57,7 +62,7 @@ final class DiskRecord {
 
   /** Returns whether a log record may have been damaged without an intact second copy. */
   boolean mayHaveLostLogRecord() {
-    return flippedBitCount > 1;
+    return damagedFiles.stream().filter(name -> name.matches(".*\\.(wal|mirror)")).count() > 1;
   }
 
   DiskRecord copy() {
@@ -66,6 +71,8 @@ final class DiskRecord {
     copy.damaged.or(damaged);
     copy.acknowledgedEdits.addAll(acknowledgedEdits);
     copy.flippedBitCount = flippedBitCount;
+    copy.damagedFiles.addAll(damagedFiles);
+    copy.hasUnreadableSector = hasUnreadableSector;
     copy.hasDamagedReplies = hasDamagedReplies;
     copy.mayHaveTornWrite = mayHaveTornWrite;
     copy.mayLackMirroredRecords = true;

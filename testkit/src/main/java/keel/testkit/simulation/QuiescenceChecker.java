@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.EmptyNodeStore;
 import keel.core.Version;
@@ -16,6 +17,9 @@ import keel.storage.Replica;
 /** Checks, after convergence, what the docs promise about old edits and about the status. */
 record QuiescenceChecker(Simulation simulation) {
   private static final int TIMEOUT_MILLIS = 10_000;
+
+  /** History behind lost edits waits for seconds at each hop. */
+  private static final int HISTORY_TIMEOUT_MILLIS = 60_000;
 
   /** A peer that reports a complete history must serve every edit unchanged, in causal order. */
   void checkStoredEdits(Machine machine) {
@@ -61,12 +65,31 @@ record QuiescenceChecker(Simulation simulation) {
     for (int elapsedMillis = 0; ; elapsedMillis += 100) {
       Machine busy = simulation.machines.stream().filter(this::isBusy).findAny().orElse(null);
       if (busy == null) {
+        awaitSurvivingHistory();
         return;
       }
       if (elapsedMillis >= TIMEOUT_MILLIS) {
         throw new Violation("status", busy + " reports " + getStatus(busy));
       }
       simulation.runFor(100);
+    }
+  }
+
+  /** An edit of which one copy has survived must reach the history of every peer. */
+  private void awaitSurvivingHistory() {
+    SimulatedPeer peer = Objects.requireNonNull(simulation.machines.getFirst().peer);
+    int elapsedMillis = 0;
+    for (EditRecord record :
+        simulation.ledger.listRecords(Objects.requireNonNull(peer.observation).edits())) {
+      Predicate<Machine> storesEdit = machine -> RepetitionChecker.storesEdit(machine, record);
+      while (simulation.machines.stream().anyMatch(storesEdit)
+          && !simulation.machines.stream().allMatch(storesEdit)) {
+        if (elapsedMillis >= HISTORY_TIMEOUT_MILLIS) {
+          throw new Violation("history", "only some peers store edit " + record.index());
+        }
+        simulation.runFor(100);
+        elapsedMillis += 100;
+      }
     }
   }
 

@@ -76,7 +76,7 @@ record RepetitionChecker(Simulation simulation, BitSet edits) {
     return simulation.machines.stream().anyMatch(machine -> storesEdit(machine, record));
   }
 
-  private static boolean storesEdit(Machine machine, EditRecord record) {
+  static boolean storesEdit(Machine machine, EditRecord record) {
     Replica replica = Objects.requireNonNull(Objects.requireNonNull(machine.peer).replica);
     Id id = record.edit().getId();
     return replica.listHistoryGaps().stream()

@@ -1,5 +1,6 @@
 package keel.testkit.simulation;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,8 +26,10 @@ import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
+import keel.storage.file.Failures;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile;
+import keel.storage.segment.SiteRanges;
 import keel.testkit.network.simulation.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -396,17 +399,40 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     }
   }
 
-  /** A peer that joins again keeps its own edits, but may have held others only in its tables. */
+  /** A peer that joins again may have held edits only in a table that is now destroyed. */
   private void excuseFetchedEdits(boolean isRejoin) {
     DiskRecord disk = machine.diskRecord;
+    if (isRejoin && disk.flippedBitCount == 1 && !disk.hasUnreadableSector) {
+      throw new Violation("storage", "one flipped bit has made the peer join again");
+    }
+    List<SiteRanges> salvaged = Failures.call(this::listSalvagedEdits);
     for (EditRecord record : simulation.ledger.listRecords(disk.promised)) {
       if (!isRejoin && disk.flippedBitCount == 0) {
         throw new Violation("P1", "the directory holds no manual, but has promised edits");
       }
-      if (!record.disk().equals(disk)) {
+      if (salvaged.stream().noneMatch(ranges -> ranges.contains(record.edit()))
+          && (!record.disk().equals(disk) || disk.flippedBitCount > 1)) {
         disk.damaged.set(record.index());
       }
     }
+  }
+
+  private List<SiteRanges> listSalvagedEdits() throws IOException {
+    List<SiteRanges> salvaged = new ArrayList<>();
+    for (String name : SalvageFile.listNames(machine.disk)) {
+      List<SalvageFile.Step> steps = new ArrayList<>();
+      Failures.findDamage(() -> steps.addAll(SalvageFile.read(machine.disk, name).steps()));
+      for (SalvageFile.Step step : steps) {
+        if (step instanceof SalvageFile.Salvaged(Edit edit)) {
+          salvaged.add(new SiteRanges());
+          salvaged.getLast().addEdit(edit);
+        } else if (step instanceof SalvageFile.Barrier barrier
+            && barrier.composition().length > 0) {
+          salvaged.add(barrier.required());
+        }
+      }
+    }
+    return salvaged;
   }
 
   /**

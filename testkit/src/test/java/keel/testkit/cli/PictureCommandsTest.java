@@ -1,7 +1,5 @@
 package keel.testkit.cli;
 
-import java.util.List;
-import keel.testkit.process.CommandResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static keel.testkit.cli.Workspace.KEEL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Base64;
+import java.util.List;
 import keel.core.Blob;
+import keel.testkit.process.CommandResult;
 import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,7 +60,9 @@ class PictureCommandsTest {
   void restoreRepairsADamagedBackupAndOmitsItsDamagedPicture() throws Exception {
     try (Workspace workspace = new Workspace(directory)) {
       Path data = workspace.createManual("office");
-      KEEL.runCommand("import", "--data", data, Files.writeString(directory.resolve("pump.svg"), SVG)).requireSuccess();
+      KEEL.runCommand(
+              "import", "--data", data, Files.writeString(directory.resolve("pump.svg"), SVG))
+          .requireSuccess();
       Path backup = directory.resolve("backup");
       Path restored = directory.resolve("restored");
       KEEL.runCommand("backup", "--data", data, "--to", backup).requireSuccess();
@@ -75,7 +77,8 @@ class PictureCommandsTest {
 
       result.requireSuccess();
       assertThat(result.toString()).contains("manifest is corrupt");
-      assertThat(Workspace.queryPeer("export", restored)).isEqualTo(Workspace.queryPeer("export", data));
+      assertThat(Workspace.queryPeer("export", restored))
+          .isEqualTo(Workspace.queryPeer("export", data));
       assertThat(restored.resolve(picture)).doesNotExist();
       assertThat(restored.resolve("repaired-backup")).doesNotExist();
     }
