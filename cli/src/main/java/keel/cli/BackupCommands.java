@@ -3,7 +3,7 @@ package keel.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import keel.peer.ManualCopier;
+import keel.peer.Manuals;
 import keel.peer.access.StoredAccess;
 import keel.storage.VerificationReport;
 import keel.storage.directory.DataDirectory;
@@ -38,9 +38,7 @@ final class BackupCommands {
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       return printReport(
-          data.directory,
-          backupDirectory,
-          new ManualCopier(data.directory, backupDirectory).copyManual());
+          data.directory, backupDirectory, Manuals.copyManual(data.directory, backupDirectory));
     }
   }
 
@@ -66,9 +64,7 @@ final class BackupCommands {
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       return printReport(
-          backupDirectory,
-          data.directory,
-          new ManualCopier(backupDirectory, data.directory).restoreManual());
+          backupDirectory, data.directory, Manuals.restoreManual(backupDirectory, data.directory));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.peer.access.StoredAccess;
 import keel.peer.past.StateReader;
+import keel.peer.review.ReadMarks;
 import keel.peer.sync.Synchronizer;
 import keel.storage.StorageException;
 import keel.storage.VerificationReport;
@@ -16,14 +17,14 @@ import keel.storage.file.DiskFiles;
 import keel.storage.file.Quarantine;
 
 /** Copies a data directory with its pictures, access files and irreplaceable releases. */
-public record ManualCopier(Path source, Path target) {
-  /** Makes the empty {@code target} a verified copy. The peer of {@code source} may be running. */
-  public VerificationReport copyManual() {
+record ManualCopier(Path source, Path target) {
+  /** Implements {@link Manuals#copyManual}. */
+  VerificationReport copyManual() {
     return copyFiles(new DataDirectory(source), listSideFileNames(), false);
   }
 
-  /** As {@link #copyManual}, but repairs a copy of damaged files, and omits damaged pictures. */
-  public VerificationReport restoreManual() throws IOException {
+  /** Implements {@link Manuals#restoreManual}. */
+  VerificationReport restoreManual() throws IOException {
     try {
       return copyManual();
     } catch (StorageException e) {
@@ -64,6 +65,7 @@ public record ManualCopier(Path source, Path target) {
     List<String> sideFileNames =
         new ArrayList<>(StoredAccess.listFileNames(new DataDirectory(source)));
     sideFileNames.add(Synchronizer.ADDRESS_FILE_NAME);
+    sideFileNames.add(ReadMarks.FILE_NAME);
 
     return sideFileNames;
   }

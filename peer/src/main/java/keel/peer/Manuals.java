@@ -27,8 +27,6 @@ import keel.peer.link.Addresses;
 import keel.peer.link.DeviceKey;
 import keel.peer.link.Invitation;
 import keel.peer.link.NettyTransport;
-import keel.peer.past.StateReader;
-import keel.peer.review.ReadMarks;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
@@ -109,8 +107,19 @@ public final class Manuals {
                     replica.submitEdit(
                         author, target.createOperations(replica.getDocument(), subtrees), null))
             .edit();
+      } catch (CompletionException e) {
+        if (e.getCause() instanceof StorageException cause
+            && cause.getCode() == StorageException.Code.FAILED) {
+          throw new StorageException(
+              cause.getCode(),
+              cause.getMessage()
+                  + "; the import may or may not have taken effect, so check the manual before you repeat it",
+              cause);
+        }
+        throw e;
       } finally {
-        runOnOwner(threads, replica::close);
+        // An acknowledged import is saved even if closing fails.
+        runOnOwner(threads, () -> replica.close().exceptionally(_ -> null));
       }
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -140,20 +149,15 @@ public final class Manuals {
    * the private key, the HTTP token and the ports are not copied.
    */
   public static VerificationReport copyManual(Path source, Path target) {
-    DataDirectory directory = new DataDirectory(source);
-    List<String> sideFileNames = new ArrayList<>(StoredAccess.listFileNames(directory));
-    sideFileNames.add(Synchronizer.ADDRESS_FILE_NAME);
-    sideFileNames.add(ReadMarks.FILE_NAME);
-    DataDirectory copy = new DataDirectory(target);
-    VerificationReport report =
-        directory.copyTo(
-            copy, sideFileNames, () -> new BlobStore(source).copyTo(new BlobStore(target)));
-    StoredManual manual = copy.openReadOnly();
-    Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
-    if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
-      StateReader.createReadOnly(source).copyReleases(target);
-    }
-    return report;
+    return new ManualCopier(source, target).copyManual();
+  }
+
+  /**
+   * As {@link #copyManual}, but repairs a copy of a damaged {@code backup}, and omits its damaged
+   * pictures.
+   */
+  public static VerificationReport restoreManual(Path backup, Path target) throws IOException {
+    return new ManualCopier(backup, target).restoreManual();
   }
 
   /** Returns the devices that the peer knew when it stopped. */

@@ -394,11 +394,6 @@ public final class DataDirectory {
         });
   }
 
-  /** TEMP */
-  public VerificationReport copyTo(DataDirectory t, List<String> n, Runnable r) {
-    return copyTo(t, n, _ -> r.run());
-  }
-
   /** Fails with {@code MANUAL_EXISTS} if the directory exists and is not empty. */
   public void createEmptyDirectory() {
     Failures.run(() -> Backup.checkEmpty(disk));

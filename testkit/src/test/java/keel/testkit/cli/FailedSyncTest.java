@@ -2,11 +2,15 @@ package keel.testkit.cli;
 
 import static keel.testkit.cli.Workspace.createInsert;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,51 @@ class FailedSyncTest {
       assertThat(client.getExport("all"))
           .containsOnlyOnce("acknowledged")
           .containsOnlyOnce("retried");
+    }
+  }
+
+  @Test
+  void importOnAStoppedPeerSaysThatItMayBeSaved(@TempDir Path directory) throws Exception {
+    assumeTrue(Files.isExecutable(SystemCallFault.STRACE), "strace is installed");
+    try (Workspace workspace = new Workspace(directory)) {
+      Path data = workspace.createManual("peer");
+      Path chapter =
+          Files.writeString(
+              directory.resolve("chapter.xml"), "<chapter><title>Bilge</title></chapter>");
+      // The fifth write to the log is the marker that follows the edit's sync.
+      Launcher launcher =
+          Workspace.KEEL.withPrefix(
+              SystemCallFault.STRACE.toString(),
+              "-f",
+              "-o" + directory.resolve("strace.log"),
+              "-etrace=pwrite64",
+              "-einject=pwrite64:error=EIO:when=5",
+              "-P" + data.resolve("00000001-0.wal"));
+
+      Workspace.assertFailure(
+          launcher.runCommand("import", "--data", data, chapter),
+          1,
+          "may or may not have taken effect");
+
+      assertThat(Workspace.queryPeer("export", data)).contains("Bilge");
+    }
+  }
+
+  @Test
+  void firstPictureOnAFullDiskIsRefusedAsDiskFull(@TempDir Path directory) throws Exception {
+    try (Workspace workspace = new Workspace(directory)) {
+      PeerProcess peer = workspace.startPeer(workspace.createManual("peer"));
+      PeerClient client = peer.createClient();
+      try (SystemCallFault _ = SystemCallFault.inject(peer, "/^mkdir", "EDQUOT")) {
+        HttpRequest request =
+            client
+                .createRequest("/blobs")
+                .header("Content-Type", "image/svg+xml")
+                .POST(HttpRequest.BodyPublishers.ofString("<svg/>"))
+                .build();
+
+        assertThat(client.sendRequest(request).body()).contains("disk_full");
+      }
     }
   }
 
