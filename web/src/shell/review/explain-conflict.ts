@@ -140,6 +140,22 @@ export function explainConflict(
       };
     }
     case "concurrent_split":
+      if (sides.every(({ action }) => action === "edit")) {
+        return {
+          headline: "A merged cell has several values",
+          outcome: "Each person deleted its first row or column, and changed the value.",
+          sides: sides.map((side) => ({
+            deed: `has ${quoteTitle(side.target)}`,
+            resolution: {
+              label: "Keep only this",
+              operations: sides
+                .filter((other) => other !== side)
+                .map(({ target }) => ({ op: "delete", node: target! })),
+            },
+          })),
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
       if (sides.every(({ action }) => action === "split")) {
         const operations: Operation[] = [{ op: "delete", node: sides[0]!.target! }];
         return {

@@ -18,6 +18,7 @@ import keel.core.search.TermFilter;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.table.RowCopies;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
@@ -202,7 +203,8 @@ public final class NodeSearch {
             && !containsTerms(label, "")
             && ((hasMarks || node.hasKind(EntryKind.ATTRIBUTE))
                 ? isHit.test(NodeViews.createView(nodes, node))
-                : containsTerms(label, text))) {
+                : containsTerms(label, text))
+            && !RowCopies.isOmitted(nodes, node)) {
           hits.add(node);
         }
       }

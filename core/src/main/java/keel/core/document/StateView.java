@@ -30,7 +30,6 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.ConflictFinder;
-import keel.core.tree.Deletions;
 import keel.core.tree.JoinedChildren;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeLookup;
@@ -102,16 +101,7 @@ abstract class StateView implements DocumentView {
 
   @Override
   public List<Id> getRestorableChildren(Id id) {
-    Node parent = lookUp(id);
-
-    LongArrayList children = new LongArrayList();
-    for (int index = 0; index < parent.getChildCount(); index++) {
-      Node child = getNodes().getNode(parent.getChild(index));
-      if (child.state.isVisible() || !Deletions.isDeletedDirectly(child)) {
-        children.add(child.id);
-      }
-    }
-    return unpackIds(children);
+    return unpackIds(ChildLists.listRestorableChildren(getNodes(), lookUp(id)));
   }
 
   @Override

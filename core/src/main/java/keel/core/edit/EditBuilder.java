@@ -20,6 +20,7 @@ import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.table.EntryPinner;
+import keel.core.table.RowCopies;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
@@ -189,6 +190,9 @@ public final class EditBuilder {
       case Operation.IssueRelease release -> issueRelease(release, author);
       case Operation.Undo undo -> undoEdit(undo.edit(), author);
       case Operation.Revert revert -> revertEdits(revert);
+      // A change would show the outdated copy of a merged cell again.
+      case Operation.Replace replace
+          when RowCopies.isOmitted(edit.nodes, edit.getNode(replace.node())) -> {}
       case Operation.Replace(Id node, NodePlanner replacement) ->
           replacement
               .planOperations(NodeViews.createView(edit.nodes, edit.getNode(node), null))
@@ -325,6 +329,10 @@ public final class EditBuilder {
   }
 
   private void applyInverses(List<Inverse> inverses) {
+    if (new MergedCells(edit, workspace.view()).wouldDropValue(inverses)) {
+      edit.reportSkipped(inverses.getFirst().node());
+      return;
+    }
     inverses.reversed().forEach(this::applyInverse);
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertDelete

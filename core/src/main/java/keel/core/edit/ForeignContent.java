@@ -138,6 +138,8 @@ record ForeignContent(EditContext edit, long[] priorContext) {
     }
     LongArrayList ids = new LongArrayList();
     run.forEachId(ids::add);
+    // An undo on this device has restored such a copy, and a restart has forgotten its author.
+    ids.removeIf((long id) -> id != run.getNewestId() && edit.keys.isOwn(id));
     if (isInitial && !wasDeleted(member.id)) {
       ids.add(member.textFamily);
     }

@@ -5,14 +5,13 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.table.ImpliedChanges;
+import keel.core.table.RowCopies;
 
 /** Finds the merged cell that an operation changes, without creating a view of any other node. */
 record MergedCells(EditContext edit, DocumentView view) {
-  /** Reaches the entry from a paragraph in a list in it. */
-  static final int MAX_DEPTH = 4;
-
   List<Operation> listImpliedChanges(Operation operation) {
     Id id =
         switch (operation) {
@@ -24,7 +23,9 @@ record MergedCells(EditContext edit, DocumentView view) {
           default -> null;
         };
     Node node = id == null ? null : edit.getNode(id);
-    for (int depth = 0; depth < MAX_DEPTH && node != null && node.state.isVisible(); depth++) {
+    for (int depth = 0;
+        depth < RowCopies.MAX_DEPTH && node != null && node.state.isVisible();
+        depth++) {
       if (node.type.equals("entry")
           && node.getValues(EntryKind.ATTRIBUTE).stream()
               .anyMatch(value -> ImpliedChanges.isMergeAttribute(value.name()))) {
@@ -33,5 +34,27 @@ record MergedCells(EditContext edit, DocumentView view) {
       node = edit.nodes.getParent(node);
     }
     return List.of();
+  }
+
+  /**
+   * Returns whether {@code inverses} revert a column's deletion, and would leave the other columns
+   * of a merged cell without its value. All copies of one deletion start in the same column.
+   */
+  boolean wouldDropValue(List<Inverse> inverses) {
+    if (inverses.isEmpty()
+        || !(inverses.getFirst() instanceof Inverse.RevertValues change)
+        || change.after().isEmpty()) {
+      return false;
+    }
+    return inverses.stream()
+        .filter(Inverse.DeleteNode.class::isInstance)
+        .limit(1)
+        .anyMatch(
+            copy ->
+                ImpliedChanges.isSeparatedCopy(
+                    view,
+                    edit.sites.unpack(change.node()),
+                    change.after().getFirst().name(),
+                    edit.sites.unpack(copy.node())));
   }
 }

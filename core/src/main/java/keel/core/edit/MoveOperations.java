@@ -170,6 +170,7 @@ final class MoveOperations {
     }
     if (node.state != NodeState.LIVE
         || !canReturn(node, move.key(), move.previous())
+        || isJoinedSince(nodes.getOwner(move.previous()), node.placement.timestamp())
         || crossings.wouldReorder(node, node.placement, move.previous())
         || hasContentBetweenRegroupedParts(node)) {
       return false;
@@ -240,6 +241,7 @@ final class MoveOperations {
         !node.isUndonePart()
             && (node.state == NodeState.LIVE || move.state() != NodeState.LIVE)
             && canReturn(node, move.key(), move.target())
+            && !Joins.isJoined(nodes, nodes.getOwner(move.target()))
             && !crossings.wouldReorder(node, move.target(), move.target());
     if (isRepeatable) {
       crossings.recordReturn(node, move.target(), move.target());
@@ -263,9 +265,7 @@ final class MoveOperations {
     Entry.Placement expected = node.placement.withKey(expectedKey);
     return (node.placement.hasSamePosition(expected)
             || node.placement.hasSamePosition(FormatOneSplits.resolvePlacement(nodes, expected)))
-        && !isAncestorOrSelf(node, nodes.getOwner(earlier))
-        && !isJoinedSince(
-            nodes.getOwner(earlier), Math.max(node.placement.timestamp(), earlier.timestamp()));
+        && !isAncestorOrSelf(node, nodes.getOwner(earlier));
   }
 
   /** A node that returned into a joined {@code parent} would separate its text again. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
@@ -22,9 +23,20 @@ import keel.core.NodeView;
  * The copies that replace a merged entry whose first row or column is deleted. Concurrent deleters
  * each make one. A copy that nobody has changed is redundant beside any other copy of that content.
  */
-record EntryCopies(DocumentView document, NodeView table) {
+record EntryCopies(
+    Function<Id, NodeView> nodeReader, Function<NodeView, List<Id>> childReader, NodeView table) {
   /** On a copy: the hash of the content with which it was created. */
-  private static final String COPY_HASH = TableAttributes.PREFIX + "copy-hash";
+  static final String COPY_HASH = TableAttributes.PREFIX + "copy-hash";
+
+  EntryCopies(DocumentView document, NodeView table) {
+    this(
+        document::getNode,
+        node ->
+            node.state().isVisible()
+                ? document.getChildren(node.id())
+                : document.getRestorableChildren(node.id()),
+        table);
+  }
 
   NodeContent createCopy(NodeView entry, Map<String, String> layout) {
     Map<String, String> attributes = new TreeMap<>(layout);
@@ -72,6 +84,15 @@ record EntryCopies(DocumentView document, NodeView table) {
     return redundant;
   }
 
+  /** Returns the shown copies of the span of {@code copy}, if their contents differ. */
+  List<NodeView> listCompetingCopies(NodeView copy, List<NodeView> entries) {
+    List<NodeView> shown = new ArrayList<>(entries);
+    shown.removeAll(listRedundantCopies(entries));
+    shown.removeIf(
+        other -> !isCopy(other) || !SpanIds.getSpanId(other).equals(SpanIds.getSpanId(copy)));
+    return shown.stream().map(this::hashContent).distinct().count() > 1 ? shown : List.of();
+  }
+
   /** Format 1 moved a merged entry to the slot into which a concurrent deleter copies it. */
   private void addRedundantBesideSource(
       NodeView copy, List<NodeView> entries, List<NodeView> redundant) {
@@ -105,7 +126,7 @@ record EntryCopies(DocumentView document, NodeView table) {
   private boolean hasCurrentSource(NodeView copy) {
     Id source = Id.parse(getSourceId(copy));
     try {
-      return source != null && getInitialHash(copy).equals(hashContent(document.getNode(source)));
+      return source != null && getInitialHash(copy).equals(hashContent(nodeReader.apply(source)));
     } catch (ArchiveUnavailableException | InvalidOperationException e) {
       return false; // The source is not fetched yet, or the copy was imported from another manual.
     }
@@ -164,13 +185,10 @@ record EntryCopies(DocumentView document, NodeView table) {
   /** Returns the subtree of {@code node}, with {@code attributes} on its root. */
   private NodeContent readContent(NodeView node, Map<String, String> attributes) {
     List<NodeContent> children =
-        (node.state().isVisible()
-                ? document.getChildren(node.id())
-                : document.getRestorableChildren(node.id()))
-            .stream()
-                .map(document::getNode)
-                .map(child -> readContent(child, child.attributes()))
-                .toList();
+        childReader.apply(node).stream()
+            .map(nodeReader)
+            .map(child -> readContent(child, child.attributes()))
+            .toList();
     return new NodeContent(
         node.type(), node.label(), node.text(), attributes, node.marks(), children);
   }

@@ -81,12 +81,11 @@ final class GridBuilder {
       }
     }
     for (String name : attributes.keySet()) {
-      String id =
-          name.startsWith(TableAttributes.POSITION)
-              ? name.substring(TableAttributes.POSITION.length())
-              : "";
-      if (TableAttributes.isColumnId(id)) {
-        ids.add(id);
+      for (String prefix : List.of(TableAttributes.POSITION, TableAttributes.ORIGINAL)) {
+        if (name.startsWith(prefix)
+            && TableAttributes.isColumnId(name.substring(prefix.length()))) {
+          ids.add(name.substring(prefix.length()));
+        }
       }
     }
     for (SourceRow row : source.rows) {

@@ -51,4 +51,24 @@ public final class ImpliedChanges {
                 .<Operation>map(copy -> new Operation.Delete(copy.id()))
                 .toList();
   }
+
+  /**
+   * Returns whether the source of {@code copy} would not reach the columns of that again if the
+   * table lost {@code attribute}, which deletes a column: others have been moved or inserted since.
+   */
+  public static boolean isSeparatedCopy(
+      DocumentView document, Id table, String attribute, Id copy) {
+    NodeView node = document.getNode(copy);
+    if (!attribute.startsWith(TableAttributes.DELETED)
+        || !EntryCopies.isCopy(node)
+        || !node.state().isVisible()) {
+      return false;
+    }
+    GridBuilder builder = new GridBuilder(new TableSource(document, table));
+    var _ = builder.build();
+    Integer deletedIndex =
+        builder.endIndexes.get(attribute.substring(TableAttributes.DELETED.length()));
+    Integer index = builder.endIndexes.get(node.attributes().get(TableAttributes.COLUMN));
+    return deletedIndex != null && index != null && index != deletedIndex + 1;
+  }
 }

@@ -30,6 +30,9 @@ final class TableAttributes {
   /** On an entry: the id of the merged entry that it replaces in its remaining rows or columns. */
   static final String COPY_OF = PREFIX + "copy-of";
 
+  /** On the table, followed by a number: the pin of an original column that no entry names. */
+  static final String ORIGINAL = PREFIX + "original-";
+
   static final String MORE_ROWS = "morerows";
 
   /** Bounds the grid that one attribute value can ask for. */

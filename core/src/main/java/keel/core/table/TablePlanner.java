@@ -225,7 +225,30 @@ public final class TablePlanner {
     }
     operations.add(new Operation.Delete(rows.get(rowIndex).node().id()));
     boolean isInSpan = tablePins.isSpanned(rowIndex) || tablePins.isSpanned(rowIndex + 1);
-    return new TablePlan(isInSpan ? tablePins.pinSpans(rowIndex) : List.of(), operations);
+    List<Operation> pins = pinOriginalColumns(rowIndex);
+    pins.addAll(isInSpan ? tablePins.pinSpans(rowIndex) : List.of());
+    return new TablePlan(pins, operations);
+  }
+
+  /** Pins the undeclared columns that only the row at {@code rowIndex} reaches. */
+  private List<Operation> pinOriginalColumns(int rowIndex) {
+    int count = TableAttributes.parseNumber(grid.table().attributes().get("cols"));
+    for (int index = 0; index < source.rows.size(); index++) {
+      for (SourceEntry entry :
+          index == rowIndex ? List.<SourceEntry>of() : source.rows.get(index).entries()) {
+        count = Math.max(count, TableSource.getNumber(entry.column()));
+      }
+    }
+    List<Operation> pins = new ArrayList<>();
+    for (Grid.Column column : grid.columns()) {
+      String name = TableAttributes.ORIGINAL + column.id();
+      if (column.colspec() == null
+          && TableSource.getNumber(column.id()) > count
+          && !grid.table().attributes().containsKey(name)) {
+        pins.add(new Operation.SetAttribute(grid.table().id(), name, "true"));
+      }
+    }
+    return pins;
   }
 
   /** Returns the attributes that put a new entry in {@code column}. */

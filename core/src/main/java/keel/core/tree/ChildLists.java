@@ -251,4 +251,16 @@ public final class ChildLists {
     }
     return probe;
   }
+
+  /** Returns the visible children of {@code parent}, and those that its restoration brings back. */
+  public static LongArrayList listRestorableChildren(NodeSource nodes, Node parent) {
+    LongArrayList children = new LongArrayList();
+    for (int index = 0; index < parent.getChildCount(); index++) {
+      Node child = nodes.getNode(parent.getChild(index));
+      if (child.state.isVisible() || !Deletions.isDeletedDirectly(child)) {
+        children.add(child.id);
+      }
+    }
+    return children;
+  }
 }

@@ -13,6 +13,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.SiteTable;
+import keel.core.table.RowCopies;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the conflicts that name one node, from the state alone. */
@@ -65,6 +66,10 @@ public final class ConflictFinder {
     }
     if (node.state.isVisible()) {
       tree.addChangedOrderConflicts();
+      List<Conflict.Side> copies = RowCopies.listConflictSides(nodes, node);
+      if (!copies.isEmpty()) {
+        finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, copies);
+      }
     }
     if (!finder.isJoined) {
       tree.addUnseenRegroupingConflict();
@@ -110,6 +115,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_SIDE)
         || node.hasKind(EntryKind.REPETITION)
         || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
+        || RowCopies.isVisibleCopy(node)
         || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;

@@ -147,6 +147,7 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     if (!node.mayHaveLateEdit
         && node.textFamily == node.id
         && !node.hasDerivedText()
+        && (nodes.getRules() == MergeRules.FORMAT_2 || !node.hasKind(EntryKind.WORD_CHANGE))
         && !node.hasKind(EntryKind.TEXT_BOUNDARY)) {
       return;
     }

@@ -35,7 +35,7 @@ class KnownTreeFaultsTest {
 
   @Test
   void undosOverrideNoConcurrentMove() {
-    checkSeeds(WorkloadType.NESTING, 5001529, 8036584, 8124986);
+    checkSeeds(WorkloadType.NESTING, 5001529, 8036584, 8124986, 8385674);
   }
 
   @Test
@@ -45,7 +45,7 @@ class KnownTreeFaultsTest {
 
   @Test
   void redoneJoinHidesTheSameChildren() {
-    checkSeeds(WorkloadType.NESTING, 104929, 8020074, 8029371);
+    checkSeeds(WorkloadType.NESTING, 104929, 8020074, 8029371, 8305441);
   }
 
   @Test
@@ -86,7 +86,6 @@ class KnownTreeFaultsTest {
 
   /** See journal/bug-row-deletion-drops-empty-column.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rowDeletionKeepsEmptyLastColumn() {
     checkSeeds(WorkloadType.TABLES, 7002436);
   }

@@ -188,9 +188,6 @@ class FormatOneEditsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the late-edit flag covers only stored text",
-      withExceptions = AssertionError.class)
   void wordThatAMergeRestoresInADeletedParagraphIsAConflictInEachOrder() {
     List<Edit> edits = readEdits("erased neighbor");
     List<Peer> peers = List.of(createPeer(1), createPeer(2));

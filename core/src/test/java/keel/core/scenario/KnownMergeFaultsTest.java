@@ -13,10 +13,11 @@ import java.util.Map;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.Operation;
+import keel.core.document.DocumentSnapshot;
+import keel.core.document.NodeSearch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right result of a merge that has an open fault. */
+/** Merges in which one device, or one merged cell, has several concurrent versions. */
 class KnownMergeFaultsTest {
   @Test
   void delayedDeletionKeepsWhatAnotherClientOfItsPeerMovedIn() {
@@ -31,13 +32,26 @@ class KnownMergeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the copies are separate nodes", withExceptions = AssertionError.class)
   void changesOfTwoCopiesOfAMergedCellConflict() {
     List<Peer> peers = deleteFirstRowOnTwoPeers();
     typeInCell(peers.getFirst(), 0, 1, "55");
     typeInCell(peers.getLast(), 0, 1, "60");
     Peer.synchronize(peers);
-    assertThat(peers.getFirst().describeConflicts()).isNotEmpty();
+    Peer peer = peers.getFirst();
+    assertThat(peer.describeConflicts()).hasSize(1);
+    peer.apply(
+        new Operation.Delete(peer.document.listConflicts().getFirst().sides().getLast().target()));
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void searchOmitsTheReplacedValueOfACopiedCell() {
+    List<Peer> peers = deleteFirstRowOnTwoPeers();
+    typeInCell(peers.getFirst(), 0, 1, "55");
+    Peer.synchronize(peers);
+    DocumentSnapshot snapshot = peers.getLast().document.createSnapshot();
+    assertThat(NodeSearch.findNodes(snapshot, List.of("50"), 10)).isEmpty();
+    assertThat(NodeSearch.findNodes(snapshot, List.of("55"), 10)).hasSize(1);
   }
 
   @Test

@@ -164,6 +164,24 @@ class MergedCellTest {
   }
 
   @Test
+  void undoOfAColumnDeletionDropsNoValueOfAColumnThatWasMovedSince() {
+    Peer peer = new Peer(Map.of(), 0);
+    insertRoot(
+        peer, createNode("table", Map.of(), createRow("a", "b", "c"), createRow("50", "", "x")));
+    applyPlan(peer, planner -> planner.planSetSpans(1, 0, 1, 2));
+    applyPlan(peer, planner -> planner.planDeleteColumn(0));
+    Id deletion = peer.log.getLast().getId();
+    applyPlan(peer, planner -> planner.planMoveColumns(0, 1, 1));
+    Id move = peer.log.getLast().getId();
+    Id undo = peer.undoEdit(deletion);
+    assertThat(renderGrid(peer)).isEqualTo("c b|x 50");
+    assertThat(peer.document.listSkippedNodes(undo)).isNotEmpty();
+    peer.undoEdit(move);
+    peer.undoEdit(deletion);
+    assertThat(renderGrid(peer)).isEqualTo("a b c|50[1x2] x");
+  }
+
+  @Test
   void wrongColumnCountAddsFewColumns() {
     Peer peer = createPeer();
     peer.apply(

@@ -1,0 +1,95 @@
+package keel.core.table;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeView;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
+import keel.core.tree.ChildLists;
+import keel.core.tree.NodeViews;
+
+/** Applies {@link EntryCopies} to the row of one stored entry, without reading its table. */
+public final class RowCopies {
+  /** Reaches the entry from a paragraph in a list in it. */
+  public static final int MAX_DEPTH = 4;
+
+  private final NodeSource nodes;
+  private final NodeView entry;
+  private final List<NodeView> entries;
+  private final EntryCopies copies;
+
+  private RowCopies(NodeSource nodes, Node copy) {
+    this.nodes = nodes;
+    Node row = nodes.getOwner(copy.placement);
+    Node table = row;
+    for (Node parent = nodes.getParent(row);
+        parent != null && (table.id == row.id || TableSource.GROUP_TYPES.contains(table.type));
+        parent = nodes.getParent(parent)) {
+      table = parent;
+    }
+    entry = NodeViews.createView(nodes, copy);
+    entries = listChildren(NodeViews.createView(nodes, row)).stream().map(this::readNode).toList();
+    copies =
+        new EntryCopies(this::readNode, this::listChildren, NodeViews.createView(nodes, table));
+  }
+
+  /** Returns whether {@code node} is a visible copy of a merged entry. Reads no other node. */
+  public static boolean isVisibleCopy(Node node) {
+    return node.hasKind(EntryKind.ATTRIBUTE)
+        && TableSource.isEntry(node.type)
+        && node.state.isVisible()
+        && node.placement.family() != PackedIds.NONE
+        && node.<Entry.Value>getList(EntryKind.ATTRIBUTE).stream()
+            .anyMatch(value -> value.name().equals(EntryCopies.COPY_HASH));
+  }
+
+  /** Returns whether {@code node} is in a copy that the grid omits. */
+  public static boolean isOmitted(NodeSource nodes, Node node) {
+    Node ancestor = node;
+    for (int depth = 0;
+        depth < MAX_DEPTH && ancestor != null && ancestor.state.isVisible();
+        depth++) {
+      if (isVisibleCopy(ancestor)) {
+        RowCopies row = new RowCopies(nodes, ancestor);
+        return row.copies.listRedundantCopies(row.entries).contains(row.entry);
+      }
+      ancestor = nodes.getParent(ancestor);
+    }
+    return false;
+  }
+
+  /** Returns a side for each of the differing copies of which {@code node} is the first. */
+  public static List<Conflict.Side> listConflictSides(NodeSource nodes, Node node) {
+    if (!isVisibleCopy(node)) {
+      return List.of();
+    }
+    RowCopies row = new RowCopies(nodes, node);
+    List<NodeView> competing = row.copies.listCompetingCopies(row.entry, row.entries);
+    return competing.indexOf(row.entry) != 0
+        ? List.of()
+        : competing.stream()
+            .map(copy -> new Conflict.Side(Conflict.Action.EDIT, copy.id(), null, copy.id()))
+            .toList();
+  }
+
+  private NodeView readNode(Id id) {
+    Node node = nodes.sites.findIndex(id.site()) < 0 ? null : nodes.findNode(nodes.sites.pack(id));
+    if (node == null) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.UNKNOWN_NODE, "this peer has no node " + id);
+    }
+    return NodeViews.createView(nodes, node);
+  }
+
+  private List<Id> listChildren(NodeView parent) {
+    return ChildLists.listRestorableChildren(nodes, nodes.getNode(nodes.sites.pack(parent.id())))
+        .longStream()
+        .mapToObj(nodes.sites::unpack)
+        .toList();
+  }
+}
