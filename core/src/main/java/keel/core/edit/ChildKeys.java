@@ -2,8 +2,10 @@ package keel.core.edit;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import keel.core.Position;
 import keel.core.state.Boundaries;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 record ChildKeys(EditContext edit) {
   /** The choice of a key considers this many siblings on each side, not all rows of a table. */
   private static final int MAX_SIBLING_DISTANCE = 128;
+
+  /** Leaves room for the keys of 32 concurrent appends. */
+  private static final int JOIN_DIGIT_GAP = 1024;
 
   /** Returns the index in the child list of {@code parent} before which {@code position} lies. */
   int findIndex(Node parent, Position position) {
@@ -91,6 +96,32 @@ record ChildKeys(EditContext edit) {
         path.isForward()
             ? edit.keys.createShortestKey(gap.lower(), usual, offset)
             : edit.keys.createShortestKey(usual, gap.upper(), offset));
+  }
+
+  /**
+   * Returns the start of the keys that a join gives the children of {@code joined}. Equal joins
+   * then agree on their order, and they follow what others append to {@code target}. Returns null
+   * if a child has been in {@code target} before, or no such key fits.
+   */
+  int @Nullable [] createJoinPrefix(Node joined, Node target) {
+    ChildGap gap = findGap(target, target.getChildCount(), PackedIds.NONE);
+    boolean hasReturningChild =
+        IntStream.range(0, joined.getChildCount())
+            .mapToObj(index -> edit.nodes.getNode(joined.getChild(index)).getEffectiveEntries())
+            .flatMap(Arrays::stream)
+            .anyMatch(
+                entry ->
+                    entry instanceof Entry.Placement earlier
+                        && earlier.family() == target.childFamily);
+    if (gap.right() != null || hasReturningChild) {
+      return null;
+    }
+    int digit = gap.left() == null ? 0 : Math.max(0, gap.left()[0]);
+    return new int[] {
+      Math.addExact(digit, JOIN_DIGIT_GAP),
+      PackedIds.getSiteIndex(joined.id),
+      OrderKeys.OFFSET_STEP * PackedIds.getCounter(joined.id)
+    };
   }
 
   /**

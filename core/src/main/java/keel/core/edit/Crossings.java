@@ -157,12 +157,28 @@ record Crossings(EditContext edit) {
     }
   }
 
+  /** Removes the crossing that a split of the joined {@code member} has left in that node. */
+  void removeSplitOfJoinedText(Node member, Node part) {
+    List<Entry.Crossing> crossings = listCrossings(member, part);
+    if (crossings.size() == 1 && crossings.getFirst().cause() == Cause.TEXT_SPLIT) {
+      edit.removeEntry(member.childFamily, crossings.getFirst().id());
+    }
+  }
+
   /** Returns whether someone has put a child between the texts of {@code host} and {@code tail}. */
   boolean hasChildBefore(Node host, Node tail) {
 
     return ChildLists.getVisibleChildren(edit.nodes, host)
         .longStream()
         .anyMatch(id -> belongsBefore(edit.nodes.getNode(id), tail));
+  }
+
+  /**
+   * Returns whether an author has chosen a join of {@code tail} that passed children of {@code
+   * host}.
+   */
+  boolean wasJoinedTo(Node host, Node tail) {
+    return listCrossings(host, tail).stream().anyMatch(each -> each.cause() == Cause.TEXT_JOIN);
   }
 
   /** Records that this author has chosen the position of {@code node} after the known crossings. */

@@ -153,7 +153,7 @@ public final class EditBuilder {
       case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
       case Operation.Restore restore -> {
         Node node = getActiveNode(restore.node());
-        moves.restoreNode(node);
+        moves.restoreInHost(node, () -> moves.restoreNode(node));
         moves.confirmPosition(node);
       }
       case Operation.Relabel relabel ->
@@ -364,7 +364,8 @@ public final class EditBuilder {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
       case Inverse.DeleteNode _ -> reportUndo(node, deletes.revertInsert(node));
-      case Inverse.RevertDelete delete -> reportUndo(node, deletes.revertDelete(node, delete));
+      case Inverse.RevertDelete delete ->
+          moves.restoreInHost(node, () -> reportUndo(node, deletes.revertDelete(node, delete)));
       case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
       case Inverse.RepeatMove move -> reportUndo(node, moves.repeatMove(node, move));
       case Inverse.SeparateText _ -> {

@@ -6,6 +6,7 @@ import java.util.Map;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.Position;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -65,6 +66,7 @@ final class JoinOperations {
         target.state == NodeState.LIVE
             && !new Crossings(edit).hasChildBefore(target, node)
             && endsWithFamily(target, family)
+            && !holdsPreviousPart(target, node)
             && ChildLists.getVisibleChildren(nodes, node)
                 .longStream()
                 .allMatch(child -> edit.isByUndoingAuthor(nodes.getNode(child).placement.id()));
@@ -72,6 +74,21 @@ final class JoinOperations {
       applyJoin(node, target);
     }
     return isAdjacent;
+  }
+
+  /** Returns whether the text before that of {@code part} has been indented into {@code target}. */
+  private boolean holdsPreviousPart(Node target, Node part) {
+    Boundaries boundaries = nodes.getTextFamily(part).getBoundaries(EntryKind.TEXT_BOUNDARY);
+    int index = boundaries.findMember(part.id);
+    Node host =
+        index < 1
+            ? null
+            : nodes.findVisibleNode(Joins.findHost(nodes, boundaries.getMember(index - 1)));
+    return host != null
+        && host.id != target.id
+        && nodes.getOwner(part.placement).id != target.id
+        && moves.isAncestorOrSelf(target, host)
+        && !new Crossings(edit).wasJoinedTo(target, part);
   }
 
   private boolean endsWithFamily(Node host, long family) {
@@ -187,6 +204,8 @@ final class JoinOperations {
     boolean isParent = nodes.getOwner(node.placement).id == target.id;
     Node previous = node;
     Map<Long, int[]> moved = node.getChildCount() == 0 ? Map.of() : listMovedChildren(node);
+    int[] prefix =
+        isParent || !moved.isEmpty() ? null : new ChildKeys(edit).createJoinPrefix(node, target);
     while (node.getChildCount() > 0) {
       Node child = nodes.getNode(node.getChild(0));
       moves.moveWithoutRestoring(
@@ -194,7 +213,8 @@ final class JoinOperations {
           target,
           isParent
               ? new Position.After(edit.sites.unpack(previous.id))
-              : findPositionInTarget(child, target, moved));
+              : findPositionInTarget(child, target, moved),
+          prefix);
       previous = child;
     }
   }

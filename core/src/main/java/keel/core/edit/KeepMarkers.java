@@ -32,9 +32,6 @@ record KeepMarkers(EditContext edit) {
         .anyMatch(marker -> marker.owner() == owner && edit.hasSpent(marker.id()))) {
       return;
     }
-    if (markers.stream().anyMatch(marker -> edit.hasSpent(marker.id()))) {
-      markers.removeIf(marker -> !edit.hasSpent(marker.id())); // The edit is undone as a whole.
-    }
     if (markers.size() >= MAX_COUNT && node.state.isVisible()) {
       Node previous = ChildLists.findListedSibling(edit.nodes, node, -1);
       markers.stream()

@@ -15,6 +15,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
@@ -23,8 +24,10 @@ import keel.core.tree.Displacement;
 import keel.core.tree.JoinedChildren;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
+import keel.core.tree.Placements;
 import keel.core.tree.Regroupings;
 import keel.core.tree.TreeResolver;
+import org.jspecify.annotations.Nullable;
 
 /** Move and restore, and their undo and redo. */
 final class MoveOperations {
@@ -65,8 +68,10 @@ final class MoveOperations {
   /**
    * As {@link #moveNode}, but a retained {@code node} stays deleted, with the same survivors, and
    * an open conflict of its moves stays open.
+   *
+   * @param prefix if not null, the new key is this followed by the present one
    */
-  void moveWithoutRestoring(Node node, Node parent, Position position) {
+  void moveWithoutRestoring(Node node, Node parent, Position position, int @Nullable [] prefix) {
     List<Entry.DeleteMarker> markers =
         node.state == NodeState.RETAINED ? node.getDeleteMarkers() : List.of();
     List<Node> survivors = listLiveRoots(node);
@@ -75,7 +80,12 @@ final class MoveOperations {
             Candidates.listLosingTargets(node).stream()
                 .filter(target -> !JoinedChildren.isEqualMove(nodes, node, target))
                 .mapToLong(Entry::id));
-    moveNode(node, parent, position);
+    if (prefix == null) {
+      moveNode(node, parent, position);
+    } else {
+      moveToKey(node, parent, OrderKeys.concatenate(prefix, node.placement.key()));
+      crossings.markSeen(node);
+    }
     entries.keptTargets = LongList.of();
     markers.forEach(marker -> deletes.repeatAfterMove(node, marker));
     edit.runWithoutInverses(() -> survivors.forEach(this::restoreNode));
@@ -117,6 +127,22 @@ final class MoveOperations {
     if (node.state == NodeState.LIVE && keys.isInsidePreviousSibling(node)) {
       renewKey(node);
       crossings.recordReunion(node, Objects.requireNonNull(keys.findPreviousSibling(node)));
+    }
+  }
+
+  /**
+   * Runs {@code restoration}. If the parent of {@code node} was joined while that was deleted, it
+   * then goes to the host, as its siblings did.
+   */
+  void restoreInHost(Node node, Runnable restoration) {
+    Node parent = node.state == NodeState.DELETED ? nodes.getParent(node) : null;
+    Node host =
+        parent == null || !Joins.isJoined(nodes, parent) || Joins.isJoined(nodes, node)
+            ? null
+            : nodes.findVisibleNode(Joins.findHost(nodes, parent));
+    restoration.run();
+    if (host != null && node.state == NodeState.LIVE && !isAncestorOrSelf(node, host)) {
+      moveNode(node, host, Placements.findPositionBeforeFormerSuccessors(nodes, node, host));
     }
   }
 
@@ -254,11 +280,15 @@ final class MoveOperations {
     Displacement inherited = crossings.findInheritedDisplacement(node, parent, index);
     int[] limit = inherited == null ? null : inherited.crossing().range().upper();
     int[] key = keys.createMoveKey(parent, index, node, edit.createId(), limit);
-    crossings.recordMove(node, parent.childFamily, key);
-    placeNode(node, parent.childFamily, key);
+    moveToKey(node, parent, key);
     if (inherited == null) {
       crossings.markSeen(node);
     }
+  }
+
+  private void moveToKey(Node node, Node parent, int[] key) {
+    crossings.recordMove(node, parent.childFamily, key);
+    placeNode(node, parent.childFamily, key);
   }
 
   private boolean canReturn(Node node, int[] expectedKey, Entry.Placement earlier) {

@@ -323,10 +323,11 @@ final class SplitOperations {
     }
     boolean isAdjacent =
         !isLive
-            || isNextPosition(
-                host,
-                owner.placement.family(),
-                PartKeys.derivePartKey(owner, owner.placement, kind, key));
+            || (inheritsLiveness(owner, host)
+                && isNextPosition(
+                    host,
+                    owner.placement.family(),
+                    PartKeys.derivePartKey(owner, owner.placement, kind, key)));
     if (!isAdjacent && owner.id == host.id) {
       moves.renewKey(host);
     }
@@ -372,12 +373,25 @@ final class SplitOperations {
         joins.moveTail(part, text.segments().subList(headCount, text.segments().size()));
         if (part.isNew()) {
           crossings.recordTextSplit(host, part);
+          if (owner.id != host.id
+              && owner.childFamily
+                  != host.childFamily) { // Others may see it separate, and give it a child.
+            crossings.recordTextMove(owner, part, true);
+            crossings.markEarlierSplitsSeen(host);
+          }
         } else {
           crossings.recordTextMove(host, part, true);
         }
       }
       edit.inverses.add(new Inverse.JoinText(part.id, family.id));
     }
+  }
+
+  /**
+   * A part of a joined {@code owner} lacks the move that keeps {@code host} in a deleted parent.
+   */
+  private boolean inheritsLiveness(Node owner, Node host) {
+    return owner.id == host.id || nodes.getOwner(host.placement).state == NodeState.LIVE;
   }
 
   /**
@@ -425,6 +439,9 @@ final class SplitOperations {
       copies.removeAnchorCopies(family.id, boundary.key(), part.id);
     } else {
       crossings.removeTextSplit(previous, part);
+      Joins.listMembers(nodes, previous).stream()
+          .filter(member -> member.childFamily != previous.childFamily)
+          .forEach(member -> crossings.removeSplitOfJoinedText(member, part));
     }
     for (Entry.Boundary copy : family.<Entry.Boundary>getList(boundary.kind())) {
       if (copy.member() == part.id) {

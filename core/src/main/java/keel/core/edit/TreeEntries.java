@@ -226,7 +226,7 @@ final class TreeEntries {
     LongSet parents = LongOpenHashSet.of(newParent);
     List<Entry.Placement> outdated = new ArrayList<>(1);
     Entry[] entries = node.getEffectiveEntries();
-    int otherSiteCount = 0;
+    List<Entry.Placement> otherSiteTargets = new ArrayList<>(1);
     for (int index = 0; entries[index].kind() != EntryKind.INITIAL; index++) {
       Entry.Placement placement = (Entry.Placement) entries[index];
       boolean isOrigin =
@@ -236,8 +236,16 @@ final class TreeEntries {
       boolean isCurrent =
           placement.id() == node.placement.id()
               || (placement.kind() == EntryKind.TARGET && !node.isSuperseded(placement.id()));
-      // The undos of all this site's moves return to the latest one of another site.
-      boolean isBase = !edit.isOwnSite(placement.id()) && otherSiteCount++ == 0;
+      // The undos of all this site's moves return to the latest ones of other sites.
+      boolean isBase =
+          !edit.isOwnSite(placement.id())
+              && otherSiteTargets.stream()
+                  .noneMatch(
+                      later ->
+                          later.supersedes(placement.id()) || placement.kind() != EntryKind.TARGET);
+      if (!edit.isOwnSite(placement.id())) {
+        otherSiteTargets.add(placement);
+      }
       if (index >= RECENT_PLACEMENT_COUNT
           && !isBase
           && !isOrigin

@@ -70,6 +70,18 @@ public final class Placements {
     return Position.FIRST;
   }
 
+  /** As above, but before the children that once were siblings after {@code node}, or else last. */
+  public static Position findPositionBeforeFormerSuccessors(
+      NodeSource nodes, Node node, Node parent) {
+    for (long id : ChildLists.getVisibleChildren(nodes, parent)) {
+      Node child = nodes.getNode(id);
+      if (wasAfter(nodes, child, node)) {
+        return findPosition(nodes, child, child.placement);
+      }
+    }
+    return Position.LAST;
+  }
+
   /** Returns whether some placement of {@code node} makes it a sibling before {@code other}. */
   public static boolean wasBefore(NodeSource nodes, Node node, Node other) {
     return wasOnSide(nodes, node, other, -1);

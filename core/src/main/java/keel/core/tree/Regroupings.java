@@ -77,6 +77,9 @@ public final class Regroupings {
       Node node = each.content();
       if (crossing.isForward()
           ? !DocumentOrder.isInside(nodes, node, parent)
+              || (node.id == crossing.node()
+                  && node.placement.family() != parent.childFamily
+                  && isRegrouping(nodes, node, node.placement))
           : DocumentOrder.findAncestorIn(nodes, node, parent.childFamily) != null) {
         sides.add(
             new Conflict.Side(

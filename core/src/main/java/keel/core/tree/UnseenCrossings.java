@@ -12,6 +12,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
 
 /** Matches nodes with the {@link Entry.Crossing crossings} that their authors did not see. */
 public final class UnseenCrossings {
@@ -79,7 +80,7 @@ public final class UnseenCrossings {
       Node member =
           index == lastIndex
               ? last
-              : index == 0 ? family : nodes.findVisibleNode(boundaries.getMember(index));
+              : index == 0 ? family : findShownMember(nodes, boundaries.getMember(index));
       List<Entry.Crossing> crossings =
           member == null ? List.of() : Regroupings.listCrossings(member, end.member());
       if (!crossings.isEmpty()) {
@@ -91,6 +92,10 @@ public final class UnseenCrossings {
       }
     }
     return List.of();
+  }
+
+  private static @Nullable Node findShownMember(NodeSource nodes, long id) {
+    return Joins.findHost(nodes, id) == id ? nodes.findVisibleNode(id) : nodes.getNode(id);
   }
 
   /** Adds at least the nodes that the crossings of {@code family} displace. */

@@ -10,7 +10,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownTreeFaultsTest {
   @Test
   void textOfAJoinedParagraphPassesNoChild() {
-    checkSeeds(WorkloadType.NESTING, 5022850, 5034315, 5045216, 8031837, 8050063, 8106849);
+    checkSeeds(
+        WorkloadType.NESTING,
+        5022850,
+        5034315,
+        5045216,
+        8031837,
+        8050063,
+        8106849,
+        8412101,
+        8418684,
+        8425655);
   }
 
   @Test
@@ -35,7 +45,7 @@ class KnownTreeFaultsTest {
 
   @Test
   void undosOverrideNoConcurrentMove() {
-    checkSeeds(WorkloadType.NESTING, 5001529, 8036584, 8124986, 8385674);
+    checkSeeds(WorkloadType.NESTING, 5001529, 8036584, 8124986);
   }
 
   @Test
@@ -50,7 +60,7 @@ class KnownTreeFaultsTest {
 
   @Test
   void conflictOfAMoveNamesTheOutdentedContent() {
-    checkSeeds(WorkloadType.NESTING, 22491, 35660, 8011322, 8048612, 8075207);
+    checkSeeds(WorkloadType.NESTING, 22491, 35660, 8011322, 8048612, 8075207, 8415831);
   }
 
   @Test
@@ -69,6 +79,21 @@ class KnownTreeFaultsTest {
   void undoOfAMoveOrRestoreHidesNoOtherContent() {
     checkSeeds(WorkloadType.NESTING, 8025305, 8073123);
     checkSeeds(WorkloadType.STRUCTURE, 8030224, 8048862);
+  }
+
+  @Test
+  void undoneMovesKeepAMoveThatTheDeleterDidNotSee() {
+    checkSeeds(WorkloadType.STRUCTURE, 8446891);
+  }
+
+  @Test
+  void joinsKeepTheOrderOfSubsteps() {
+    checkSeeds(WorkloadType.NESTING, 8000092, 8422708, 8475423, 8484207, 8491883);
+  }
+
+  @Test
+  void splitOfJoinedTextInARetainedSectionStaysLive() {
+    checkSeeds(WorkloadType.NESTING, 8418350);
   }
 
   /** See journal/bug-second-copy-of-merged-cell-throws.md. */

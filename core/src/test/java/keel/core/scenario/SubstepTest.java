@@ -40,6 +40,21 @@ class SubstepTest {
   }
 
   @Test
+  void restoredSubstepFollowsTheJoinOfItsStep() {
+    Peer peer = Scenario.createPeers("P(s'A '(w) t'B'(x y z))", 1).getFirst();
+    Id deletion = peer.deleteNode("y");
+    peer.deleteNode("x");
+    peer.joinText("t", "s");
+    Id undo = peer.undoEdit(deletion);
+    peer.restoreNode("x");
+    assertThat(peer.renderTree()).isEqualTo("P(s'A B'(w x y z))");
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.undoEdit(undo);
+    assertThat(peer.renderTree()).isEqualTo("P(s'A B'(w x z))");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
   void joinDoesNotRestoreARetainedSubstep() {
     Peer peer =
         Script.runMerges("P(x s'A ' t'B'(r(d)))", "delete r", "move x r 0").getFirst().getLast();
