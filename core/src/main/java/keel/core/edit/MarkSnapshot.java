@@ -28,10 +28,37 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
 
   /** Call it after the edit's last change of {@code family}. */
   void recordChanges(Node family) {
-    List<Markup> current = family.getList(EntryKind.MARK);
-    if (current.equals(marks)) {
-      return;
+    if (!family.getList(EntryKind.MARK).equals(marks)) {
+      recordChangedNumbers(family);
     }
+    // A stored merge, or a change of a wider range, can also add or remove a recorded mark.
+    List<MarkChange> changes = MarkChange.listAll(family);
+    for (Markup markup : MarkChange.listDistinctMarks(changes)) {
+      List<MarkChange> covering =
+          changes.stream().filter(each -> each.coversMark(markup, edit.sites)).toList();
+      boolean isPresent =
+          family.<Markup>getList(EntryKind.MARK).stream()
+              .anyMatch(other -> Markups.shareRange(other, markup, edit.sites));
+      if (Markups.countCharacters(markup, family.text, edit.sites) > 0
+          && covering.stream()
+              .anyMatch(
+                  each ->
+                      each.generation() == covering.getLast().generation()
+                          && each.isAddition() != isPresent)) {
+        insertChange(family, markup, isPresent);
+      }
+    }
+  }
+
+  private void insertChange(Node family, Markup markup, boolean isAddition) {
+    List<MarkChange> changes = MarkChange.listAll(family);
+    long generation = changes.isEmpty() ? 0 : changes.getLast().generation() + 1;
+    MarkOperations.insertErasure(
+        edit, family, new MarkChange(markup, isAddition, generation).encodeMarkup());
+  }
+
+  private void recordChangedNumbers(Node family) {
+    List<Markup> current = family.getList(EntryKind.MARK);
     Set<WordFormat> visited = new HashSet<>();
     for (Markup markup :
         Stream.concat(subtractMarks(marks, current), subtractMarks(current, marks)).toList()) {
@@ -45,9 +72,9 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
           long latestId = edit.getLatestId();
           BitSet before = computeCoverage(marks, markup, word);
           BitSet after = computeCoverage(current, markup, word);
-          recordDifference(family, word, after, before, MarkChange.encodeMarkup(markup, true));
-          recordDifference(family, word, before, after, MarkChange.encodeMarkup(markup, false));
-          if (edit.getLatestId() != latestId) {
+          recordDifference(family, word, after, before, markup, true);
+          recordDifference(family, word, before, after, markup, false);
+          if (edit.getLatestId() != latestId || isOnPartOf(word, markup, family)) {
             // An undo skips this empty splice if the number has changed, and its marks with it.
             Surroundings words =
                 SplicedRange.of(family, word, word, edit.sites).findSurroundings(edit.nodes);
@@ -57,6 +84,17 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
         }
       }
     }
+  }
+
+  /**
+   * Beside an equal mark, the addition or removal of {@code markup} changes no character's format.
+   */
+  private boolean isOnPartOf(Text word, Markup markup, Node family) {
+    int count = Markups.countCharacters(markup, word, edit.sites);
+    return 0 < count
+        && count < word.length()
+        && count == Markups.countCharacters(markup, family.text, edit.sites)
+        && TextDifference.compute(text, family.text, edit.sites).isEmpty();
   }
 
   private static Stream<Markup> subtractMarks(List<Markup> minuend, List<Markup> subtrahend) {
@@ -92,7 +130,12 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
 
   /** The marks of new characters belong to those, and a mark on a whole word changes no value. */
   private void recordDifference(
-      Node family, Text word, BitSet minuend, BitSet subtrahend, Markup encoded) {
+      Node family,
+      Text word,
+      BitSet minuend,
+      BitSet subtrahend,
+      Markup format,
+      boolean isAddition) {
     BitSet offsets = (BitSet) minuend.clone();
     offsets.andNot(subtrahend);
     BitSet unchanged = new BitSet();
@@ -105,8 +148,10 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     }
     for (int from = offsets.nextSetBit(0); from >= 0 && !unchanged.isEmpty(); ) {
       int to = offsets.nextClearBit(from);
-      MarkOperations.insertErasure(
-          edit, family, Markups.copyWithRange(encoded, word.getKey(from), word.getKey(to - 1)));
+      insertChange(
+          family,
+          Markups.copyWithRange(format, word.getKey(from), word.getKey(to - 1)),
+          isAddition);
       from = offsets.nextSetBit(to);
     }
   }

@@ -186,7 +186,7 @@ final class RevisionMerger implements Heads {
 
   private void addPrefix(Fragment fragment, boolean isCut) {
     List<TextRange> prefix = listPrefix(fragment);
-    prefix.forEach(this::addForeignRange);
+    prefix.forEach(range -> merger.addRange(range, List.of(), List.of()));
     String joined = prefix.isEmpty() ? "" : readRange(prefix.getLast());
     addClientEdge(
         fragment,
@@ -211,19 +211,7 @@ final class RevisionMerger implements Heads {
                         + readOthersText(fragments.subList(0, fragments.indexOf(fragment) + 1)),
                     joined)),
         joined);
-    suffix.forEach(this::addForeignRange);
-  }
-
-  /** After a move and a join, one fragment can be the neighbour of another, and is merged once. */
-  private void addForeignRange(TextRange range) {
-    int[] key = range.slice(range.family().text, sites).getKey(0);
-    if (fragments.stream()
-        .noneMatch(
-            each ->
-                each.range.family().id == range.family().id
-                    && each.range.containsKey(key, sites))) {
-      merger.addRange(range, List.of(), List.of());
-    }
+    suffix.forEach(range -> merger.addRange(range, List.of(), List.of()));
   }
 
   /** An empty fragment leaves its neighbours adjacent. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keel.core.Mark;
-import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.Entry.Tombstone;
@@ -20,6 +19,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.MarkChange;
 import keel.core.text.Marks;
 import keel.core.text.Markups;
 import keel.core.text.Patch;
@@ -93,7 +93,8 @@ record SideReverter(
   /** Shows a hidden side if {@code reverted} was part of its winner, which is now its base. */
   void promoteSide(Node family, RevertSplice reverted) {
     SplicedRange range = getRange(family, reverted);
-    for (OpenSide open : listSides(family, each -> each.containsRange(range))) {
+    for (OpenSide open :
+        listSides(family, each -> each.containsRange(range) && !isMarkChange(reverted))) {
       Text shown = open.getRange().slice(family.text, edit.sites);
       if (!open.side.hasBase(shown, edit.sites)
           || !isPartOfWinner(reverted, open)
@@ -118,6 +119,11 @@ record SideReverter(
           if (open.side.hasMarkChange()
               && open.containsRange(
                   new SplicedRange(family, markup.first(), markup.last(), edit.sites))
+              && MarkChange.listAll(family).stream()
+                  .anyMatch(
+                      change ->
+                          !change.isAddition()
+                              && Markups.shareRange(change.markup(), markup, edit.sites))
               && markups.stream().noneMatch(other -> Markups.haveSameValue(other, markup))) {
             marks.removeMarkup(family, markup);
           }
@@ -193,25 +199,31 @@ record SideReverter(
               .isEmpty()) {
         return false;
       }
+      String characters = text.getCharacters();
+      Text word = text.slice(Words.findStart(characters, start), Words.findEnd(characters, end));
       hasSeenWords &=
-          splice.before() != null
+          MarkChange.listAll(open.family).stream()
+                  .noneMatch(
+                      change -> Markups.countCharacters(change.markup(), word, edit.sites) > 0)
+              && splice.before() != null
               && splice.after() != null
-              && Surroundings.of(text.getCharacters(), start, end)
+              && Surroundings.of(characters, start, end)
                   .hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()));
       text = text.replace(start, end - start, null, "").insertAll(splice.removed(), edit.sites);
     }
     HiddenSide rest =
         HiddenSide.of(open.side.author(), open.family.id, text, computeMarks(open, before, text));
-    // The inverse of a change of marks has an empty splice.
-    boolean revertsMarks =
-        splices.stream()
-            .anyMatch(
-                each ->
-                    TextDifference.compute(each.removed(), each.inserted(), edit.sites).isEmpty());
+    boolean revertsMarks = splices.stream().anyMatch(this::isMarkChange);
+    List<Mark> shownMarks =
+        Markups.renderMarks(open.family.getList(EntryKind.MARK), text, edit.sites);
     boolean isAuthor = edit.isByUndoingAuthor(open.side.author());
     if (open.side.hasBase(text, edit.sites)
-        && (!open.side.hasMarkChange() || (revertsMarks && isAuthor))) {
-      closeSide(open, UndoRecords.createWithdrawal(open.side, rest));
+        && (!open.side.hasMarkChange()
+            || (revertsMarks && isAuthor && countDifferences(rest.marks(), shownMarks) == 1))) {
+      HiddenSide base =
+          HiddenSide.of(
+              rest.author(), open.family.id, text, revertsMarks ? shownMarks : rest.marks());
+      closeSide(open, UndoRecords.createWithdrawal(open.side, base));
       return true;
     }
     if (!hasSeenWords || !isAuthor || revertsMarks || rest.text().equals(open.side.text())) {
@@ -231,6 +243,18 @@ record SideReverter(
     return true;
   }
 
+  /** See {@link MarkSnapshot}. */
+  private boolean isMarkChange(RevertSplice splice) {
+    return TextDifference.compute(splice.removed(), splice.inserted(), edit.sites).isEmpty();
+  }
+
+  private static long countDifferences(List<Mark> first, List<Mark> second) {
+    return Stream.concat(first.stream(), second.stream())
+        .filter(mark -> first.contains(mark) != second.contains(mark))
+        .distinct()
+        .count();
+  }
+
   /** A side that its author has tried to undo is shown only by a choice. */
   private void clearBases(OpenSide open) {
     edit.removeEntry(open.family.id, open.entry.id());
@@ -244,11 +268,7 @@ record SideReverter(
   /** The characters that {@code after} restores get the marks that the family has or had there. */
   private List<Mark> computeMarks(OpenSide open, Text before, Text after) {
     List<Markup> markups = new ArrayList<>(listMarkups(open.side, before));
-    Stream.concat(
-            open.family.<Markup>getList(EntryKind.MARK).stream(),
-            open.family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
-                .filter(tombstone -> !Markups.isErasure(tombstone))
-                .map(MarkTombstone::markup))
+    Markups.listPresentAndRemoved(open.family).stream()
         .filter(
             markup ->
                 TextDifference.compute(before, after, edit.sites).stream()

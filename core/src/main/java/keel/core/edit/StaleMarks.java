@@ -1,10 +1,10 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import keel.core.Mark;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
@@ -36,14 +36,16 @@ record StaleMarks(EditContext edit, Revision revision) {
       return false;
     }
     Node family = edit.nodes.getNode(part.family());
+    from = findBound(family, part, from, -1);
+    to = findBound(family, part, to, 1);
     TextRange keys = part.getKeyRange(family, from, to);
     Text number = part.familyText().slice(part.getIndex(from), part.getIndex(to));
-    Text shown =
-        new TextRange(family, OrderKeys.getBoundAfter(keys.lower()), keys.upper())
-            .slice(family.text, edit.sites);
-    List<Mark> before = Markups.renderMarks(family.getList(EntryKind.MARK), number, edit.sites);
+    List<Mark> before =
+        Markups.renderMarks(Markups.listPresentAndRemoved(family), number, edit.sites).stream()
+            .distinct()
+            .toList();
     List<Mark> after = applyChange(before, mark.shift(-from), isAddition);
-    if (Words.split(shown.getCharacters()).contains(number.getCharacters())
+    if (hasWords(family, part, from, to)
         || Marks.computeCoverage(before).equals(Marks.computeCoverage(after))) {
       return false;
     }
@@ -63,6 +65,35 @@ record StaleMarks(EditContext edit, Revision revision) {
                 id, winner, keys.lower(), family.id, keys.upper(), false, List.of(side)),
             true);
     return true;
+  }
+
+  /** Passes, in the direction {@code step}, each word that has changed or has lost its space. */
+  private int findBound(Node family, Revision.Part part, int start, int step) {
+    int bound = start;
+    while (step < 0 ? part.offset() < bound : bound < part.getEndOffset()) {
+      int next =
+          step < 0
+              ? Math.max(part.offset(), Words.findStart(revision, bound - 1))
+              : Math.min(part.getEndOffset(), Words.findEnd(revision, bound + 1));
+      int[] space = part.familyText().getKey(part.getIndex(Math.min(bound, bound + step)));
+      if (family.text.getRank(space, edit.sites) < family.text.getRankAfter(space, edit.sites)
+          && hasWords(family, part, Math.min(next, bound + step), Math.max(next, bound + step))) {
+        break;
+      }
+      bound = next;
+    }
+    return bound;
+  }
+
+  /** Returns whether the text still has the words of the offsets {@code from} to {@code to}. */
+  private boolean hasWords(Node family, Revision.Part part, int from, int to) {
+    TextRange keys = part.getKeyRange(family, from, to);
+    Text shown =
+        new TextRange(family, OrderKeys.getBoundAfter(keys.lower()), keys.upper())
+            .slice(family.text, edit.sites);
+    return Collections.indexOfSubList(
+            Words.split(shown.getCharacters()), Words.split(revision.subSequence(from, to)))
+        >= 0;
   }
 
   private static List<Mark> applyChange(List<Mark> marks, Mark change, boolean isAddition) {

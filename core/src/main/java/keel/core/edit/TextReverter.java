@@ -34,6 +34,7 @@ final class TextReverter {
   private final MarkReverter marks;
   private final SideReverter sides;
   private final List<Reverted> reverted = new ArrayList<>();
+  private final List<Inverse> unrecordedSteps = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
 
@@ -75,7 +76,7 @@ final class TextReverter {
     List<Reverted> kept = new ArrayList<>(List.of(last));
     while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
       last = reverted.removeLast();
-      texts.replaceText(last.range.family(), last.splice.removed(), last.replaced);
+      repeatSplice(last);
       kept.add(last);
     }
     kept.forEach(step -> marks.restoreMarks(step.range.family(), step.replaced));
@@ -84,6 +85,16 @@ final class TextReverter {
       revertedSplices.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.splice);
     }
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
+  }
+
+  private void repeatSplice(Reverted step) {
+    Runnable change =
+        () -> texts.replaceText(step.range.family(), step.splice.removed(), step.replaced);
+    if (unrecordedSteps.contains(step.splice)) {
+      edit.runWithoutInverses(change);
+    } else {
+      change.run();
+    }
   }
 
   void revertSideChange(Node family, Inverse.RevertSideChange change, Consumer<Inverse> applier) {
@@ -101,6 +112,7 @@ final class TextReverter {
       }
       if (skipped.size() == skippedCount) {
         edit.runWithoutInverses(() -> applier.accept(step));
+        unrecordedSteps.add(step);
       }
     }
     edit.inverses.addAll(change.splices());

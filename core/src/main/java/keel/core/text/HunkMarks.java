@@ -93,12 +93,9 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
       }
     }
     if (rules != MergeRules.FORMAT_2) {
-      MarkChange.revertHidden(
-          MarkChange.listDisputed(family, heads, sites),
-          each -> !each.change().isSeenBy(branch.head()),
-          marks,
-          sites);
       addHiddenMarks(family, branch, marks);
+      DisputedMark.listAll(family, heads, sites)
+          .forEach(mark -> mark.setPresent(marks, mark.isIn(branch)));
     }
     return marks;
   }
@@ -112,7 +109,8 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
       for (HiddenSide side : entry.sides()) {
         if (side.marks().isEmpty()
             || heads.getChange(family, entry.winner()).isSeenBy(branch.head())
-            || !heads.getChange(family, side.author()).isSeenBy(branch.head())) {
+            || !heads.getChange(family, side.author()).isSeenBy(branch.head())
+            || isHiddenIn(family, side, branch)) {
           continue;
         }
         for (Mark mark : side.marks()) {
@@ -134,6 +132,13 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
         }
       }
     }
+  }
+
+  /** Returns whether {@code branch} has seen any entry that hides {@code side}. */
+  private boolean isHiddenIn(Node family, HiddenSide side, Branch branch) {
+    return family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(entry -> entry.sides().stream().anyMatch(other -> other.author() == side.author()))
+        .anyMatch(entry -> heads.getChange(family, entry.id()).isSeenBy(branch.head()));
   }
 
   private static int @Nullable [] findKey(Node family, HiddenSide side, int offset) {

@@ -1,8 +1,10 @@
 package keel.core.text;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
@@ -12,79 +14,52 @@ import keel.core.state.SiteTable;
 /**
  * The addition or removal of a mark on a part of a number, which changes its value. It is stored as
  * an erasure whose type has a prefix, and so matches no mark.
+ *
+ * @param generation above that of each change that its author saw
  */
-public record MarkChange(Node family, Markup markup, boolean isAddition, Change change) {
-  private static final String ADDITION_PREFIX = "\uffff+";
-  private static final String REMOVAL_PREFIX = "\uffff-";
+public record MarkChange(Markup markup, boolean isAddition, long generation) {
+  private static final String TYPE_PREFIX = "\uffff";
+  private static final Pattern ENCODED_TYPE =
+      Pattern.compile(TYPE_PREFIX + "([0-9]{1,18})([-+])(.*)", Pattern.DOTALL);
 
-  /** Returns the mark whose erasure records the addition or removal of {@code markup}. */
-  public static Markup encodeMarkup(Markup markup, boolean isAddition) {
-    return copyWithType(markup, (isAddition ? ADDITION_PREFIX : REMOVAL_PREFIX) + markup.type());
-  }
-
-  /** Returns the changes that some head has not seen, and that are still in effect. */
-  static List<MarkChange> listDisputed(Node family, Heads heads, SiteTable sites) {
+  /** Returns the changes of {@code family} in the order of their generations. */
+  public static List<MarkChange> listAll(Node family) {
     List<MarkChange> changes = new ArrayList<>(0);
     for (MarkTombstone tombstone : family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
       String type = tombstone.markup().type();
-      if (type.startsWith(ADDITION_PREFIX) || type.startsWith(REMOVAL_PREFIX)) {
-        MarkChange next =
+      Matcher matcher = type.startsWith(TYPE_PREFIX) ? ENCODED_TYPE.matcher(type) : null;
+      if (matcher != null && matcher.matches()) {
+        changes.add(
             new MarkChange(
-                family,
-                copyWithType(
-                    Markups.getRemovedMarkup(tombstone), type.substring(ADDITION_PREFIX.length())),
-                type.startsWith(ADDITION_PREFIX),
-                heads.getChange(family, tombstone.id()));
-        if (!next.change.isCommon() && !changes.removeIf(next::isInverseOf)) {
-          changes.add(next);
-        }
+                copyWithType(Markups.getRemovedMarkup(tombstone), matcher.group(3)),
+                matcher.group(2).equals("+"),
+                Long.parseLong(matcher.group(1))));
       }
     }
-    changes.removeIf(
-        each -> each.isAddition != each.hasMark(family.getList(EntryKind.MARK), sites));
+    changes.sort(Comparator.comparingLong(MarkChange::generation));
     return changes;
   }
 
-  boolean coversCell(Cell cell, SiteTable sites) {
-    return cell.range.family().id == family.id
-        && Markups.countCharacters(markup, cell.text, sites) > 0;
-  }
-
-  /** Reverts those {@code changes} in {@code marks} that are hidden, unless an equal one is not. */
-  static void revertHidden(
-      List<MarkChange> changes,
-      Predicate<MarkChange> isHidden,
-      List<Markup> marks,
-      SiteTable sites) {
-    List<MarkChange> hidden = changes.stream().filter(isHidden).toList();
-    for (MarkChange each : hidden) {
-      if (changes.stream()
-          .noneMatch(
-              other ->
-                  !hidden.contains(other)
-                      && other.isAddition == each.isAddition
-                      && Markups.haveSameValue(other.markup, each.markup))) {
-        each.revertIn(marks, sites);
-      }
+  /** Returns one mark for each range and format among {@code changes}. */
+  public static List<Markup> listDistinctMarks(List<MarkChange> changes) {
+    List<Markup> marks = new ArrayList<>(0);
+    for (MarkChange change : changes) {
+      marks.removeIf(markup -> Markups.haveSameValue(markup, change.markup));
+      marks.add(change.markup);
     }
+    return marks;
   }
 
-  private void revertIn(List<Markup> marks, SiteTable sites) {
-    if (isAddition) {
-      Markups.eraseRange(marks, markup, _ -> true, family.text, sites);
-    } else if (!hasMark(marks, sites)) {
-      marks.add(markup);
-    }
+  /** Returns whether this changes the format of {@code other} on all of its characters. */
+  public boolean coversMark(Markup other, SiteTable sites) {
+    return Markups.shareRange(markup, other, sites)
+        && Markups.haveSameValue(Markups.intersectRanges(markup, other, sites), other);
   }
 
-  private boolean hasMark(List<Markup> marks, SiteTable sites) {
-    return marks.stream().anyMatch(other -> Markups.shareRange(other, markup, sites));
-  }
-
-  private boolean isInverseOf(MarkChange other) {
-    return isAddition != other.isAddition
-        && change.isEquivalentTo(other.change)
-        && Markups.haveSameValue(markup, other.markup);
+  /** Returns the mark whose erasure records this change. */
+  public Markup encodeMarkup() {
+    return copyWithType(
+        markup, TYPE_PREFIX + generation + (isAddition ? "+" : "-") + markup.type());
   }
 
   private static Markup copyWithType(Markup markup, String type) {

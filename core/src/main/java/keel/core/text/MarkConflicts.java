@@ -1,10 +1,12 @@
 package keel.core.text;
 
-import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keel.core.MergeRules;
+import keel.core.state.Entry;
 import keel.core.state.SiteTable;
 
 /**
@@ -12,40 +14,114 @@ import keel.core.state.SiteTable;
  * shows differently. Each becomes a hidden side; the shown characters do not depend on marks.
  */
 record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
+  /** The cells of a number in {@code branch}, and those with its neighbours that are not shown. */
+  private record Version(Branch branch, int from, int wordStart, int wordEnd, int to) {}
+
   /**
-   * Returns whether the merged text must not have {@code change}. If so, one of {@code hunks} then
-   * lists its version.
+   * Gives {@code marks} the state of {@code mark} in the shown version, and lists other changes.
    */
-  boolean hideChange(MarkChange change, List<Hunk> hunks) {
+  void mergeMark(DisputedMark mark, List<Entry.Markup> marks, List<Hunk> hunks) {
     IntSummaryStatistics indexes =
         IntStream.range(0, cells.size())
-            .filter(index -> change.coversCell(cells.get(index), sites))
+            .filter(index -> mark.coversCell(cells.get(index)))
             .summaryStatistics();
     if (indexes.getCount() == 0) {
-      return false;
+      return;
     }
-    Branch author = Branch.ofHead(change.change().getViewers(heads.size()).nextSetBit(0), 0);
-    int from = findRangeBound(indexes.getMin(), -1, author) + 1;
-    int to = findRangeBound(indexes.getMax(), 1, author);
-    List<Branch> shown =
+    List<Cell> marked = cells.subList(indexes.getMin(), indexes.getMax() + 1);
+    List<Version> versions =
         IntStream.range(0, heads.size())
-            .mapToObj(head -> Branch.ofHead(head, 0))
-            .filter(branch -> isShown(from, to, branch))
+            .mapToObj(
+                head -> findVersion(Branch.ofHead(head, 0), indexes.getMin(), indexes.getMax()))
             .toList();
-    if (shown.stream().anyMatch(branch -> branch.hasSeen(change.change()))) {
-      return false;
+    List<Branch> shown = listShownBranches(versions);
+    Branch winner =
+        shown.stream()
+            .filter(
+                branch ->
+                    shown.stream()
+                        .noneMatch(
+                            other ->
+                                mark.isIn(other) != mark.isIn(branch)
+                                    && mark.isChangedBy(other, branch)))
+            .findFirst()
+            .orElse(shown.getFirst());
+    boolean isVisible = marked.stream().anyMatch(cell -> cell.isShown);
+    if (isVisible) {
+      mark.setPresent(marks, mark.isIn(winner));
     }
-    if (hunks.stream()
-        .filter(hunk -> hunk.from() <= indexes.getMin() && indexes.getMax() < hunk.to())
-        .flatMap(hunk -> hunk.listHiddenSides().stream())
-        .noneMatch(branch -> change.change().isSeenBy(branch.head()))) {
-      List<Branch> sides = new ArrayList<>(shown.subList(0, Math.min(1, shown.size())));
-      sides.add(author);
-      hunks.add(
-          new Hunk(
-              from, to, sides, !shown.isEmpty(), List.of(), List.of(), List.of(change.change())));
+    boolean isCombined =
+        versions.stream().noneMatch(each -> isShown(each.from, each.to, each.branch));
+    for (Version version : versions) {
+      Branch branch = version.branch;
+      boolean isOwnChange =
+          mark.isChangedBy(branch, winner)
+              && versions.stream()
+                  .noneMatch(
+                      other ->
+                          mark.isChangedBy(other.branch, branch)
+                              && !mark.isChangedBy(branch, other.branch));
+      if (!shown.contains(branch)
+          && marked.stream().anyMatch(cell -> cell.isIn(branch))
+          && (mark.isIn(branch) != mark.isIn(winner) || !isVisible)
+          && (isOwnChange || (isCombined && isShown(version.from, version.wordEnd, branch)))) {
+        addSide(version, winner, mark.listChanges(), hunks);
+      }
     }
-    return true;
+  }
+
+  private Version findVersion(Branch branch, int first, int last) {
+    return new Version(
+        branch,
+        findRangeBound(first, -1, branch) + 1,
+        findWordBound(first, -1, branch) + 1,
+        findWordBound(last, 1, branch),
+        findRangeBound(last, 1, branch));
+  }
+
+  /** Prefers those whose number is shown with both of its neighbours, and then with its unit. */
+  private List<Branch> listShownBranches(List<Version> versions) {
+    return Stream.<Predicate<Version>>of(
+            each -> isShown(each.from, each.to, each.branch),
+            each -> isShown(each.wordStart, each.to, each.branch),
+            each -> isShown(each.wordStart, each.wordEnd, each.branch),
+            _ -> true)
+        .map(filter -> versions.stream().filter(filter).map(Version::branch).toList())
+        .filter(branches -> !branches.isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The overlapping ranges of one branch form one side, so that a choice gives all its marks. */
+  private static void addSide(
+      Version version, Branch winner, List<Change> changes, List<Hunk> hunks) {
+    int from = version.from;
+    int to = version.to;
+    for (int index = hunks.size() - 1; index >= 0; index--) {
+      Hunk hunk = hunks.get(index);
+      Predicate<Branch> isSame = branch -> branch.head() == version.branch.head();
+      if (hunk.from() < to
+          && from < hunk.to()
+          && hunk.listHiddenSides().stream().anyMatch(isSame)) {
+        if (hunk.from() <= version.wordStart && version.wordEnd <= hunk.to()) {
+          return;
+        }
+        from = Math.min(from, hunk.from());
+        to = Math.max(to, hunk.to());
+        hunks.set(
+            index,
+            new Hunk(
+                hunk.from(),
+                hunk.to(),
+                hunk.sides().stream().filter(isSame.negate()).toList(),
+                hunk.showsFirstSide(),
+                hunk.equalSides(),
+                hunk.sharedSides(),
+                hunk.markChanges()));
+      }
+    }
+    hunks.add(
+        new Hunk(from, to, List.of(winner, version.branch), true, List.of(), List.of(), changes));
   }
 
   /** Includes the next word in the direction {@code step} if its sentence shows another one. */

@@ -53,11 +53,8 @@ final class MarkMerger {
   /** Also adds to {@code hunks} the versions whose {@link MarkChange} it reverts. */
   void addToPatch(Patch patch, MarkConflicts conflicts, List<Hunk> hunks) {
     listDisputedTombstones().stream().filter(Markups::isErasure).forEach(this::applyErasure);
-    MarkChange.revertHidden(
-        MarkChange.listDisputed(family, heads, sites),
-        change -> conflicts.hideChange(change, hunks),
-        marks,
-        sites);
+    DisputedMark.listAll(family, heads, sites)
+        .forEach(mark -> conflicts.mergeMark(mark, marks, hunks));
     List<Entry.Markup> stored = family.getList(EntryKind.MARK);
     if (!marks.equals(stored)) {
       stored.stream()

@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keel.core.Mark;
 import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
@@ -104,6 +107,16 @@ public final class Markups {
                     text.getRankAfter(markup.last(), sites),
                     markup.type(),
                     markup.attributes()))
+        .toList();
+  }
+
+  /** Returns the marks of {@code family}, and those that were removed with their characters. */
+  public static List<Markup> listPresentAndRemoved(Node family) {
+    return Stream.concat(
+            family.<Markup>getList(EntryKind.MARK).stream(),
+            family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+                .filter(tombstone -> !isErasure(tombstone))
+                .map(MarkTombstone::markup))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import keel.core.MergeRules;
@@ -26,11 +27,7 @@ final class SideBuilder {
   private record RankedChange(Change change, int viewerCount) {}
 
   /** Includes the text, because different versions can be attributed to the same change. */
-  private record VersionKey(long author, String text) {
-    VersionKey(HiddenSide side) {
-      this(side.author(), side.text());
-    }
-  }
+  private record VersionKey(long author, String text, Map<Marks.Format, BitSet> marks) {}
 
   private final Hunk hunk;
   private final List<Cell> cells;
@@ -81,7 +78,7 @@ final class SideBuilder {
         removeEntry(entry, patch);
         continued.add(entry);
       } else if (rules == MergeRules.FORMAT_2 || hasAllShownWords(entry)) {
-        index.listOpenSides(entry).forEach(side -> listedVersions.add(new VersionKey(side)));
+        index.listOpenSides(entry).forEach(side -> listedVersions.add(createKey(side)));
       }
     }
     if (hunk.listHiddenSides().isEmpty() && hunk.equalSides().isEmpty()) {
@@ -96,7 +93,7 @@ final class SideBuilder {
     for (Branch branch : hunk.listHiddenSides()) {
       HiddenSide side = createSide(branch, findAuthor(branch, changes));
       boolean losesWord = unlistedWords.removeIf(cell -> cell.isIn(branch));
-      if (listedVersions.add(new VersionKey(side)) || losesWord) {
+      if (listedVersions.add(createKey(side)) || losesWord) {
         List<Entry.TextSides> closing = new ArrayList<>(closedEntries);
         closing.removeIf(closed -> !SideIndex.closes(closed, entry, side));
         if (closing.isEmpty() || losesWord) {
@@ -126,15 +123,12 @@ final class SideBuilder {
         || !cells.getFirst().range.equals(cells.getLast().range)) {
       return 0;
     }
-    List<Change> markChanges =
-        MarkChange.listDisputed(family, heads, sites).stream()
-            .filter(each -> cells.stream().anyMatch(cell -> each.coversCell(cell, sites)))
-            .map(MarkChange::change)
+    List<DisputedMark> disputed =
+        DisputedMark.listAll(family, heads, sites).stream()
+            .filter(mark -> cells.stream().anyMatch(mark::coversCell))
             .toList();
-    boolean hasMarkChange =
-        markChanges.stream()
-            .anyMatch(each -> each.isSeenBy(branch.head()) && !each.isSeenBy(winner.head()));
-    if (hasMarkChange && markChanges.stream().anyMatch(each -> !each.isSeenBy(branch.head()))) {
+    boolean hasMarkChange = disputed.stream().anyMatch(mark -> mark.isChangedBy(branch, winner));
+    if (hasMarkChange && disputed.stream().anyMatch(mark -> mark.isChangedBy(winner, branch))) {
       return 0;
     }
     long delta = 0;
@@ -179,6 +173,13 @@ final class SideBuilder {
                                 && cell.range.family().id == family.id)
                     .limit(1))
         .allMatch(cell -> Confirmations.isInRange(cell, entry, sites));
+  }
+
+  private VersionKey createKey(HiddenSide side) {
+    return new VersionKey(
+        side.author(),
+        side.text(),
+        rules == MergeRules.FORMAT_2 ? Map.of() : Marks.computeCoverage(side.marks()));
   }
 
   private boolean overlapsHunk(Entry.TextSides entry) {

@@ -20,9 +20,14 @@ public final class SideIndex {
   }
 
   /** Equal for two sides of which one makes the other redundant. */
-  private record OpenKey(long author, String text, IntList lower, IntList upper) {
+  private record OpenKey(long author, long baseDelta, String text, IntList lower, IntList upper) {
     OpenKey(TextSides entry, HiddenSide side) {
-      this(side.author(), side.text(), IntList.of(entry.lower()), IntList.of(entry.upper()));
+      this(
+          side.author(),
+          side.baseDelta(),
+          side.text(),
+          IntList.of(entry.lower()),
+          IntList.of(entry.upper()));
     }
   }
 

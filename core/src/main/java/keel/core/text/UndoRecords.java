@@ -78,7 +78,11 @@ public final class UndoRecords {
             && OrderKeys.compare(withdrawal.lower(), promotion.upper(), sites) < 0
             && !heads.getChange(family, promotion.id()).isSeenByAny(change.getViewers(heads.size()))
             && !tryShowBase(
-                Confirmations.listCells(promotion, family, cells, sites), promoted, base, sites)) {
+                cells,
+                Confirmations.listCells(promotion, family, cells, sites),
+                promoted,
+                base,
+                sites)) {
           TextSides opened =
               new TextSides(
                   promotion.id(),
@@ -95,7 +99,7 @@ public final class UndoRecords {
   }
 
   private static boolean tryShowBase(
-      List<Cell> range, HiddenSide promoted, HiddenSide base, SiteTable sites) {
+      List<Cell> cells, List<Cell> range, HiddenSide promoted, HiddenSide base, SiteTable sites) {
     Text text = base.toText(sites);
     List<Cell> baseCells =
         range.stream()
@@ -105,15 +109,25 @@ public final class UndoRecords {
                         < text.getRankAfter(cell.getFirstKey(), sites))
             .toList();
     if (promoted.author() != base.author()
+        || promoted.hasMarkChange()
         || !promoted.hasBase(text, sites)
         || !Cell.renderShown(range).equals(promoted.text())
-        || range.stream().map(cell -> cell.range).distinct().count() > 1
+        || range.stream().map(cell -> cell.range).distinct().count() != 1
+        || startsWithWord(cells.subList(0, cells.indexOf(range.getFirst())).reversed())
+        || startsWithWord(cells.subList(cells.indexOf(range.getLast()) + 1, cells.size()))
         || baseCells.stream().mapToInt(cell -> cell.text.length()).sum() != text.length()) {
       return false;
     }
     range.forEach(cell -> cell.isShown = false);
     baseCells.forEach(cell -> cell.isShown = true);
     return true;
+  }
+
+  private static boolean startsWithWord(List<Cell> cells) {
+    return cells.stream()
+        .filter(cell -> cell.isShown || cell.isStoredBreak())
+        .limit(1)
+        .anyMatch(Cell::isWordPart);
   }
 
   private static List<TextSides> listEntries(Node family, String flag) {

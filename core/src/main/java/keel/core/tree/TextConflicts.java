@@ -128,7 +128,10 @@ public final class TextConflicts {
 
       for (TextSides side : family.<TextSides>getList(EntryKind.TEXT_SIDE)) {
         Patch.Item<TextSides> item = new Patch.Item<>(family.id, side);
-        List<HiddenSide> open = filter.test(item) ? index.listOpenSides(side) : List.of();
+        List<HiddenSide> open =
+            filter.test(item) && resolution.hasFamily(side.upperFamily())
+                ? index.listOpenSides(side)
+                : List.of();
         TextSides range = includeShownSources(family, side.withSides(open));
         if (!open.isEmpty() && mayCoverNode(new Patch.Item<>(family.id, range))) {
           Located first =

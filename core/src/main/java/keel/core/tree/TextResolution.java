@@ -114,6 +114,11 @@ public final class TextResolution {
     return families.get(id);
   }
 
+  /** Only a malformed edit names another family. */
+  boolean hasFamily(long id) {
+    return families.containsKey(id);
+  }
+
   public Collection<Node> listFamilies() {
     return families.values();
   }

@@ -28,6 +28,7 @@ public final class IntentionChecker {
     SEPARATE_RANGES,
     LIVE_TYPING,
     MARKS,
+    EXPONENTS,
     RESOLUTIONS,
     TRACED_CHARACTERS,
     SURROGATE_PAIRS,
@@ -50,6 +51,7 @@ public final class IntentionChecker {
             case SURROGATE_PAIRS ->
                 new TracedCharacterWorkload(TracedCharacterWorkload.FIRST_SUPPLEMENTARY_LETTER);
             case MARKS -> new MarkWorkload();
+            case EXPONENTS -> new ExponentWorkload();
             case RESOLUTIONS -> new ResolutionWorkload();
             case TRACED_WORDS -> new TracedWordWorkload();
             case HOT_PARAGRAPH -> new HotParagraphWorkload();

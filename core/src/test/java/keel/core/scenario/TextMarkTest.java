@@ -351,6 +351,49 @@ class TextMarkTest {
   }
 
   @Test
+  void exponentsOfOneAuthorFormOneSide() {
+    createPeers("Use 106 to 108 Pa", "");
+    first.addMark("t", "6", "sup");
+    first.addMark("t", "8", "sup");
+    second.replaceText("t", "to", "or");
+    mergeText();
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Use 10^6 to 10^8 Pa");
+  }
+
+  @Test
+  void toggledMarkKeepsTheExponentOfAChangedNumber() {
+    createPeers("Use 106 Pa", "");
+    first.addMark("t", "6", "sup");
+    first.removeMark("t", "6", "sup");
+    second.addMark("t", "6", "sup");
+    second.replaceText("t", "1", "2");
+    assertThat(mergeText()).isEqualTo("Use 20^6 Pa");
+  }
+
+  @Test
+  void sideOfALateMarkHasItsUnitAndEarlierMarks() {
+    createPeers("Use C2H6 gas here", "2");
+    String revision = first.getRevision("t");
+    second.replaceText("t", "C2H6 gas", "dry air");
+    mergeText();
+    first.apply(new Operation.AddMark(first.getId("t"), new Mark(7, 8, "sup", Map.of()), revision));
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Use C^2H^6 gas here");
+  }
+
+  @Test
+  void undoOfOneHiddenMarkKeepsTheOtherListed() {
+    createPeers("Use C2H6 gas", "");
+    first.addMark("t", "2", "sup");
+    Id mark = first.addMark("t", "6", "sup");
+    second.replaceText("t", "gas", "fuel");
+    mergeText();
+    first.undoEdit(mark);
+    assertThat(first.describeConflicts()).hasSize(1);
+  }
+
+  @Test
   void markAloneCompetesWithAChangeOfItsNumber() {
     createPeers("Limit 106 Pa", "");
     first.addMark("t", "6", "sup");

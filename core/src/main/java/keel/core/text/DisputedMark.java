@@ -1,0 +1,68 @@
+package keel.core.text;
+
+import java.util.List;
+import keel.core.state.Entry.Markup;
+import keel.core.state.Node;
+import keel.core.state.SiteTable;
+
+/** A mark on a part of a number, with its {@code changes}, of which some head lacks one. */
+record DisputedMark(
+    Node family, Markup markup, List<MarkChange> changes, Heads heads, SiteTable sites) {
+  static List<DisputedMark> listAll(Node family, Heads heads, SiteTable sites) {
+    List<MarkChange> all = MarkChange.listAll(family);
+    List<MarkChange> disputed =
+        all.stream()
+            .filter(each -> !heads.getChange(family, each.markup().id()).isCommon())
+            .toList();
+    return MarkChange.listDistinctMarks(disputed).stream()
+        .map(
+            markup ->
+                new DisputedMark(
+                    family,
+                    markup,
+                    all.stream().filter(each -> each.coversMark(markup, sites)).toList(),
+                    heads,
+                    sites))
+        .toList();
+  }
+
+  boolean coversCell(Cell cell) {
+    return cell.range.family().id == family.id
+        && Markups.countCharacters(markup, cell.text, sites) > 0;
+  }
+
+  boolean isIn(Branch branch) {
+    return isInBase(branch, branch);
+  }
+
+  /** Returns whether {@code branch} differs from what both branches have seen. */
+  boolean isChangedBy(Branch branch, Branch other) {
+    return isIn(branch) != isInBase(branch, other);
+  }
+
+  List<Change> listChanges() {
+    return changes.stream().map(this::getChange).filter(change -> !change.isCommon()).toList();
+  }
+
+  /** Adds this mark to {@code marks}, or removes it. */
+  void setPresent(List<Markup> marks, boolean isPresent) {
+    if (!isPresent) {
+      Markups.eraseRange(marks, markup, _ -> true, family.text, sites);
+    } else if (marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))) {
+      marks.add(markup);
+    }
+  }
+
+  boolean isInBase(Branch first, Branch second) {
+    for (MarkChange each : changes.reversed()) {
+      if (getChange(each).isSeenBy(first.head()) && getChange(each).isSeenBy(second.head())) {
+        return each.isAddition();
+      }
+    }
+    return !changes.getFirst().isAddition();
+  }
+
+  private Change getChange(MarkChange change) {
+    return heads.getChange(family, change.markup().id());
+  }
+}
