@@ -140,7 +140,7 @@ paths:
       summary: Replace a text in all labels and texts of a subtree, as one edit
       description: >-
         It changes visible nodes and their footnotes, and keeps their marks. An occurrence never spans generated words, such as a
-        quantity's unit. No match is 409 `unchanged`, and over 200,000 matches, or 5,000 in one node, are 413.
+        quantity's unit. No match is 409 `unchanged`, and over 200,000 matches are 413.
       parameters:
         - { $ref: "#/components/parameters/IdempotencyKey" }
       requestBody:

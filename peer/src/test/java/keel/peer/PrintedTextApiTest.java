@@ -60,14 +60,6 @@ class PrintedTextApiTest {
   }
 
   @Test
-  void replacementRefusesTooManyMatchesInOneNode() throws Exception {
-    importChapter("<para>" + "50 Nm. ".repeat(5001) + "</para>");
-
-    peer.sendPost("/replacements", "{'find':'50','replace':'60'}")
-        .assertError(413, "too_large", "in one node");
-  }
-
-  @Test
   void replacementCountsOnlyPrintedTitlesAndNumbers() throws Exception {
     importChapter(
         "<info><title>SAE oil</title></info><para>10<superscript>3</superscript> or 103</para>");

@@ -19,6 +19,7 @@ import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
+import keel.core.Replacement;
 import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.StorageException.Code;
@@ -62,6 +63,23 @@ class LocalEditTest {
     assertThat(sendableEdits).extracting(Edit::getId).containsExactly(edit);
     assertThat(replica.getSendableVersion().contains(edit)).isTrue();
     assertThat(readAll(runtime, cursor)).isEmpty();
+  }
+
+  @Test
+  void replacementInALongTextIsBuiltOnAWorker() {
+    Id node = runtime.await(submitInsert(replica, "a", null)).created().getFirst();
+    Operation typing = new Operation.Splice(node, 0, 0, "50 Nm. ".repeat(3000), null);
+    runtime.await(replica.submitEdit("Ada", List.of(typing), null));
+
+    CompletableFuture<EditReceipt> future =
+        replica.submitEdit(
+            "Ada",
+            List.of(new Operation.Replace(node, new Replacement("50", "60", true, false))),
+            null);
+
+    assertThat(replica.getDocument().getNode(node).text()).startsWith("50 Nm");
+    runtime.await(future);
+    assertThat(replica.getDocument().getNode(node).text()).startsWith("60 Nm. ".repeat(3000));
   }
 
   @Test

@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -51,6 +53,7 @@ final class TextRecorder {
 
   private final Long2ObjectMap<MarkSnapshot> formerMarks = new Long2ObjectLinkedOpenHashMap<>(2);
 
+  private final Map<Long, Integer> nextGenerations = new HashMap<>();
   private long lastMergeId = PackedIds.NONE;
 
   TextRecorder(EditContext edit) {
@@ -199,15 +202,22 @@ final class TextRecorder {
 
   /** Removes those characters of {@code text} that {@code family} has. */
   void removeCharacters(Node family, Text text) {
-    int generation = Tombstones.getNextGeneration(family);
+    int generation = getNextGeneration(family);
     removeCopies(
         family,
         text,
-        (key, characters, copy) ->
-            Tombstones.insertTombstone(
-                edit,
-                family,
-                new Entry.Tombstone(edit.createId(), generation, key, characters, copy)));
+        (key, characters, copy) -> {
+          Tombstones.insertTombstone(
+              edit,
+              family,
+              new Entry.Tombstone(edit.createId(), generation, key, characters, copy));
+          nextGenerations.put(family.id, generation + 1);
+        });
+  }
+
+  /** Reads the tombstones of {@code family} once, however many splices the edit has. */
+  private int getNextGeneration(Node family) {
+    return nextGenerations.computeIfAbsent(family.id, _ -> Tombstones.getNextGeneration(family));
   }
 
   private void removeCopies(Node family, Text text, RemovalListener listener) {
@@ -245,8 +255,9 @@ final class TextRecorder {
 
   /** Records the end of the boundary or join {@code id}. */
   void insertBreakTombstone(Node family, int[] key, long id) {
-    int generation = Tombstones.getNextGeneration(family);
+    int generation = getNextGeneration(family);
     edit.insertEntry(family.id, new Entry.Tombstone(edit.createId(), generation, key, "", id));
+    nextGenerations.put(family.id, generation + 1);
   }
 
   /** Writes one head for each group of connected families that has been opened. */
@@ -279,6 +290,7 @@ final class TextRecorder {
           id, new Entry.TextHead(headId, edit.textTimestamp, context.toIdsWithoutSiteOf(headId)));
     }
     formerHeads.clear();
+    nextGenerations.clear();
     changedMembers.clear();
   }
 

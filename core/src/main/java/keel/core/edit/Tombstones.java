@@ -50,11 +50,10 @@ final class Tombstones {
 
   /** Extends the tombstone of the previous keystroke if it can, which cancels in a composition. */
   static void insertTombstone(EditContext edit, Node family, Entry.Tombstone tombstone) {
-    int index = family.findEntry(tombstone.id() - Entry.Tombstone.IDS_PER_REMOVAL);
+    long previousId = tombstone.id() - Entry.Tombstone.IDS_PER_REMOVAL;
+    int index = edit.isNew(previousId) ? -1 : family.findEntry(previousId);
     Entry.Tombstone extended = null;
-    if (index >= 0
-        && family.getEntries()[index] instanceof Entry.Tombstone previous
-        && !edit.isNew(previous.id())) {
+    if (index >= 0 && family.getEntries()[index] instanceof Entry.Tombstone previous) {
       extended = extendTombstone(previous, tombstone);
       if (extended != null) {
         edit.removeEntry(family.id, previous.id());

@@ -31,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class ReplacementResource {
   private static final int MAX_TEXT_LENGTH = 10_000;
   private static final int MAX_MATCH_COUNT = 200_000;
-
-  /** Each splice reads all entries of its node, and other saves wait for the edit. */
-  private static final int MAX_NODE_MATCH_COUNT = 5_000;
-
   private static final long MAX_INSERTED_LENGTH = 16 << 20;
   private static final int PREVIEWED_NODE_COUNT = 100;
   private static final char OBJECT_CHARACTER = '\ufffc';
@@ -46,7 +42,6 @@ final class ReplacementResource {
   private static final class Matches {
     final List<Id> nodes = new ArrayList<>();
     int matchCount;
-    @Nullable Id oversizedNode;
     private long digest;
 
     /** Returns a digest of the nodes and their numbers of matches. */
@@ -60,7 +55,6 @@ final class ReplacementResource {
       if (count > 0 || (node.state().isVisible() && replacement.followsLabel(node))) {
         nodes.add(node.id());
         matchCount += count;
-        oversizedNode = count > MAX_NODE_MATCH_COUNT ? node.id() : oversizedNode;
         digest += Hashes.combine(Hashes.combine(node.id().site(), node.id().counter()), count);
       }
       return node.state().isVisible();
@@ -132,11 +126,6 @@ final class ReplacementResource {
       throw HttpException.createTooLarge(
           "%d occurrences exceed the limit of %d in one edit; replace them one subtree at a time"
               .formatted(matches.matchCount, maxCount));
-    }
-    if (matches.oversizedNode != null) {
-      throw HttpException.createTooLarge(
-          "the occurrences in node %s exceed the limit of %d in one node; split its text first"
-              .formatted(matches.oversizedNode, MAX_NODE_MATCH_COUNT));
     }
     return matches.nodes.stream().<Operation>map(id -> new Operation.Replace(id, printed)).toList();
   }

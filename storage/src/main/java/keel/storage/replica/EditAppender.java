@@ -39,6 +39,9 @@ final class EditAppender {
   /** Changing a node takes about as long as inserting this many. */
   private static final int INSERTS_PER_CHANGE = 8;
 
+  /** A replacement in a long text may have many matches. */
+  private static final int CHARACTERS_PER_INSERT = 8;
+
   private final DurableReplica replica;
   private final StorageEnvironment environment;
   private final WriteAheadLog log;
@@ -153,7 +156,11 @@ final class EditAppender {
       switch (operation) {
         case Operation.Insert insert -> nodes.add(insert.content());
         case Operation.Base _ -> {}
-        case Operation.Replace _ -> minCount -= INSERTS_PER_CHANGE;
+        case Operation.Replace replace -> {
+          int length =
+              minCount > 0 ? replica.getDocument().getNode(replace.node()).text().length() : 0;
+          minCount -= Math.max(INSERTS_PER_CHANGE, length / CHARACTERS_PER_INSERT);
+        }
         case Operation.Revert revert -> minCount -= INSERTS_PER_CHANGE * revert.inverseCount();
         default -> {
           return false;
