@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -217,7 +218,9 @@ final class TextReverter {
     if (!TextDifference.compute(current, splice.inserted(), edit.sites).isEmpty()
         || !range.isContiguous(edit.nodes)
         || adjoinsSkipped(range)
-        || EqualChanges.isTypedByOthers(range.family(), current)) {
+        || TextDifference.compute(splice.removed(), current, edit.sites).stream()
+            .anyMatch(
+                each -> EqualChanges.isTypedByOthers(range.family(), each.getInserted(current)))) {
       return false;
     }
     if (splice.before() == null || splice.after() == null) {
@@ -228,7 +231,8 @@ final class TextReverter {
     if (splice.markHash() != 0
         && splice.markHash() != range.hashNumberMarks(words)
         && words.hasEdgeWordsOf(earlier)
-        && changesEdgeWord(current, splice)) {
+        && Stream.of(current, splice.removed())
+            .anyMatch(text -> extendsWord(text.getCharacters(), words))) {
       return false;
     }
     // After a skipped step, changed words may be the replacement of the text that was skipped.
@@ -238,10 +242,9 @@ final class TextReverter {
             current.getCharacters(), splice.removed().getCharacters(), earlier);
   }
 
-  /** Returns false if the splice only added or removed words with their space. */
-  private static boolean changesEdgeWord(Text inserted, Inverse.RevertSplice splice) {
-    String characters = inserted.getCharacters() + splice.removed().getCharacters();
-    return Words.findEnd(characters, 0) == characters.length();
+  private static boolean extendsWord(String characters, Surroundings words) {
+    return Words.isInsideWord(words.before() + characters, words.before().length())
+        || Words.isInsideWord(characters + words.after(), characters.length());
   }
 
   /** Keystrokes at one point had the same text on one side, even if text has come between since. */

@@ -224,7 +224,7 @@ public final class TextConflicts {
           includesDeleted && spans.stream().noneMatch(span -> span.host() == host)
               ? Joins.findRecord(nodes, host)
               : null;
-      if (record != null) {
+      if (record != null && !record.state.isVisible() && !Joins.isJoined(nodes, record)) {
         deletedSpans.add(findSpan(record, side, first, last));
       }
     }

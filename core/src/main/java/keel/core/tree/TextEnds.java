@@ -49,6 +49,10 @@ public final class TextEnds {
 
   /** Returns the node that shows the last visible part of the member of {@code end}, or null. */
   private static @Nullable Node findHost(NodeSource nodes, Entry.Crossing end) {
+    if (nodes.findNode(end.node()) == null
+        || (end.placementId() != PackedIds.NONE && nodes.findNode(end.placementId()) == null)) {
+      return null; // Only a malformed edit names an unknown node.
+    }
     Boundaries boundaries =
         nodes.getTextFamily(nodes.getNode(end.node())).getBoundaries(EntryKind.TEXT_BOUNDARY);
     int lastIndex = boundaries.size();

@@ -6,7 +6,7 @@ import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Histories that still fail. See journal/bug-conflicts-across-paragraphs.md. */
+/** Histories that fail, or once did. See journal/bug-conflicts-across-paragraphs.md. */
 class KnownTextFaultsTest {
   @Test
   void chosenSideRevivesNoWordOfADeletedParagraph() {
@@ -77,6 +77,66 @@ class KnownTextFaultsTest {
   @Test
   void undoneJoinTruncatesNoWordInSide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7003088);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void conflictOfReversedPartsListsAllItsWords() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8210589, 8401357);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void conflictListsItsWordsInADeletedParagraph() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8402807, 8413975);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resumedJoinFusesNoWords() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8208837, 8303830, 8415335);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resumedJoinAddsNoSpace() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8010316, 8212907, 8216557);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfAMoveThatOverrodeAJoinCutsNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8129492);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sideInADeletedParagraphFusesNoWords() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8114078, 8211726);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void redoOfAStaleSpliceKeepsTheTextThatItHid() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8217295);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoneSplitRevivesNoWithdrawnWord() {
+    assertHistoriesPass(WorkloadType.WORDS, 8117839);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfARedoShowsTheSameSide() {
+    assertHistoriesPass(WorkloadType.MARKS, 8311727);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void exponentOfAThirdSideStaysHidden() {
+    assertHistoriesPass(WorkloadType.EXPONENTS, 8400686, 8419158);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
