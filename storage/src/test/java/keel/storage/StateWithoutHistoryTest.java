@@ -3,13 +3,18 @@ package keel.storage;
 import static keel.storage.Fixtures.submitInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import keel.core.Conflict;
 import keel.core.Difference;
+import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
+import keel.storage.composition.CompositionCodec;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of a peer that holds recent edits only as part of its state. */
+/** A peer that holds recent edits only as part of its state. */
 class StateWithoutHistoryTest {
   private final TestRuntime runtime = new TestRuntime(1);
   private final MemoryDisk disk = new MemoryDisk();
@@ -30,14 +35,45 @@ class StateWithoutHistoryTest {
   }
 
   @Test
+  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned() {
+    assertRetryGetsTheFirstReply(false);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-retry-after-lost-history.md",
       withExceptions = AssertionError.class)
-  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned() {
+  void retryOfARequestThatALaterOneFollowedGetsTheFirstReply() {
+    assertRetryGetsTheFirstReply(true);
+  }
+
+  @Test
+  void earlyRetryIsListedOnceACompositionHasReturned() {
+    Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
+    Replica restored = Fixtures.open(runtime, disk.copyAfterKill());
+    Replica original = Fixtures.open(runtime, disk);
+    runtime.await(submitInsert(original, "Open the valve", "key"));
+    runtime.await(submitInsert(restored, "Open the valve", "key"));
+    List<Edit> edits = Fixtures.readMissing(runtime, original, restored.getSendableVersion());
+
+    runtime.await(
+        restored.mergeComposition(CompositionCodec.compress(Composer.composeEdits(edits)).bytes()));
+    runtime.runAllTasks();
+    restored.runMaintenance();
+
+    assertThat(restored.getDocument().listConflicts())
+        .extracting(Conflict::kind)
+        .containsExactly(Conflict.Kind.REPEATED_REQUEST);
+  }
+
+  private void assertRetryGetsTheFirstReply(boolean hasLaterRequest) {
     Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
     MemoryDisk oldCopy = disk.copyAfterKill();
     Replica original = Fixtures.open(runtime, disk);
     EditReceipt first = runtime.await(submitInsert(original, "Open the valve", "key"));
+    if (hasLaterRequest) {
+      runtime.await(submitInsert(original, "Close the valve", "later key"));
+    }
     Replica joiner = Fixtures.join(runtime, original, new MemoryDisk());
     Replica restored = Fixtures.open(runtime, oldCopy);
     runtime.await(restored.mergeComposition(readComposition(joiner, restored)));

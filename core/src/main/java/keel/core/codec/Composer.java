@@ -22,6 +22,7 @@ public final class Composer {
   private final EditDecoder decoder = new EditDecoder(sites, null);
   private final StepComposer steps = new StepComposer();
   private final Int2ObjectOpenHashMap<CounterRange> ranges = new Int2ObjectOpenHashMap<>();
+  private final LatestRequests requests = new LatestRequests();
   private int editCount;
   private long editBytes;
   private long clock;
@@ -44,6 +45,7 @@ public final class Composer {
                 edit.timestamp()));
     decoder.open(edit, siteIndex);
     decoder.readSteps(steps);
+    requests.addEdit(edit);
     editCount++;
     editBytes += edit.bytes().length;
     clock = Math.max(clock, edit.timestamp());
@@ -56,6 +58,7 @@ public final class Composer {
     while (blocks.hasRemainingBlocks()) {
       blocks.readBlock(delta -> steps.getDelta(delta.node).addAll(delta));
     }
+    composition.getRequests().forEach(requests::addRequest);
     editCount += composition.getEditCount();
     clock = Math.max(clock, composition.getClock());
   }
@@ -77,7 +80,7 @@ public final class Composer {
   public EncodedComposition encode(int blockSize) {
     CompositionEncoder encoder = new CompositionEncoder(sites, ranges.values());
     encoder.addBlocks(steps.listNetSteps(), blockSize);
-    return encoder.finish(editCount, clock);
+    return encoder.finish(editCount, clock, requests.listRequests());
   }
 
   private int addSite(EncodedComposition.Site site) {

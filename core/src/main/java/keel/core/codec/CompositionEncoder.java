@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import keel.core.ByteWriter;
+import keel.core.KeyedRequest;
 import keel.core.codec.CompositionModel.Field;
 import keel.core.composition.CharacterRange;
 import keel.core.composition.CounterRange;
@@ -79,7 +80,7 @@ public final class CompositionEncoder extends EntryEncoder {
   }
 
   /** Returns the composition; {@code editCount} is 0 for a whole state. */
-  public EncodedComposition finish(int editCount, long clock) {
+  public EncodedComposition finish(int editCount, long clock, List<KeyedRequest> requests) {
     if (openBlockSize > 0) {
       finishBlock();
     }
@@ -108,6 +109,9 @@ public final class CompositionEncoder extends EntryEncoder {
       header.writeString(symbols.getSymbol(index));
     }
     header.writeVarint(blockCount);
+    if (!requests.isEmpty()) {
+      LatestRequests.writeRequests(header, requests);
+    }
     List<byte[]> columns = new ArrayList<>(List.of(header.toByteArray(), output.finish()));
     columns.addAll(text.encode());
     return new EncodedComposition(columns);

@@ -9,6 +9,7 @@ import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.FixedVersion;
+import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
 
 /**
@@ -18,10 +19,10 @@ import keel.core.MalformedDataException;
  * CompositionText}. Immutable.
  *
  * <p>Layout of the header: the edit count; if that is 0, whether the state is provisional; the
- * highest timestamp; the counted sites; the counted symbols; and the block count. A site is its id
- * (8 bytes) and the length of its range. Unless that is 0, the counter before the range and the
- * {@link Site#omittedCounter} follow, and for a range that starts the site, its device id and start
- * timestamp.
+ * highest timestamp; the counted sites; the counted symbols; the block count; and any {@link
+ * LatestRequests}. A site is its id (8 bytes) and the length of its range. Unless that is 0, the
+ * counter before the range and the {@link Site#omittedCounter} follow, and for a range that starts
+ * the site, its device id and start timestamp.
  */
 public final class EncodedComposition {
   /**
@@ -50,6 +51,7 @@ public final class EncodedComposition {
   private final List<String> symbols = new ArrayList<>();
 
   private final int blockCount;
+  private final List<KeyedRequest> requests;
 
   /**
    * Decodes the header, and keeps {@code columns} without a copy.
@@ -78,6 +80,7 @@ public final class EncodedComposition {
       symbols.add(header.readString());
     }
     blockCount = header.readInt(Integer.MAX_VALUE);
+    requests = header.hasRemaining() ? List.copyOf(LatestRequests.readRequests(header)) : List.of();
   }
 
   /** Returns the columns, which must not be modified. */
@@ -111,6 +114,10 @@ public final class EncodedComposition {
 
   public List<String> getSymbols() {
     return Collections.unmodifiableList(symbols);
+  }
+
+  public List<KeyedRequest> getRequests() {
+    return requests;
   }
 
   public int getBlockCount() {

@@ -61,6 +61,9 @@ public final class CompositionMerge {
         header.version.setCounterAt(index, site.to());
       }
     }
+    composition.getRequests().stream()
+        .filter(request -> header.version.contains(request.edit()))
+        .forEach(header.requests::addRequest);
     decoder = new CompositionDecoder(composition, header.sites, header.version);
   }
 

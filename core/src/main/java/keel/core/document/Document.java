@@ -8,11 +8,13 @@ import java.util.random.RandomGenerator;
 import keel.core.Edit;
 import keel.core.EmptyNodeStore;
 import keel.core.Id;
+import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
 import keel.core.NodeStore;
 import keel.core.Operation;
 import keel.core.TreeChange;
 import keel.core.Version;
+import keel.core.codec.EditedNodes;
 import keel.core.codec.EncodedComposition;
 import keel.core.edit.EditBuilder;
 import keel.core.edit.RevisionCache;
@@ -133,6 +135,11 @@ public final class Document extends StateView {
   /** Returns the nodes that {@code edit} creates, as {@link PendingEdit#getCreated} did. */
   public static List<Id> listCreatedNodes(Edit edit) {
     return EditedNodes.listCreated(edit);
+  }
+
+  /** Returns the {@link keel.core.codec.LatestRequests}. */
+  public List<KeyedRequest> listLatestRequests() {
+    return header.requests.listRequests();
   }
 
   /** Returns whether {@code site} is known, and belongs to the device {@code deviceId}. */
@@ -362,6 +369,7 @@ public final class Document extends StateView {
     long timestamp = 0;
     for (Edit edit : edits) {
       timestamp = Math.max(timestamp, edit.timestamp());
+      header.requests.addEdit(edit);
     }
     transaction.commit(timestamp);
     if (editsSinceFork != null) {

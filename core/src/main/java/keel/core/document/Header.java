@@ -1,10 +1,13 @@
 package keel.core.document;
 
 import java.util.Arrays;
+import java.util.List;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
+import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
+import keel.core.codec.LatestRequests;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 import keel.core.state.VersionVector;
@@ -14,17 +17,22 @@ import keel.core.tree.TreeSummary;
  * The part of a document's state that belongs to no node.
  *
  * <p>Layout: the format version; for each site its id, device id, start timestamp and counter; the
- * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes; and
- * further bytes only if it {@link #isProvisional}.
+ * symbols; the clock; the root; the visible node count; the tree hash; the rejecting nodes; and,
+ * unless it is 0, a byte of flags, which the {@link LatestRequests} may follow. In format 2, any
+ * bytes there mean that it {@link #isProvisional}.
  */
 final class Header {
   /** Later versions only add to the encodings of this one. */
   private static final int MIN_FORMAT_VERSION = 2;
 
+  private static final int PROVISIONAL_FLAG = 1;
+  private static final int REQUESTS_FLAG = 2;
+
   final SiteTable sites;
   final SymbolTable symbols;
   final VersionVector version;
   final TreeSummary summary = new TreeSummary();
+  final LatestRequests requests = new LatestRequests();
 
   /** The highest timestamp of an edit. */
   long clock;
@@ -71,6 +79,7 @@ final class Header {
     symbols.assignFrom(source.symbols);
     version.assignFrom(source.version);
     summary.assignFrom(source.summary);
+    requests.assignFrom(source.requests);
     clock = source.clock;
     hasMemoryArea = source.hasMemoryArea;
     hasPendingSteps = source.hasPendingSteps;
@@ -100,8 +109,13 @@ final class Header {
     output.writeVarint(summary.visibleNodeCount);
     output.writeLong(summary.treeHash);
     writeIds(output, summary.rejectingNodes);
-    if (isProvisional) {
-      output.writeByte(1);
+    List<KeyedRequest> latest = requests.listRequests();
+    int flags = (isProvisional ? PROVISIONAL_FLAG : 0) | (latest.isEmpty() ? 0 : REQUESTS_FLAG);
+    if (flags != 0) {
+      output.writeByte(flags);
+    }
+    if (!latest.isEmpty()) {
+      LatestRequests.writeRequests(output, latest);
     }
     return output.toByteArray();
   }
@@ -139,7 +153,12 @@ final class Header {
     header.summary.visibleNodeCount = input.readInt(Integer.MAX_VALUE);
     header.summary.treeHash = input.readLong();
     header.summary.rejectingNodes = readIds(input);
-    header.isProvisional = input.hasRemaining();
+    int flags =
+        !input.hasRemaining() ? 0 : header.isFormatTwo ? PROVISIONAL_FLAG : input.readByte();
+    header.isProvisional = (flags & PROVISIONAL_FLAG) != 0;
+    if ((flags & REQUESTS_FLAG) != 0) {
+      LatestRequests.readRequests(input).forEach(header.requests::addRequest);
+    }
     return header;
   }
 

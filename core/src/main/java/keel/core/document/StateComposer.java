@@ -38,7 +38,7 @@ final class StateComposer implements NodeStore.RecordVisitor {
         .forEach(
             id ->
                 encoder.addNode(NodeDelta.fromState(Objects.requireNonNull(records.loadNode(id)))));
-    return encoder.finish(0, header.clock);
+    return encoder.finish(0, header.clock, header.requests.listRequests());
   }
 
   @Override

@@ -9,9 +9,9 @@ import keel.core.ByteWriter;
 import keel.core.Edit;
 import keel.core.Hashes;
 import keel.core.Id;
+import keel.core.KeyedRequest;
 import keel.core.NodeRecord;
 import keel.core.RecordScan;
-import keel.core.document.Document;
 import keel.storage.EditReceipt;
 import keel.storage.file.Encodings;
 import keel.storage.table.LiveTable;
@@ -110,11 +110,11 @@ public final class ReplyIndex {
   }
 
   /** Adds the reply for an edit of this device of whose key only the hash is known. */
-  public void addReplyOfEdit(Edit edit) {
-    EditReceipt receipt = new EditReceipt(edit.getId(), Document.listCreatedNodes(edit));
+  public void addReplyOfRequest(KeyedRequest request) {
+    EditReceipt receipt = new EditReceipt(request.edit(), request.created());
     addRecord(
-        edit.getRequestHash(),
-        encodeReply("", receipt, NO_INVERSES, advanceTime(edit.wallClockMillis())));
+        request.hash(),
+        encodeReply("", receipt, NO_INVERSES, advanceTime(request.wallClockMillis())));
   }
 
   /** Implements {@link keel.core.edit.UndoHistory.Store}. */

@@ -138,6 +138,7 @@ public final class Repair {
     restoreCopy(FileNames.CHECKPOINT, FileFormat.CHECKPOINT);
     restoreLostCheckpoint();
     new StrayFileSalvage(disk, manifest).salvageFiles();
+    new ArchiveOrder(disk).sortFiles();
     Checkpoint checkpoint = readCheckpoint();
     if (checkpoint != null && !damagedTables.isEmpty()) {
       checkpoint = correctTables();

@@ -42,6 +42,7 @@ import keel.storage.file.MonitoredDisk;
 import keel.storage.log.LogContent;
 import keel.storage.log.WriteAheadLog;
 import keel.storage.recovery.Recovery;
+import keel.storage.repair.ArchiveOrder;
 import keel.storage.repair.RepetitionSearch;
 import keel.storage.repair.Scrubber;
 import keel.storage.segment.EditSegment;
@@ -136,6 +137,7 @@ public final class DurableReplica implements Replica {
     salvage = new SalvageQueue(this, disk, environment, returnedEdits);
     listeners.add(returnedEdits);
     recovery.logs().forEach(content -> returnedEdits.examineEdits(content.edits()));
+    returnedEdits.examineLatestRequests();
     var _ = disk.getDamage().thenAcceptAsync(this::reportDamage, environment.owner());
   }
 
@@ -468,7 +470,8 @@ public final class DurableReplica implements Replica {
                               environment, new RepetitionSearch(disk, segments)::findGroups));
             })
         .thenAccept(groups -> groups.forEach(marks::addGroup))
-        .thenCompose(_ -> marks.saveMarks());
+        .thenCompose(_ -> marks.saveMarks())
+        .thenCompose(_ -> Tasks.runOnWorker(environment, new ArchiveOrder(disk)::checkFiles));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.KeyedRequest;
 import keel.core.Operation;
 import keel.core.document.Document;
 import keel.storage.Replica;
@@ -32,6 +33,23 @@ final class RepetitionMarks {
 
   void addPair(Edit first, Id second) {
     unsavedMarks.add(new Operation.MarkRepetition(List.of(findNode(first)), first.getId(), second));
+  }
+
+  /** As {@link #addPair(Edit, Id)}, for a first edit that may not be stored. */
+  void addPair(KeyedRequest first, Id second) {
+    var _ =
+        replica
+            .flush()
+            .thenCompose(_ -> replica.findEdit(second))
+            .whenComplete(
+                (edit, _) -> {
+                  Id node =
+                      !first.created().isEmpty()
+                          ? first.created().getFirst()
+                          : edit != null ? findNode(edit) : replica.getDocument().getRootId();
+                  unsavedMarks.add(
+                      new Operation.MarkRepetition(List.of(node), first.edit(), second));
+                });
   }
 
   /** Queues marks for edits with one request hash. A client may use an expired key again. */

@@ -2,12 +2,16 @@ package keel.storage.replica;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.KeyedRequest;
+import keel.core.codec.LatestRequests;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.checkpoint.ReplyIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores the idempotency keys of this device's edits that come back from other peers, as they do
@@ -44,37 +48,65 @@ final class ReturnedEdits implements ReplicaListener {
     }
   }
 
+  @Override
+  public void onDocumentReplaced() {
+    examineLatestRequests();
+  }
+
+  /** Examines the requests that came as part of the state. The maintenance saves their marks. */
+  void examineLatestRequests() {
+    for (KeyedRequest request : replica.getDocument().listLatestRequests()) {
+      if (isRecentOwnEdit(request.edit().site(), request.wallClockMillis())) {
+        Id answer = examineRequest(request.hash(), request.edit(), () -> request);
+        if (answer != null) {
+          marks.addPair(request, answer);
+        }
+      }
+    }
+  }
+
   /** Examines edits that the document holds, and returns whether one is of this device. */
   boolean examineEdits(List<Edit> edits) {
-    Checkpointer checkpointer = replica.getCheckpointer();
-    long minMillis = environment.clock().millis() - ReplyIndex.RETENTION_MILLIS;
     boolean hasOwnEdit = false;
     for (Edit edit : edits) {
-      if (edit.getRequestHash() <= 0
-          || edit.wallClockMillis() < minMillis
-          || !replica.getDocument().isSiteOfDevice(edit.site(), replica.getManifest().deviceId())) {
-        continue;
-      }
-      hasOwnEdit = true;
-      Id answer;
-      try {
-        answer =
-            replies.findEdit(edit.getRequestHash(), checkpointer.getCheckpoint().replyTables());
-      } catch (StorageException e) {
-        if (e.getCode() != StorageException.Code.CORRUPT) {
-          throw e;
+      if (edit.getRequestHash() > 0 && isRecentOwnEdit(edit.site(), edit.wallClockMillis())) {
+        hasOwnEdit = true;
+        Id answer =
+            examineRequest(
+                edit.getRequestHash(), edit.getId(), () -> LatestRequests.describeEdit(edit));
+        if (answer != null) {
+          marks.addPair(edit, answer);
         }
-        continue; // The repair of the reply table examines every edit of this device again.
-      }
-      if (answer == null) {
-        replies.addReplyOfEdit(edit);
-        checkpointer.addLogBytes(Long.BYTES);
-      } else if (!answer.equals(edit.getId())
-          && replica.getDocument().getVersion().contains(answer)) {
-        marks.addPair(edit, answer);
       }
     }
     return hasOwnEdit;
+  }
+
+  private boolean isRecentOwnEdit(long site, long wallClockMillis) {
+    return replica.getDocument().isSiteOfDevice(site, replica.getManifest().deviceId())
+        && wallClockMillis >= environment.clock().millis() - ReplyIndex.RETENTION_MILLIS;
+  }
+
+  /** Adds the reply of {@code edit}, or returns the other held edit that answers its key. */
+  private @Nullable Id examineRequest(long hash, Id edit, Supplier<KeyedRequest> request) {
+    Checkpointer checkpointer = replica.getCheckpointer();
+    Id answer;
+    try {
+      answer = replies.findEdit(hash, checkpointer.getCheckpoint().replyTables());
+    } catch (StorageException e) {
+      if (e.getCode() != StorageException.Code.CORRUPT) {
+        throw e;
+      }
+      return null; // The repair of the reply table examines every edit of this device again.
+    }
+    if (answer == null) {
+      replies.addReplyOfRequest(request.get());
+      checkpointer.addLogBytes(Long.BYTES);
+      return null;
+    }
+    return !answer.equals(edit) && replica.getDocument().getVersion().contains(answer)
+        ? answer
+        : null;
   }
 
   /**

@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.FixedVersion;
+import keel.core.Id;
 import keel.core.Operation;
 import keel.core.RecordScan;
 import keel.core.document.Document;
@@ -254,6 +257,33 @@ class RepairTest {
         .anyMatch(problem -> problem.contains(name));
     openOrRepair(damaged);
     assertVerifies(damaged);
+  }
+
+  @Test
+  void scrubFindsAndRepairSortsHistoryThatWasFetchedOutOfOrder() {
+    Id chapter = getChapter(replica, 1);
+    for (String label : List.of("50 Nm", "60 Nm", "75 Nm")) {
+      Replica colleague = join(runtime, replica, new MemoryDisk());
+      save(runtime, colleague, new Operation.Relabel(chapter, label));
+      sendEdits(runtime, colleague, replica);
+    }
+    List<Edit> edits = Fixtures.readMissing(runtime, replica, FixedVersion.EMPTY);
+    for (int partSize : List.of(1, 2, 4)) {
+      MemoryDisk joinerDisk = new MemoryDisk();
+      Replica joiner = join(runtime, replica, joinerDisk);
+      for (int start = 0; start < edits.size(); start += partSize) {
+        runtime.await(joiner.appendHistory(edits.reversed().subList(start, start + partSize)));
+      }
+
+      assertThatThrownBy(() -> runtime.await(joiner.scrubFiles()))
+          .hasMessageContaining("causal order");
+
+      MemoryDisk restarted = joinerDisk.copyAfterKill();
+      Replica repaired = openOrRepair(restarted);
+      assertThat(Fixtures.readMissing(runtime, repaired, FixedVersion.EMPTY)).isEqualTo(edits);
+      runtime.await(repaired.scrubFiles());
+      assertVerifies(restarted);
+    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-package keel.core.document;
+package keel.core.codec;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -6,13 +6,12 @@ import java.util.List;
 import java.util.Set;
 import keel.core.Edit;
 import keel.core.Id;
-import keel.core.codec.EditDecoder;
 import keel.core.state.Entry;
 import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
 
 /** Collects the nodes that the steps of an edit name. */
-final class EditedNodes implements StepSink {
+public final class EditedNodes implements StepSink {
   private final SiteTable sites = new SiteTable();
   private final Set<Id> ids = new LinkedHashSet<>();
 
@@ -20,11 +19,11 @@ final class EditedNodes implements StepSink {
 
   private EditedNodes() {}
 
-  static List<Id> list(Edit edit) {
+  public static List<Id> list(Edit edit) {
     return new ArrayList<>(inspect(edit).ids);
   }
 
-  static List<Id> listCreated(Edit edit) {
+  public static List<Id> listCreated(Edit edit) {
     return inspect(edit).createdIds;
   }
 
