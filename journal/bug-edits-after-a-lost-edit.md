@@ -16,10 +16,10 @@ After the upgrade the laptop received none of their later edits. Format 2 had de
 
 Declaring one provisional state to be the truth fails too: no peer can know that the source, or a backup of it, will never return.
 
-The same holds for a joiner that joins again, before it has its history, from a peer that is behind: its own edits follow edits that neither peer stores.
-They wait in a `salvage-` file until any peer supplies those.
+Showing F without E also breaks P3. `IncompleteGroupTest.textThatTheLostSourceWroteAndDeletedIsOnNoSurvivingDisk` shows that the effects are gone:
+E has 100,000 random bytes, and the whole surviving directory is smaller.
 
 **What changed.** The note of an incomplete peer now names this consequence, and `docs/repair.md` gives the steps for the laptop.
 The laptop's own status still gives no reason.
 
-**Tests,** both expected to fail: `IncompleteGroupTest.completePeerIsOfferedTheEditsOfAnIncompletePeer` and `MissingHistoryTest.secondJoinFromAPeerThatIsBehindShowsOwnEdits`.
+**Test,** expected to fail: `IncompleteGroupTest.completePeerIsOfferedTheEditsOfAnIncompletePeer`.

@@ -1,7 +1,9 @@
-# A release's missing picture is not counted once its node is deleted
+# A release's missing picture was not counted once its node was deleted
 
 - **Found by:** an independent delivery tester (a model).
 - **Symptom:** Holders showed a device as not fetching, but its export of the release returned 503. A restore of the node did not raise the count.
-- **Cause:** `BlobReferences.findHashes` scans only visible nodes. A restore writes no hash, so `ReferenceScanner` does not scan again.
-- **Fix:** Open; not attempted. It needs the hashes of each release, and a scan after a restore.
-- **Test:** `BlobApiTest.missingPictureOfAReleaseIsCountedAfterItsDeletion`, expected to fail.
+- **Cause:** Only visible nodes were scanned, and a restore writes no hash.
+- **Fix:** The stored state of each release is scanned once a run. A changed manual is scanned again after 30 s.
+- **Rejected:** Counting deleted nodes would report a lost picture for good, although nothing shows it.
+- **Test:** `BlobApiTest.missingPictureOfAReleaseIsCountedAfterItsDeletion`.
+- **Cost and remainder:** The first exact status of a run reads those states, and waits up to 5 s for a missing one. A release whose state is not stored is not counted.

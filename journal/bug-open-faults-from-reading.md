@@ -11,8 +11,6 @@ the cause. No fix was built.
 | `StorageFaultTest.interruptedDeletion…` | A table command as one edit |
 | `ChangeListingApiTest.pagesOfAComparison…`, `ReviewApiTest.groupCursorSkipsNoMember…` | Cursors that identify the listed items |
 | `ReviewPropertiesTest.historyGivesTheEarlierTextOfEachNode` | A diagnosis |
-| `StateCacheTest` (two) | Clock offsets measured on links; a checksum at each read |
-| `OnlyCopyTest` (two), `LogMirrorTest.saveWhile…` | The first join's state; renumbered parts; a save that waits for the rename |
 
 Not reproduced: 17,658 resolutions after a split and a move doubled no character, and up to 20 undone moves of one node overrode
 no concurrent deletion.

@@ -1,6 +1,7 @@
-# A revert is refused while history arrives (open)
+# A revert was refused while history arrived
 
-- **Found by** `keel-check run`, once, a second after a peer had caught up.
-- **Showed:** 503 `archive_unavailable`, with a message about the memory area.
-- **Cause,** from reading: `SegmentSearch.searchLogs` gives up if archive files are merged across a gap during its search.
-- **Test:** none, and no fix has been tried. Repeating the request on the new files should cure it.
+- **Found by:** `keel-check run`, once.
+- **Symptom:** 503 `archive_unavailable`, a second after a peer had caught up.
+- **Cause:** `SegmentSearch` gave up if archive files were merged across a gap during its search.
+- **Fix:** It finds the gap's position from the block summaries of the merged file.
+- **Test:** `ArchiveTest.searchContinuesInAFileThatWasMergedAcrossItsGap`.

@@ -1,7 +1,8 @@
-# A picture comes from a slow neighbour although a fast one stores it
+# A picture came from a slow neighbour although a fast one stored it
 
 - **Found by:** an independent delivery tester (a model).
 - **Symptom:** A request for a 2 MB picture returned 503 after 25 s.
-- **Cause:** `BlobRoutes.findOffer` selects by round trip, and `BackgroundFetcher` by the tree. Neither reads the throughput.
-- **Fix:** Open; not attempted. A running download must be able to change its source.
-- **Test:** `BlobExchangeTest.urgentBlobComesFromTheNeighborWithoutARateLimit`, expected to fail.
+- **Cause:** The source was chosen once, by round trip.
+- **Fix:** An urgent download measures its throughput. If that is low, it asks all neighbours for their offers, and resumes from a faster or unmeasured one.
+- **Failed attempt:** Measuring alone changed nothing, because only the offers of the tree's links were known.
+- **Test:** `BlobExchangeTest.urgentBlobComesFromTheNeighborWithoutARateLimit`.

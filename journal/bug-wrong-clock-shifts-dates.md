@@ -9,3 +9,5 @@
 - **Test:** `StateCacheTest.typingOnOneSlowClockDoesNotOutvoteTwoDevices` and
   `offlineEditsAfterAFastClockAreDatedByTheirOwnClocks`.
 - **Cost and remainder:** Of two devices that disagree, the edits cannot tell which is wrong; the one with more edits wins.
+  No rule can: "B is a day slow" and "A is a day fast" give the same edits and the same offset on a link, but different right answers.
+  `StateCacheTest.typingOnOneSlowClockDoesNotOutvoteOneDevice` is expected to fail.

@@ -1,0 +1,8 @@
+# A restore refused a backup with one flipped bit
+
+- **Found by:** an independent operator tester (a model), on real peers.
+- **Symptom:** `keel restore` failed, although the backup had an intact second copy. By the code, it could also fail after its commit.
+- **Cause:** It never ran a repair, and wrote `peers` and `states/` last.
+- **Fix:** It repairs a temporary copy, and leaves out damaged pictures. Every file precedes the commit.
+- **Test:** `PictureCommandsTest.restoreRepairsADamagedBackupAndOmitsItsDamagedPicture`.
+- **Cost and remainder:** Twice the space. `keel backup` still refuses a damaged source.

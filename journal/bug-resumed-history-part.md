@@ -1,0 +1,8 @@
+# A history part was stored before its failed predecessor
+
+- **Found by:** an independent tester of the core (a model), on real peers.
+- **Symptom:** After a briefly full disk, a step's history was out of order for good, and dates failed. 0.2.0 does it too.
+- **Cause:** The download kept the first bytes of the next part, and the source resumed that part alone.
+- **Fix:** A failure discards those bytes. For archives that are already misordered, the scrub looks for an edit that names a later one, and the repair sorts those files by timestamp (`ArchiveOrder`).
+- **Test:** `DeliveryTest.historyPartIsNotResumedAfterItsPredecessorHasFailed` and `RepairTest.scrubFindsAndRepairSortsHistoryThatWasFetchedOutOfOrder`.
+- **Cost and remainder:** Each scrub decodes every edit, and the sort holds its files in the heap. A wrong order lasts until the first scrub, and is not found between edits that name nothing of each other.
