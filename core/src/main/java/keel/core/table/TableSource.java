@@ -95,7 +95,9 @@ final class TableSource {
   }
 
   private SourceEntry countNamedRows(SourceEntry entry, int rowIndex) {
-    if (!SpanIds.hasSpanId(entry.node) && !EntryCopies.isCopy(entry.node)) {
+    if (!SpanIds.hasSpanId(entry.node)
+        && !EntryCopies.isCopy(entry.node)
+        && !(entry.isPinned && entry.moreRows > 0)) {
       return entry;
     }
     return new SourceEntry(

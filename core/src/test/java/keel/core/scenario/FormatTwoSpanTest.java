@@ -267,6 +267,8 @@ class FormatTwoSpanTest {
     insertRow(2).accept(peer);
     TableTest.insertColumn(peer, 2, "N");
     peer.revertEdits(edit);
+    // The deletion has pinned the span id, which that of format 2 did not.
+    peer.apply(new Operation.SetAttribute(getEntry(peer, 1, 1), "keel-span", null));
     assertThat(describeSpan(peer)).isEqualTo("bolt nut _ stud B N C");
 
     peer = createPeer();
@@ -274,6 +276,18 @@ class FormatTwoSpanTest {
     setSpans(3, 3).accept(peer);
     peer.revertEdits(edit);
     assertThat(describeSpan(peer)).isEqualTo("bolt nut stud B C D");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows name the span of the copy, which the revert deletes",
+      withExceptions = AssertionError.class)
+  void revertedDeletionOfTheFirstRowKeepsALaterResize() {
+    Peer peer = createPeer();
+    Id edit = FormatTwo.deleteFirstRow(peer);
+    setSpans(3, 2).accept(peer);
+    peer.revertEdits(edit);
+    assertThat(describeSpan(peer)).isEqualTo("bolt nut stud pin B C");
   }
 
   @Test
