@@ -5,4 +5,6 @@
 - **Cause:** the failed write was only logged and retried.
 - **Fix:** the peer then creates `access.ID` empty, which needs no data block. The next start takes it as damaged, and admits nobody until a member has sent the revocation.
 - **Test:** `AccessFilesTest.revocationOnAFullDiskRetiresTheSecret`.
+- **Regression:** an independent tester (a model) found that a peer then waited for its own refused revocation, which nobody had. A peer now stores
+  its own before applying it (`StorageFaultTest.revocationThatAFullDiskRefusesChangesNothing`).
 - **Limit:** a file system that cannot even create an empty file.

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import keel.core.NodeContent;
+import keel.peer.access.AdminKey;
 import keel.replication.PeerAddress;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.CheckpointReceiver;
@@ -36,6 +37,33 @@ class StorageFaultTest {
   private static final String RELABEL = "{'op':'relabel','node':'root','label':'%s'}";
 
   @TempDir Path directory;
+
+  @Test
+  void revocationThatAFullDiskRefusesChangesNothing() throws Exception {
+    MemoryDisk disk = new MemoryDisk();
+    AdminKey key = AdminKey.generate();
+    DataDirectory files = new DataDirectory(disk);
+    files.create(
+        NodeContent.of("book", "Manual", ""),
+        List.of(),
+        key.getManualId(),
+        Thread::startVirtualThread);
+    try (PeerFixture peer =
+        new PeerFixture(Peer.start(PeerFixture.createOptions(directory, null), files))) {
+      String invitation = peer.getInvitation();
+      disk.setCapacityBytes(disk.getUsedBytes());
+
+      peer.sendPost(
+              "/revocations",
+              "{'adminKey':'%s','devices':[],'lostSince':'2020-01-01T00:00:00Z'}"
+                  .formatted(key.encode()))
+          .assertError(507, "disk_full", "");
+
+      assertThat(peer.getInvitation()).isEqualTo(invitation);
+      assertThat(disk.listFiles()).noneMatch(name -> name.startsWith("access"));
+      disk.setCapacityBytes(Long.MAX_VALUE);
+    }
+  }
 
   @Test
   void fullDiskRefusesEditsUntilThereIsSpace() throws Exception {

@@ -37,6 +37,7 @@ public final class AccessControl {
   private final Scheduler scheduler;
   private final Executor worker;
   private final CompletableFuture<Void> keyReadiness = new CompletableFuture<>();
+  private CompletableFuture<?> lastRevocation = CompletableFuture.completedFuture(true);
   private AccessState state;
   private AccessPolicy policy;
   private @Nullable NettyTransport transport;
@@ -126,18 +127,33 @@ public final class AccessControl {
    * Applies and sends a revocation, after {@link #awaitDeviceKey}. The result completes once it is
    * durable on this peer.
    */
-  public CompletableFuture<RevocationRequest.Outcome> revokeDevices(RevocationRequest request)
-      throws AccessException {
-    boolean isRetry = state.hasSecretOf(request);
-    RevocationRequest.Outcome outcome =
-        request.classifyDevices(
-            listDevices(), Instant.ofEpochMilli(scheduler.getWallClockMillis()), isRetry);
-    if (!isRetry) {
-      installState(
+  public CompletableFuture<RevocationRequest.Outcome> revokeDevices(RevocationRequest request) {
+    CompletableFuture<RevocationRequest.Outcome> result =
+        lastRevocation.thenComposeAsync(_ -> startRevocation(request), scheduler);
+    lastRevocation = result.handle((_, _) -> true);
+    return result;
+  }
+
+  /** A revocation is stored before it applies, so that a failure changes nothing. */
+  private CompletableFuture<RevocationRequest.Outcome> startRevocation(RevocationRequest request) {
+    try {
+      boolean isRetry = state.hasSecretOf(request);
+      RevocationRequest.Outcome outcome =
+          request.classifyDevices(
+              listDevices(), Instant.ofEpochMilli(scheduler.getWallClockMillis()), isRetry);
+      if (isRetry) {
+        return CompletableFuture.completedFuture(outcome);
+      }
+      AccessState revoked =
           state.revokeDevices(
-              request, collectIds(outcome.revoked()), collectIds(outcome.retained())));
+              request, collectIds(outcome.revoked()), collectIds(outcome.retained()));
+      return CompletableFuture.runAsync(() -> files.writeCopies(revoked), worker)
+          .thenRunAsync(() -> mergeState(new ByteReader(revoked.encode())), scheduler)
+          .thenRunAsync(this::writeFiles, worker)
+          .thenApply(_ -> outcome);
+    } catch (AccessException e) {
+      return CompletableFuture.failedFuture(e);
     }
-    return CompletableFuture.runAsync(files::writePending, worker).thenApply(_ -> outcome);
   }
 
   /** Stores the files on the calling thread. Call it before the transport closes. */

@@ -154,14 +154,22 @@ final class AccessFiles {
     System.getLogger("keel.peer").log(Level.WARNING, message);
   }
 
-  private void writeState(AccessState state) {
-    List<String> names = new ArrayList<>();
-    for (long id : state.listRevocationIds()) {
-      names.add(STATE_FILE_NAME + '.' + HexFormat.of().toHexDigits(id));
-    }
+  /** Adds the copies of {@code state} to the stored revocations, durably. */
+  synchronized void writeCopies(AccessState state) {
     byte[] file = encodeFile(state.encode());
+    listCopyNames(state).forEach(name -> directory.writeSideFile(name, file));
+  }
+
+  private static List<String> listCopyNames(AccessState state) {
+    return state.listRevocationIds().stream()
+        .map(id -> STATE_FILE_NAME + '.' + HexFormat.of().toHexDigits(id))
+        .toList();
+  }
+
+  private void writeState(AccessState state) {
+    List<String> names = new ArrayList<>(listCopyNames(state));
     try {
-      names.forEach(name -> directory.writeSideFile(name, file));
+      writeCopies(state);
     } catch (StorageException e) {
       // An empty copy fits on a full disk, and its name makes the next start wait for the
       // revocation.
@@ -170,7 +178,7 @@ final class AccessFiles {
       throw e;
     }
     names.add(STATE_FILE_NAME);
-    directory.writeSideFile(STATE_FILE_NAME, file);
+    directory.writeSideFile(STATE_FILE_NAME, encodeFile(state.encode()));
     for (String name : directory.listSideFiles(STATE_FILE_PATTERN)) {
       if (!names.contains(name)) {
         directory.deleteSideFile(name);

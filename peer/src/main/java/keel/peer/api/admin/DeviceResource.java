@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.formats.Json;
 import keel.formats.JsonReader;
-import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import keel.peer.access.Device;
 import keel.peer.access.RevocationRequest;
@@ -75,11 +74,7 @@ public final class DeviceResource {
               + KEY_TIMEOUT_MILLIS
               + " ms; see its log, and retry");
     }
-    try {
-      return network.getAccessControl().revokeDevices(request);
-    } catch (AccessException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    return network.getAccessControl().revokeDevices(request);
   }
 
   private static RevocationRequest parseRequest(Exchange exchange) throws IOException {
