@@ -10,5 +10,6 @@
   exempts one case, the old value in a copy when an author has replaced it: the grid must not show that. The new workload `spans`
   looks for doubled values within a cell only, because two deletions and an undo can divide a long span into two cells with the
   right value (8 of 10,000 histories).
-- **Open:** If a deleter changes the value before the two have synchronized, search and JSON Lines have the omitted copy until the
-  next change of the cell. If both deleters changed it first, or until a joiner has the memory area, the cell shows both values.
+- **Later:** Search and replace skip an omitted copy, and copies that were changed differently are a `concurrent_split` (`RowCopies`;
+  `KnownMergeFaultsTest`). Deleting the column of the shown copy revealed one in another deleted column (`spans` 8102078); it now deletes both.
+- **Open:** [The tree keeps the omitted copy](bug-undone-cell-value-stays-in-tree.md). Until a joiner has the memory area, its cell can show both values.

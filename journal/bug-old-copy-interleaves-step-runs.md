@@ -7,5 +7,7 @@
 - **Fix:** A run that changes direction goes one level down.
 - **Test:** `InterleavingPropertiesTest.runsOfCopiesOfOneDeviceStayWhole`.
 - **Cost and limits:** One more segment at each change of direction.
-- **Open:** A copy that restarts within its run can still enclose the run of another copy. Going one level down at each restart
-  would lengthen keys without bound.
+- **Later:** A copy that restarted within its run still enclosed another, and a run was divided after 16 inserts elsewhere. A new child now
+  stays in its neighbour's block, one level down after a restart, while its key has at most 8 segments
+  (`runOfARestartedCopyOfADeviceStaysWhole`, `KnownMergeFaultsTest.runStaysWholeAfterManyInsertsElsewhereInItsList`).
+  Deeper keys follow the earlier rule, as [they would grow without bound](order-keys.md).

@@ -5,9 +5,7 @@ the cause. No fix was built.
 
 | Tests | A fix needs |
 | --- | --- |
-| `KnownMergeFaultsTest.delayedDeletion…` | A base version with gaps, or a site for each client |
-| `KnownMergeFaultsTest.changesOfTwoCopies…` | A conflict between the copies of one cell |
-| `KnownMergeFaultsTest.runStaysWhole…`, `TextPruningTest.numberThatTwo…` | More of a list's or text's past than its record keeps |
+| `TextPruningTest.numberThatTwo…` | More of a text's past than its record keeps |
 | `StorageFaultTest.interruptedDeletion…` | A table command as one edit |
 | `ChangeListingApiTest.pagesOfAComparison…`, `ReviewApiTest.groupCursorSkipsNoMember…` | Cursors that identify the listed items |
 | `ReviewPropertiesTest.historyGivesTheEarlierTextOfEachNode` | A diagnosis |

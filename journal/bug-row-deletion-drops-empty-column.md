@@ -5,5 +5,6 @@
   the grid has two columns instead of three. No value is lost.
 - **Cause:** Product, from reading the code. Without `cols` or column specifications, `TableSource` derives `originalColumnCount`
   from the entries of the remaining rows, and `planDeleteRow` does not record the count.
-- **Fix:** Open. None was tried, for lack of time.
-- **Test:** `KnownTreeFaultsTest.rowDeletionKeepsEmptyLastColumn`, expected to fail.
+- **Fix:** The deletion of a row or column pins such a column as `keel-original-N`.
+- **Test:** `KnownTreeFaultsTest.rowDeletionKeepsEmptyLastColumn`.
+- **Attempts:** Pinning at the deletion of a table's only row made its undo visible (8113075), so that case has no pin.

@@ -7,5 +7,5 @@
 - **Test:** `OverriddenEditTest.splitAtTheEndLeavesAppendedText`. `TextConflictTest.paragraphsThatTwoAuthorsAppendDoNotInterleave`
   now expects the two unbroken runs in the other order.
 - **Attempts:** Using that key always interleaved the paragraphs that two authors append.
-- **Open:** A paragraph that the same process has split off keeps the former key. The editor is not affected, as it sends `insert`
-  there.
+- **Limit:** A paragraph that the same process has both split off and typed to its end keeps the former key, which holds that author's run
+  of paragraphs together (`secondSplitAtTheEndLeavesAppendedText` has the other case). The editor is not affected, as it sends `insert` there.

@@ -9,12 +9,33 @@
 - **Fix:** The last undo is skipped. The others list `changed_order` or `concurrent_split`.
 - **Test:** `IntentionTest.historiesThatOnceFailedPass`.
 - **Cost and limits:** The rules for 7744, 3008321 and 3010465 list 0.9% more conflicts in 12,000 histories.
-- **Open:** Of 50,000 fresh histories from seed 5000000, 18 of `nesting` and 5 of `structure` failed, before the last few fixes.
-  `KnownTreeFaultsTest` has examples. Text that is split off or separated from a joined paragraph passes a concurrent child or
-  sibling (5022850, 5034315, 5045216, 5016725). An outdent is undone into a deleted section (5031882). A node is carried past an
-  insert inside another (5033578). An undo closes a listed conflict (5021120). Two concurrent undos override each other or a
-  deletion (5001529, 5028552). The redo of a join shows a child that the join had hidden (104929). In 22491 and 35660 an author
-  did move the content, and a `concurrent_move` of a neighbour is listed; the checker was not relaxed for them.
-- **Attempts:** Skipping the undo of an outdent into a deleted section fixed 5031882, but broke the immediate undo of a move out
-  of a retained node. A key anchored to the host fixed 5016725, but listed a `concurrent_join` for one author alone. Both were
-  taken back.
+
+## Further causes
+
+After those fixes, 46 of 130,000 fresh `nesting` histories and 10 of 130,000 `structure` histories failed (from seed 8000000).
+`KnownTreeFaultsTest` has seeds for the rows below, and `SubstepTest` the plain cases.
+
+| Cause | Fix |
+| --- | --- |
+| A join hid a substep that was inserted concurrently, and showed the step as deleted for a moved one. | The new child gives its parent a keep marker. |
+| Joined text was split in another host than the one that had got a child. | The child records the end of the text before it (`TextEnds`). |
+| Opposite crossings cancelled for content that had entered or left the node between them. | `CarriedContent` |
+| An indent or join overrode the concurrent undo of a move. | The undo records its destination; that is a `concurrent_move` (`UndoneMoves`). |
+| An outdent, split or join closed a conflict without choosing an order. | It keeps the displacement, or the losing target. |
+| One user's undo of Enter, or two equal joins, reordered substeps. | They are placed by their former keys. |
+| An undo returned a node into a joined paragraph, or past content into a deleted section. | A restored node goes to the host; the undo of a move is skipped. |
+| A join restored a retained substep. | It repeats the deletion. |
+| The part of a joined text got an ordinary key, or stayed in a deleted section. | Its key is anchored to the host; an unseen part is `edited_while_deleted`. |
+| Two moves and their undos pruned a concurrent target, and a deletion that had not seen it applied (P6). | Every latest target of another site is kept. |
+| An undone edit had pruned a keep marker. | Six are kept instead of two, and always one that overrides a join. |
+
+**Costs:** One more entry for each undone move, for a paragraph that gets a child, and for a joined paragraph with children.
+`nesting` lists about 7% more conflicts (1.94 and 2.08 for each history, on different seeds).
+
+**Failed attempts:** Ordering a child's crossing by its id listed conflicts for one author across a restart; its carrier's
+placement decides now. Pruning keep markers once for each edit fixed neither of its two seeds. A record of both neighbours at
+every insert was rejected on paper: each insert would become a conflict candidate.
+
+**Open:** The expected failures of `KnownTreeFaultsTest`; no fix was built for them. About half of the remaining reports of a changed order
+look like a fault of the checker: an author moves a section and outdents a step from it, and the checker exempts that step's words,
+but not those of a substep that a colleague added. The rule was not changed.

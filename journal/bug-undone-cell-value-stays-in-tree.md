@@ -6,5 +6,8 @@
 - **Cause:** Product, confirmed by listing the live entries. Each deleter copies the cell, and only the grid omits the outdated
   copy. `MergedCellTest.replacedValueOfACopiedCellLeavesTheTree` has the same cause. `TableRules.isReplacedInOtherCopy` exempts
   typed replacements only, and was not extended to undos.
-- **Fix:** Open. None was tried, for lack of time.
-- **Test:** `KnownTreeFaultsTest.undoRemovesValueFromConcurrentCellCopy`, expected to fail.
+- **Fix:** Partial. Search and replace now skip the omitted copy; JSON Lines and the node requests still have it.
+  Removing it from the tree needs one of three things. A repair edit, and moving the entry instead of copying it, each contradict a
+  documented table rule. A liveness that depends on the content of siblings would change the resolver and its proofs, and was not built.
+  So the checker's exemption stays.
+- **Test:** `KnownMergeFaultsTest.searchOmitsTheReplacedValueOfACopiedCell`. `KnownTreeFaultsTest.undoRemovesValueFromConcurrentCellCopy` is expected to fail.

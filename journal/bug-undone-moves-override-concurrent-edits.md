@@ -11,7 +11,8 @@
   `oneAuthorsMovesCanAllBeUndoneAndRedone`.
 - **Cost and limits:** A node keeps one more placement. Undos that return to the same process's own pruned move still write a
   target; a conflict is listed then.
-- **Open:** A rejected move stays rejected, and listed, after the undo of the move that it crossed, if anyone has moved or deleted
-  a node meanwhile (`unrelatedEditDoesNotKeepAMoveRejected`). Retiring only the rejections that an edit can affect passed that
-  test and the property tests. It was taken back, because `deleter_saw_it_inside` assumes that a deleter's state has no rejection,
-  and the Lean comparison checks that.
+- **Rejected moves:** Any move or deletion retired all rejected moves, so one stayed rejected after the undo of the move that it crossed. Now only
+  a change above or below a rejecting node does, or any while more than 16 nodes reject (`unrelatedEditDoesNotKeepAMoveRejected`).
+  `deleter_saw_it_inside` assumes no cycle above the deleted node only; the Lean comparison now checks exactly that.
+- **Large deletions:** A marker named at most 2,048 descendants, so an undone move survived a larger deletion. The limit is now 524,288
+  (`undoneMoveDoesNotSurviveALargeDeletion`). The marker of 402,000 nodes takes 402 KB.

@@ -24,6 +24,9 @@ record KeepMarkers(EditContext edit) {
    */
   private static final int MAX_COUNT = 2;
 
+  /** One edit or undo step can give a node several new predecessors and children. */
+  private static final int MAX_CONDITIONAL_COUNT = 6;
+
   private void keepNode(Node node, long owner, long joinCondition) {
     List<Entry.KeepMarker> markers = new ArrayList<>(node.getList(EntryKind.KEEP));
     // A marker for typed text does not give way to one for a new predecessor.
@@ -32,7 +35,8 @@ record KeepMarkers(EditContext edit) {
         .anyMatch(marker -> marker.owner() == owner && edit.hasSpent(marker.id()))) {
       return;
     }
-    if (markers.size() >= MAX_COUNT && node.state.isVisible()) {
+    int maxCount = owner == node.id ? MAX_COUNT : MAX_CONDITIONAL_COUNT;
+    if (markers.size() >= maxCount && node.state.isVisible()) {
       Node previous = ChildLists.findListedSibling(edit.nodes, node, -1);
       markers.stream()
           .filter(marker -> previous != null && marker.owner() == previous.id)
@@ -53,7 +57,7 @@ record KeepMarkers(EditContext edit) {
           .findFirst()
           .ifPresent(markers::remove);
     }
-    for (Entry marker : markers.subList(0, Math.max(0, markers.size() + 1 - MAX_COUNT))) {
+    for (Entry marker : markers.subList(0, Math.max(0, markers.size() + 1 - maxCount))) {
       edit.removeEntry(node.id, marker.id());
     }
     edit.insertEntry(node.id, new Entry.KeepMarker(edit.createId(), owner, joinCondition));

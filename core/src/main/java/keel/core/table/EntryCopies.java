@@ -132,7 +132,7 @@ record EntryCopies(
     }
   }
 
-  private boolean isInDeletedColumn(NodeView copy) {
+  boolean isInDeletedColumn(NodeView copy) {
     return table
         .attributes()
         .containsKey(TableAttributes.DELETED + copy.attributes().get(TableAttributes.COLUMN));

@@ -1,5 +1,6 @@
 package keel.core.table;
 
+import java.util.ArrayList;
 import java.util.List;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -42,14 +43,20 @@ public final class ImpliedChanges {
                 .filter(EntryCopies::isCopy)
                 .toList()
             : List.of();
-    // Search and JSON Lines would keep the former value of a copy that only the grid omits.
-    return copies.size() < 2
-        ? List.of()
-        : new EntryCopies(document, TableSource.findTable(document, group))
-            .listRedundantCopies(copies).stream()
-                .filter(copy -> !copy.id().equals(entryId))
-                .<Operation>map(copy -> new Operation.Delete(copy.id()))
-                .toList();
+    if (copies.size() < 2) {
+      return List.of();
+    }
+    EntryCopies rules = new EntryCopies(document, TableSource.findTable(document, group));
+    List<NodeView> ordered = new ArrayList<>(copies);
+    // A column's deletion marks it first, after which the grid could prefer another copy.
+    if (rules.isInDeletedColumn(entry) && ordered.remove(entry)) {
+      ordered.addFirst(entry);
+    }
+    // JSON Lines would keep the former value of a copy that only the grid omits.
+    return rules.listRedundantCopies(ordered).stream()
+        .filter(copy -> !copy.id().equals(entryId))
+        .<Operation>map(copy -> new Operation.Delete(copy.id()))
+        .toList();
   }
 
   /**

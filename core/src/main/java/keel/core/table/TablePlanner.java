@@ -22,6 +22,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.TableSource.SourceEntry;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a table command into ordinary operations. Indexes refer to {@link #getGrid}, the table as
@@ -152,7 +153,10 @@ public final class TablePlanner {
         }
       }
     }
-    return new TablePlan(tablePins.pinNeighbors(changedEntries), operations);
+    List<Operation> pins =
+        pinOriginalColumns(entry -> changedEntries.contains(entry.id()), column.id());
+    pins.addAll(tablePins.pinNeighbors(changedEntries));
+    return new TablePlan(pins, operations);
   }
 
   /**
@@ -225,24 +229,31 @@ public final class TablePlanner {
     }
     operations.add(new Operation.Delete(rows.get(rowIndex).node().id()));
     boolean isInSpan = tablePins.isSpanned(rowIndex) || tablePins.isSpanned(rowIndex + 1);
-    List<Operation> pins = pinOriginalColumns(rowIndex);
+    Id row = rows.get(rowIndex).node().id();
+    List<Operation> pins =
+        rows.size() == 1
+            ? new ArrayList<>()
+            : pinOriginalColumns(entry -> row.equals(entry.parent()), null);
     pins.addAll(isInSpan ? tablePins.pinSpans(rowIndex) : List.of());
     return new TablePlan(pins, operations);
   }
 
-  /** Pins the undeclared columns that only the row at {@code rowIndex} reaches. */
-  private List<Operation> pinOriginalColumns(int rowIndex) {
+  /** Pins the undeclared columns, except {@code deletedColumn}, that only removed entries reach. */
+  private List<Operation> pinOriginalColumns(
+      Predicate<NodeView> isRemoved, @Nullable String deletedColumn) {
     int count = TableAttributes.parseNumber(grid.table().attributes().get("cols"));
-    for (int index = 0; index < source.rows.size(); index++) {
-      for (SourceEntry entry :
-          index == rowIndex ? List.<SourceEntry>of() : source.rows.get(index).entries()) {
-        count = Math.max(count, TableSource.getNumber(entry.column()));
+    for (TableSource.SourceRow row : source.rows) {
+      for (SourceEntry entry : row.entries()) {
+        if (!isRemoved.test(entry.node())) {
+          count = Math.max(count, TableSource.getNumber(entry.column()));
+        }
       }
     }
     List<Operation> pins = new ArrayList<>();
     for (Grid.Column column : grid.columns()) {
       String name = TableAttributes.ORIGINAL + column.id();
       if (column.colspec() == null
+          && !column.id().equals(deletedColumn)
           && TableSource.getNumber(column.id()) > count
           && !grid.table().attributes().containsKey(name)) {
         pins.add(new Operation.SetAttribute(grid.table().id(), name, "true"));

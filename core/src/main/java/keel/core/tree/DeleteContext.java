@@ -26,8 +26,8 @@ import keel.core.state.SiteTable;
  * subtrees, which stay deleted under their own markers.
  */
 public final class DeleteContext {
-  /** A marker names the descendants of a chapter, at about a byte each, but not those of a part. */
-  private static final int MAX_NAMED_NODE_COUNT = 2048;
+  /** A marker names its descendants, at about a byte each, up to the size of a whole manual. */
+  private static final int MAX_NAMED_NODE_COUNT = 1 << 19;
 
   private static final Set<EntryKind> CONTENT_KINDS =
       EnumSet.of(

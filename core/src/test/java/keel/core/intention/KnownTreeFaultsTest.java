@@ -96,10 +96,15 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.NESTING, 8418350);
   }
 
+  @Test
+  void undoneEditPrunesNoKeepMarker() {
+    checkSeeds(WorkloadType.NESTING, 8065947, 8385674, 8512703, 8537941);
+  }
+
   /** See journal/bug-second-copy-of-merged-cell-throws.md. */
   @Test
   void commandOnAnEditedCellCopySucceeds() {
-    checkSeeds(WorkloadType.SPANS, 7001745);
+    checkSeeds(WorkloadType.SPANS, 7001745, 8102078);
   }
 
   /** See journal/bug-undone-cell-value-stays-in-tree.md. */
@@ -112,13 +117,69 @@ class KnownTreeFaultsTest {
   /** See journal/bug-row-deletion-drops-empty-column.md. */
   @Test
   void rowDeletionKeepsEmptyLastColumn() {
-    checkSeeds(WorkloadType.TABLES, 7002436);
+    checkSeeds(WorkloadType.TABLES, 7002436, 8113075, 8118610);
   }
 
   /** See journal/bug-undo-of-restore-keeps-split.md. */
   @Test
   void undoOfRestoreRemovesRestoredSplit() {
     checkSeeds(WorkloadType.STRUCTURE, 7000885);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a deleted part has no conflict", withExceptions = AssertionError.class)
+  void indentOutOfADeletedPartKeepsTheOrder() {
+    checkSeeds(WorkloadType.NESTING, 8302623, 8483933, 8535891);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the undo of a split removes its crossing",
+      withExceptions = AssertionError.class)
+  void substepPassesNoTextOfAnUndoneSplit() {
+    checkSeeds(WorkloadType.NESTING, 8366128, 8546505);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an undo ends the conflict that listed the order",
+      withExceptions = AssertionError.class)
+  void undoneRegroupingLeavesNoChangedOrder() {
+    checkSeeds(WorkloadType.NESTING, 8101542, 8324390, 8352269, 8441949, 8516264);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a redo retires the move that its undo got rejected",
+      withExceptions = AssertionError.class)
+  void redoRepeatsCrossingMoves() {
+    checkSeeds(WorkloadType.NESTING, 8404082, 8517276, 8527014, 8536464);
+    checkSeeds(WorkloadType.STRUCTURE, 8533272);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the undone edit has pruned or renewed an entry",
+      withExceptions = AssertionError.class)
+  void undoneEditChangesNoConcurrentUndo() {
+    checkSeeds(WorkloadType.NESTING, 8047872, 8233810);
+    checkSeeds(WorkloadType.STRUCTURE, 8400403, 8474937);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the outer context covers an insert that its author saw as hidden",
+      withExceptions = AssertionError.class)
+  void deletionOfARetainedSectionKeepsItsLateEditListed() {
+    checkSeeds(WorkloadType.NESTING, 8049108);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the checker does not count the unseen substep as moved",
+      withExceptions = AssertionError.class)
+  void substepFollowsAMovedAndOutdentedStep() {
+    checkSeeds(WorkloadType.NESTING, 8239594, 8386202);
   }
 
   private static void checkSeeds(WorkloadType type, long... seeds) {

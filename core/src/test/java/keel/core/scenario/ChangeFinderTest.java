@@ -9,6 +9,7 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.Position;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.property.Dumps;
@@ -45,6 +46,21 @@ class ChangeFinderTest {
         },
         "SPLIT two! p",
         "TEXT p one two>one \u2029two!");
+  }
+
+  @Test
+  void moveBeforeAJoinIsListed() {
+    assertChanges(
+        peer -> {
+          peer.apply(
+              new Operation.Move(
+                  peer.getId("p"),
+                  peer.getNode("q").parent(),
+                  new Position.After(peer.getId("q"))));
+          peer.joinText("p", "q");
+        },
+        "MOVED p A",
+        "JOINED p q");
   }
 
   @Test

@@ -9,11 +9,11 @@ import keel.core.Blob;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.document.PendingEdit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What remains of an edit that is undone, or that a concurrent edit overrides. */
 class OverriddenEditTest {
@@ -61,6 +61,18 @@ class OverriddenEditTest {
     String script = moves + "undo;".repeat(count);
     assertThat(Script.assertMerge("P(x a b c)", script, "move x a 0", "P(a(x) b c)")).isEmpty();
     assertThat(Script.assertMerge("P(x a b c)", script, "delete x", "P(a b c)")).isEmpty();
+  }
+
+  @Test
+  void ownUndoneTypingKeepsNoRestoredNodeAfterARestart() {
+    Peer peer = Scenario.createPeers("P(p'Torque to 50 Nm.')", 1).getFirst();
+    peer.deleteNode("p");
+    PendingEdit restore = peer.commitEdit(List.of(new Operation.Restore(peer.getId("p"))));
+    peer.undoEdit(peer.replaceText("p", "50", "65"));
+    peer.restartWithoutUndoHistory();
+    peer.document.getUndoHistory().setStore(_ -> restore.getInverses());
+    peer.undoEdit(restore.getEdit().getId());
+    assertThat(peer.renderTree()).isEqualTo("P");
   }
 
   @Test
@@ -249,7 +261,6 @@ class OverriddenEditTest {
   }
 
   @Test
-  @ExpectedToFail("a deletion of more than 2,048 nodes names none of them")
   void undoneMoveDoesNotSurviveALargeDeletion() {
     Script.assertMerge(
         "P(s(x " + "n ".repeat(2048) + ") y)", "delete s", "move x y 0;undo", "P(y)");
