@@ -7,22 +7,29 @@
 - **Fixed.** A split after a deletion in the same edit moved to the end of the word, because it took that deletion for someone else's. A developer (a model)
   found it; `ColleagueTextTest.splitFollowsTheDeletionOfItsOwnEdit` shows it.
 
-The others are open, in `KnownTextFaultsTest`. Their causes are from reading the minimized histories; no fix was tried, for lack of time.
+These are fixed too. `KnownTextFaultsTest` and `IntentionTest` keep the seeds (C: `traced_characters`, W: `traced_words`).
 
-| seeds (C: characters, W: words) | result | cause |
-| --- | --- | --- |
-| C 35349, 74765; W 109374 | an erased word returns | A chosen side reaches into a deleted paragraph, so it is typed again, and that paragraph later returns. |
-| C 120034; W 24961, 61287 | the same | A side names only its two bounds. After a move, join or restore they enclose other text than it replaces. |
-| C 129155; W 125266 | an edit and its undo change the text | The pair stores a merge, whose head then competes. |
-| C 124262, 84174, 5005105 | two words fuse | With competing joins, a version gets a join that its author did not see. |
-| C 5003010 | a letter shows twice | A move separates the parts of one conflict, which are then merged separately. |
-| W 6009507 | paragraphs leave the manual for the memory area | After two crossed joins, a third one closes a cycle. |
-| W 16007; C 68967 | a deleted paragraph returns | A join and its undo outlive the undo of the move that had kept it. |
-| `live_typing` 6007618 | a sentence is partly in a hidden side | A third typist stores a conflict between the other two. |
-| `marks` 6004119 | a mark shows twice | An undo restores both its own copy and that of a merge. |
+| Seeds | Result | Cause | Fix |
+| --- | --- | --- | --- |
+| C 35349, 74765; W 109374 | an erased word returned | A chosen side reached into a deleted paragraph, which later returned. | The choice also erases that range. Erasing whatever had any tombstone lost unlisted text, so only what the side has or its author removed is erased. |
+| C 124262, 84174, 5005105, 7003088, 8013955 | words fused or were cut | A head got a join from another author's version of one family. | It has a join only if its versions of both families do. |
+| C 5003010, 8025448, 8039972 | a word was doubled or lost | A stored merge was combined as if an author had made it. | Such a hunk shows one version. |
+| C 7000584, 8025027 | a cut word showed twice | The conflict that had copied it ended in another family. | Those conflicts count too. |
+| C 8005827, 8010829 | a stale splice cut a word | An empty part hid the adjacent joined text. | Empty parts are skipped. |
+| `words` 8003370 | an erased word returned | A side counted as listed by an equal text with a narrower range. | The range is compared. |
 
-Two smaller faults have expected failures in `ColleagueTextTest` and `TextMarkTest`:
+These changes were made together, so each seed's cause is from its history and merge trace.
 
-- Two equal choices of a side with a paragraph break leave an empty paragraph, as any two splits at one offset do.
-- A mark that is added with no change of the text belongs to no version, so 10⁶ against 206 gives 20⁶. Heads of format 2 do not say which marks
-  their authors saw, and treating those as unseen would strip marks in an upgrade.
+## Open
+
+`KnownTextFaultsTest` has expected failures for these. The causes are from reading the minimized histories.
+
+| Seeds | Result | Cause | Attempt |
+| --- | --- | --- | --- |
+| W 61287, 8402807, 8413975 | an erased word returns | The listed conflict omits its part in a deleted paragraph. | The first fix above; it covers only a choice that loses nothing. |
+| W 8210589, 8401357 | the same | After a move and a join, the bounds of a side are in reverse order. | Merging such a fragment only once did not fix C 8125144, and was reverted. |
+| W 9012448 | a word shows twice | A choice types it again in the next paragraph while an undo restores it. | None. |
+| C 8010316, 8212907, 8216557 | a space is added | A join that an undo brings back is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
+| C 8208837, 8303830, 8415335, 8129492, 8114078, 8211726 | words fuse or are cut | A join is overridden and returns, or lies in a deleted paragraph. | None beyond the second fix above. |
+| W 125266; `words` 8117839 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | None. |
+| C 8217295; `marks` 8311727 | a redo drops its author's hidden words, or its undo shows another side | Two sides have the same text or base. Both follow from [the undo of sides](bug-undo-hides-colleague-value.md). | Two changes of the redo fixed other seeds, but not these. |

@@ -12,3 +12,6 @@
   grow without bound.
 - **Test.** `ContendedTextTest`, which counts events and bytes.
 - **Cost.** A client of the event stream gets a reset when a contended paragraph has a backlog.
+- **Open.** Unresolved sides still grow. Each is a different text that must stay listed until someone resolves it, so no bound is possible: keeping only the latest 64
+  passed `entryCountOfAContendedParagraphIsBounded`, and lost text in 13 of 500 `hot_paragraph` histories. In a throwaway simulation of twelve typists with a lag
+  of up to 200 edits, one edit with its delivery and a read took 5.1 ms at 962 entries of sides and 7.8 ms at 2,745 (one run, busy machine).

@@ -14,3 +14,6 @@
   sides have the whole sentences.
 - **Regression.** An independent tester of the editor (a model) found that typing at an idle caret reverted a correction which the page had long shown. The first
   key now ignores only an insertion at the caret of the last second, and a run ends after a pause of 3 s, [except within a word](bug-pause-divides-disputed-word.md). `text-conflicts.spec.ts` has both cases.
+- **Third typist.** `live_typing` 6007618 divided a sentence, because a third typist's key stored the conflict of two unfinished words. A key in a burst now stores no
+  conflict. That took the conflicts of 10,000 histories only from 69 to 63, so the workload still accepts them: in the five that were read, a first key extended
+  a word that was already in conflict.

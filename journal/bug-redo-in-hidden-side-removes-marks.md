@@ -1,10 +1,8 @@
-# A redo in a hidden side removes marks from the visible text
+# A redo removed or doubled the marks of other words
 
-- **Found by:** the intention checker (`marks` 7001435).
-- **Symptom:** B types and undoes it in a version that a concurrent edit then hides. B edits the visible version and redoes the
-  first edit. The text stays the same, but the digits of `k26p` lose their marks. Logging the marks after each step confirmed that
-  the redo removes them.
-- **Cause:** Product. Unconfirmed hypothesis: the redo is based on a version without those digits, and `MarkMerger.showMarksOf`
-  attributes their marks to a hidden side that shares them.
-- **Fix:** Open. None was tried, for lack of time.
-- **Test:** `KnownTextFaultsTest.redoInHiddenSideKeepsVisibleMarks`, expected to fail.
+- **Found by** the intention checker (`marks` 7001435 and 6004119).
+- **Showed as** digits that lost their mark, or had it twice, after a redo elsewhere in the paragraph.
+- **Cause.** A splice removed every mark without characters, also those of hidden sides, and recorded that as its own change. An undo also restored the equal marks
+  of two sites from one site, where they nest.
+- **Fix.** Only the marks of the removed characters get an inverse, and equal marks of different sites return once.
+- **Test.** `KnownTextFaultsTest.redoInHiddenSideKeepsVisibleMarks` and `redoDoublesNoMarkThatAMergeRestored`.

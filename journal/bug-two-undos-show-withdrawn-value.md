@@ -5,4 +5,4 @@
 - **Cause.** The undo of a hidden side is reported as skipped and leaves that side open. `UndoneSides` then resolved the conflict to it.
 - **Fix.** `UndoneSides` is removed, so the text is 50 and the conflict stays listed. A silently wrong value is worse than a listed conflict.
 - **Test.** `UndoneTypingTest.undoOfBothSidesShowsTheOriginalValue`.
-- **Cost.** [The fault that it fixed](bug-undo-hides-colleague-value.md) is open again.
+- **Later.** [The fault that it had fixed](bug-undo-hides-colleague-value.md) has another fix.

@@ -5,4 +5,5 @@
 - **Cause.** An undo restores characters as a new copy, which no deleter has seen.
 - **Fix.** A copy is no late edit if the tombstones show that the deleters saw the characters, and not their removal. A release of format 2 keeps its conflicts.
 - **Test.** `UndoneTypingTest.undoneReplacementIsNoEditOfADeletedNode`.
-- **Limits.** It is still listed for text that was split off or joined. A marker does not say which tombstones of a part's family its author saw; that has an expected failure.
+- **Later.** A marker now also covers the tombstones of a part's family (`undoneReplacementIsNoEditOfADeletedPart`). One of 0.2.0 does not, so the undo of a removal that
+  its author saw in a part may go unlisted. Undone typing in joined text is still listed.

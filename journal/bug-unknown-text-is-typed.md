@@ -7,3 +7,6 @@
   workloads therefore no longer choose one.
 - **Test.** `ColleagueTextTest.sideWithUnknownTextIsNeverTyped` and `largeDeletionAndItsUndoKeepAConcurrentChange`.
 - **Cost.** A paragraph can keep several hundred KB of removed text.
+- **Open.** If every side has `[…]`, the range is blank. A separate budget for the tombstones of restored copies passed
+  `TextPruningTest.numberThatTwoPruningAuthorsChangedShowsOneOfTheirVersions`, but failed it again once its undos were replaced by retyping, and was dropped.
+  Any bound on tombstones has such a history.

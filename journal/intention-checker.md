@@ -32,3 +32,11 @@ Each was shown by a minimized history from the authors of the merge rules, and j
 | An edit and its undo change no result. | They can close a text conflict, since their version is a common base. The result must still lose and invent nothing, and is counted. |
 | A number and its neighbour must have been seen in one paragraph. | Seen across a paragraph break is enough. |
 | No join resolves a conflict. | A join of the node that the conflict names does. |
+
+## Exemptions for text that were tried without
+
+| Exemption | Without it | Why it stays |
+| --- | --- | --- |
+| `History.separatedWords` | 9 of 8,000 histories fail | The checker records no view between the keys of one action. The exempted word is one that its author saw whole between two keys. |
+| Text that a resolution typed again may show twice. | 2 of 16,000 fail | Not examined. |
+| Three live typists may end in a conflict. | 10 of 2,000 fail | [A first key inside a disputed word](bug-live-typing-drops-characters.md). |

@@ -43,14 +43,20 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
     SplicedRange range = of(family, removed, inserted, nodes.sites);
     Surroundings words = range.findSurroundings(nodes);
     return new Inverse.RevertSplice(
-        family.id, removed, inserted, words.before(), words.after(), range.hashNumberMarks(words));
+        family.id,
+        removed,
+        inserted,
+        words.before(),
+        words.after(),
+        range.hashNumberMarks(words, removed));
   }
 
   /**
    * Returns a positive hash of the marks that start or end among the unchanged digits of the words
-   * at both ends. The characters of the range get their marks only after a splice.
+   * in and beside the range, which replaced {@code removed}. New characters get their marks only
+   * after a splice.
    */
-  int hashNumberMarks(Surroundings words) {
+  int hashNumberMarks(Surroundings words, Text removed) {
     int start = getStart();
     int end = getEnd();
     int from =
@@ -61,6 +67,10 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
                 + Words.findStart(words.before(), words.before().length()));
     int to = Math.min(family.text.length(), end + Words.findEnd(words.after(), 0));
     int hash = 31 * hashPartialMarks(from, start) + hashPartialMarks(end, to);
+    for (Text kept : TextDifference.findCommonParts(family.text, removed, sites)) {
+      int index = family.text.getRank(kept.getKey(0), sites);
+      hash = 31 * hash + hashPartialMarks(index, index + kept.length());
+    }
     return Math.floorMod(hash, Integer.MAX_VALUE) + 1;
   }
 

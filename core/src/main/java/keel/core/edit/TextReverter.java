@@ -229,7 +229,7 @@ final class TextReverter {
     Surroundings earlier = new Surroundings(splice.before(), splice.after());
     Surroundings words = range.findSurroundings(edit.nodes);
     if (splice.markHash() != 0
-        && splice.markHash() != range.hashNumberMarks(words)
+        && splice.markHash() != range.hashNumberMarks(words, splice.removed())
         && words.hasEdgeWordsOf(earlier)
         && Stream.of(current, splice.removed())
             .anyMatch(text -> extendsWord(text.getCharacters(), words))) {

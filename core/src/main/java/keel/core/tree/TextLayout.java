@@ -184,7 +184,10 @@ final class TextLayout {
           addInterruptedJoin(range, join);
         }
       } else { // A concurrent join to another paragraph is in effect instead.
-        Lifetime other = versions.createLifetime(candidates.getLast().markerId(), null);
+        Lifetime other =
+            familiesByMember
+                .get(join.member())
+                .createLifetime(candidates.getLast().markerId(), null);
         merger.addUnknownText(range, versions.listPeriods(join), List.of(other));
       }
     }

@@ -67,13 +67,11 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 7000512);
   }
 
-  /** See journal/bug-stale-splice-after-crossed-joins.md. */
   @Test
   void staleSpliceAfterCrossedJoinsDuplicatesNoText() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7000584);
   }
 
-  /** See journal/bug-conflict-side-ends-at-undone-join.md. */
   @Test
   void undoneJoinTruncatesNoWordInSide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 7003088);
@@ -137,6 +135,12 @@ class KnownTextFaultsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void exponentOfAThirdSideStaysHidden() {
     assertHistoriesPass(WorkloadType.EXPONENTS, 8400686, 8419158);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void choiceAndConcurrentUndoDoubleNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 9012448);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {

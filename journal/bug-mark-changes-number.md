@@ -1,0 +1,16 @@
+# A concurrent exponent gave a number that nobody wrote
+
+- **Found by** a developer, and an independent tester of merges (models).
+- **Showed as** 20⁶ after one author raised the 6 of 106 and another changed it to 206. An undo, or a mark against an old revision, did the same.
+- **Cause.** A change of marks alone belonged to no version. Mark ids do not tell either: an undo inserts marks again, and heads of format 2 do not cover them.
+- **Fix.** An edit records each change of a mark on a part of a number (`MarkChange`), so each head has its own state of that mark. The merge shows the state of
+  the version whose characters it shows, and lists other changes as hidden sides. The characters merge as before, so the proofs are unaffected.
+  An undo is skipped if the digits or the exponent have changed since. `StaleMarks` lists a late mark as a side.
+- **Failed attempt.** Reverting each change by itself cancelled two equal exponents, and split one author's two exponents into two sides.
+- **Test.** `TextMarkTest` and the `exponents` workload.
+- **Cost.** Such a mark conflicts with a concurrent change of the adjacent word. An inverse of a splice has one to five more bytes.
+- **Open.**
+  - A splice that names a `revision` still gives 20⁶ if the exponent arrived after its client read the text. A client that saw the exponent sends the
+    same request, so no rule on the peer can tell them apart; the request would have to name its marks. `TextMarkTest` has the expected failure.
+  - An undo of 0.2.0 removes a mark without a tombstone, so a concurrently shown side lacks it (the tester's reading). The merged state no longer has that mark. It has no test.
+  - `exponents` 8400686 and 8419158, with three sides. No fix was tried.
