@@ -101,6 +101,11 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.NESTING, 8065947, 8385674, 8512703, 8537941);
   }
 
+  @Test
+  void spanCoversNoColumnWhoseInsertionWasUndone() {
+    checkSeeds(WorkloadType.SPANS, 9011897);
+  }
+
   /** See journal/bug-second-copy-of-merged-cell-throws.md. */
   @Test
   void commandOnAnEditedCellCopySucceeds() {
@@ -145,7 +150,7 @@ class KnownTreeFaultsTest {
       value = "an undo ends the conflict that listed the order",
       withExceptions = AssertionError.class)
   void undoneRegroupingLeavesNoChangedOrder() {
-    checkSeeds(WorkloadType.NESTING, 8101542, 8324390, 8352269, 8441949, 8516264);
+    checkSeeds(WorkloadType.NESTING, 8101542, 8324390, 8352269, 8441949, 8516264, 9035570);
   }
 
   @Test
