@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -189,7 +190,8 @@ record SideReverter(
   private boolean tryRevertSide(OpenSide open, List<RevertSplice> splices, boolean areComplete) {
     Text before = open.side.toText(edit.sites);
     Text text = before;
-    boolean hasSeenWords = areComplete && hasOrderedKeys(open);
+    boolean hasSeenWords =
+        areComplete && splices.stream().allMatch(this::isOwnTyping) && hasOrderedKeys(open);
     for (RevertSplice splice : splices) {
       SplicedRange range = getRange(open.family, splice);
       int start = text.getRank(range.first(), edit.sites);
@@ -246,6 +248,17 @@ record SideReverter(
   /** See {@link MarkSnapshot}. */
   private boolean isMarkChange(RevertSplice splice) {
     return TextDifference.compute(splice.removed(), splice.inserted(), edit.sites).isEmpty();
+  }
+
+  /** An undo inserts older characters, and its redo must not take those out of a side. */
+  private boolean isOwnTyping(RevertSplice splice) {
+    long[] ids = Arrays.stream(splice.inserted().getRuns()).mapToLong(Run::getNewestId).toArray();
+    return Arrays.stream(ids)
+        .allMatch(
+            id ->
+                edit.isByUndoingAuthor(id)
+                    && Arrays.stream(splice.removed().getRuns())
+                        .noneMatch(run -> PackedIds.isCovered(id, new long[] {run.getNewestId()})));
   }
 
   private static long countDifferences(List<Mark> first, List<Mark> second) {

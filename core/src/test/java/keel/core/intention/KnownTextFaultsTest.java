@@ -114,7 +114,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void redoOfAStaleSpliceKeepsTheTextThatItHid() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8217295);
   }
@@ -141,6 +140,29 @@ class KnownTextFaultsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void choiceAndConcurrentUndoDoubleNoWord() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 9012448);
+  }
+
+  @Test
+  void redoKeepsTheWordsOfAHiddenSide() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 9002808);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void partlyUndoneSideSurvivesAConcurrentMerge() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 9003642);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void contendedParagraphDoublesNoWord() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 9001592);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void crossedChoicesShowOneValue() {
+    assertHistoriesPass(WorkloadType.RESOLUTIONS, 9018406, 9025755);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
