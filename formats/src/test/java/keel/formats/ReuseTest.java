@@ -161,6 +161,18 @@ class ReuseTest {
   }
 
   @Test
+  void reuseOfAJoinedParagraphShowsNoValueOfItsHost() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic("a", "<p>25 Nm</p><p id='v'>80 Nm</p><p conref='#a/v'/>"));
+    List<Id> paragraphs = listIds(document, "p");
+    applyEdit(document, new Operation.JoinText(paragraphs.get(1), paragraphs.get(0)));
+    assertThat(printText(document)).containsOnlyOnce("25 Nm").contains("[missing");
+  }
+
+  @Test
   void pushedContentIsShownAtItsTarget() throws IOException {
     Document document =
         importSources(

@@ -276,10 +276,15 @@ public final class Targets {
         definition != null && keyParts.length > 1 ? keyParts[1] : DitaReferences.getTargetId(uri);
     // The other topics of the file may repeat the id, so they count only if the named one is
     // absent.
-    return reference.attributes().containsKey(Reserved.SCOPE)
-            && index.get().findNode(TargetIndex.createIdKey(path, qualifier, qualifier)) != null
-        ? findElement(xmlId, TargetIndex.createIdKey(path, qualifier, xmlId))
-        : findInScope(path, qualifier, xmlId);
+    Target target =
+        reference.attributes().containsKey(Reserved.SCOPE)
+                && index.get().findNode(TargetIndex.createIdKey(path, qualifier, qualifier)) != null
+            ? findElement(xmlId, TargetIndex.createIdKey(path, qualifier, xmlId))
+            : findInScope(path, qualifier, xmlId);
+    // The host of a joined element also has text that was never reused.
+    return target != null && uriAttribute.equals("conref") && target.isJoinedId(xmlId)
+        ? null
+        : target;
   }
 
   /** Returns the S1000D module, or the entry of a repository, that has the code of {@code link}. */
