@@ -7,4 +7,3 @@
 - **Fix.** Each has a rule in `elements.properties`, `TextPresenter`, `Spacing` or `PresentedText`.
 - **Test.** `FlatteningTest.markupKeepsItsMeaningInPrint`. `PresentationTest.struckOutValueIsMarkedWithAndWithoutStyles` replaces
   a case that required "45 50".
-- **Cost and limits.** A `simplelist` with several columns is still one list.

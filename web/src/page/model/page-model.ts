@@ -145,8 +145,11 @@ export function getParent(model: PageModel, node: PageNode): PageNode | undefine
   return node.parent === null ? undefined : model.nodes.get(node.parent);
 }
 
+/** Returns the children in reading order: a `tfoot` is stored before the rows that it follows. */
 export function listChildren(model: PageModel, node: PageNode): PageNode[] {
-  return node.children.flatMap((id) => model.nodes.get(id) ?? []);
+  return node.children
+    .flatMap((id) => model.nodes.get(id) ?? [])
+    .sort((first, second) => Number(first.type === "tfoot") - Number(second.type === "tfoot"));
 }
 
 /** Returns the node `id` and then its ancestors on the page. */

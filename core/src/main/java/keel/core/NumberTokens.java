@@ -106,6 +106,14 @@ final class NumberTokens {
     return operands;
   }
 
+  /** Returns the words in a range of {@code tokens}, with an empty string for each number. */
+  static List<String> listWords(List<String> tokens, int start, int end) {
+    return tokens.subList(start, end).stream()
+        .filter(token -> token.codePoints().anyMatch(Character::isLetterOrDigit))
+        .map(token -> Character.isLetter(token.codePointAt(0)) ? token : "")
+        .toList();
+  }
+
   private static boolean isAfterGroupSeparator(List<String> tokens, int index) {
     return index >= 2
         && GROUP_SEPARATOR

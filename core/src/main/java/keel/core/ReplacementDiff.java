@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.stream.IntStream;
 import keel.core.NumberTokens.Operand;
@@ -62,12 +63,15 @@ final class ReplacementDiff {
   }
 
   /**
-   * Keeps a marked number of a series, else the longest common run, else any marked number, and
-   * compares what is on each side.
+   * Keeps a marked number that passes a word, else one of a series, else the longest common run,
+   * else any marked number, and compares what is on each side.
    */
   private void addDifferences(Segment segment) {
     Segment run = findCommonRun(segment);
-    Segment number = pairInSeries(segment);
+    Segment number = pairReordered(segment);
+    if (number == null) {
+      number = pairInSeries(segment);
+    }
     if (number == null && run != null) {
       number = findMovedNumber(segment, run);
     }
@@ -152,6 +156,47 @@ final class ReplacementDiff {
             || !Character.isDigit(insert.codePointAt(insertEnd)));
   }
 
+  /** Pairs the only marked number, if the words and the other numbers merely change their order. */
+  private @Nullable Segment pairReordered(Segment segment) {
+    List<String> oldWords =
+        NumberTokens.listWords(tokens.oldTokens, segment.oldStart, segment.oldEnd);
+    List<String> newWords =
+        NumberTokens.listWords(tokens.newTokens, segment.newStart, segment.newEnd);
+    if (!exponents.isEmpty()
+        || oldWords.equals(newWords)
+        || !oldWords.stream().sorted().toList().equals(newWords.stream().sorted().toList())) {
+      return null;
+    }
+    int from = oldOffsets[segment.oldStart];
+    int insertStart = newOffsets[segment.newStart];
+    List<MatchResult> marked = new ArrayList<>();
+    List<MatchResult> unpaired =
+        new ArrayList<>(listValues(range.insert(), insertStart, newOffsets[segment.newEnd]));
+    for (MatchResult number : listValues(text, from, oldOffsets[segment.oldEnd])) {
+      if (hasOwnMark(from + number.start(), from + number.end())) {
+        marked.add(number);
+      } else {
+        unpaired.stream()
+            .filter(other -> other.group().equals(number.group()))
+            .findFirst()
+            .ifPresent(unpaired::remove);
+      }
+    }
+    if (marked.size() != 1 || unpaired.size() != 1) {
+      return null;
+    }
+    int start = from + marked.getFirst().start();
+    int end = from + marked.getFirst().end();
+    // The words are typed again, which would drop a mark of theirs.
+    return marks.stream().allMatch(mark -> mark.from() <= start && end <= mark.to())
+        ? findSegment(
+            start,
+            end,
+            insertStart + unpaired.getFirst().start(),
+            insertStart + unpaired.getFirst().end())
+        : null;
+  }
+
   /**
    * Pairs the first marked number of a series or range with the new one of the same index, so that
    * "20, 30" by "30, 40" leaves no mark on 30. Other words between the numbers may reorder them.
@@ -217,7 +262,8 @@ final class ReplacementDiff {
 
   /**
    * Pairs the first number that has its own mark with the new number of the same index, if both
-   * sides have equally many. A single old number pairs with all new ones, as in "60 to 70".
+   * sides have equally many. A single old number pairs with all new ones, as in "60 to 70", and a
+   * single new one gets the marks that all old ones have.
    */
   private @Nullable Segment pairNumber(Segment segment) {
     RangeReplacement part = createPart(segment);
@@ -225,7 +271,9 @@ final class ReplacementDiff {
     List<MatchResult> oldNumbers = listValues(text, part.from(), part.to());
     List<MatchResult> newNumbers =
         listValues(range.insert(), insertStart, newOffsets[segment.newEnd]);
-    boolean isSingle = oldNumbers.size() == 1 && !newNumbers.isEmpty();
+    boolean isSingle =
+        (oldNumbers.size() == 1 && !newNumbers.isEmpty())
+            || (newNumbers.size() == 1 && haveEqualMarks(oldNumbers, part.from()));
     if (!isSingle && oldNumbers.size() != newNumbers.size()) {
       return null;
     }
@@ -234,14 +282,40 @@ final class ReplacementDiff {
       int end = part.from() + oldNumbers.get(index).end();
       if (hasOwnMark(start, end)) {
         MatchResult last = isSingle ? newNumbers.getLast() : newNumbers.get(index);
-        return new Segment(
-            findTokenIndex(oldOffsets, start),
-            findTokenIndex(oldOffsets, end),
-            findTokenIndex(newOffsets, insertStart + newNumbers.get(index).start()),
-            findTokenIndex(newOffsets, insertStart + last.end()));
+        return findSegment(
+            start, end, insertStart + newNumbers.get(index).start(), insertStart + last.end());
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether all {@code numbers}, whose offsets are relative to {@code from}, have equal
+   * marks.
+   */
+  private boolean haveEqualMarks(List<MatchResult> numbers, int from) {
+    return numbers.stream()
+                .map(
+                    number ->
+                        marks.stream()
+                            .filter(
+                                mark ->
+                                    mark.from() < from + number.end()
+                                        && from + number.start() < mark.to())
+                            .map(mark -> Map.entry(mark.type(), mark.attributes()))
+                            .toList())
+                .distinct()
+                .count()
+            == 1
+        && hasOwnMark(from + numbers.getFirst().start(), from + numbers.getFirst().end());
+  }
+
+  private Segment findSegment(int start, int end, int insertStart, int insertEnd) {
+    return new Segment(
+        findTokenIndex(oldOffsets, start),
+        findTokenIndex(oldOffsets, end),
+        findTokenIndex(newOffsets, insertStart),
+        findTokenIndex(newOffsets, insertEnd));
   }
 
   /**

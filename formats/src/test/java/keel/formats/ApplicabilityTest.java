@@ -77,4 +77,21 @@ class ApplicabilityTest {
       }
     }
   }
+
+  @Test
+  void obsoleteContentIsFlaggedAlsoInAnExcerpt() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic(
+                "a",
+                "<ol importance='obsolete'><li importance='high'>Use <ph importance='deprecated'>80</ph></li></ol>"));
+    assertThat(printText(document))
+        .endsWith("[importance: obsolete] 1. Use 80 [importance: deprecated]");
+    assertThat(
+            XmlFixture.exportSubtree(
+                document, ExportFormat.HTML, listIds(document, "li").getFirst()))
+        .contains("[importance: obsolete]");
+  }
 }

@@ -4,7 +4,9 @@ import static keel.formats.XmlFixture.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -22,8 +24,10 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
+import keel.formats.comparison.ChangeBars;
 import keel.formats.comparison.Comparison;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -220,5 +224,31 @@ class ComparisonTest {
         // A cycle, a split of the root, or a join of nodes that are not adjacent.
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10<superscript>3</superscript>",
+        "CO<subscript>2</subscript>",
+        "Test<footnote><para>Cold</para></footnote>"
+      })
+  void deletedTitleNodeGivesItsSectionAChangeBar(String title, @TempDir Path directory)
+      throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            SourceFixture.formatBook(
+                ("<chapter><title>" + title + "</title></chapter>").repeat(2)));
+    DocumentSnapshot before = document.createSnapshot();
+    applyEdit(document, new Operation.Delete(SourceFixture.listIds(document, "title").getLast()));
+    ChangeBars bars =
+        new ChangeBars(
+            new Comparison(before, document.createSnapshot(), document.getRootId(), _ -> true),
+            "A");
+    assertThat(SourceFixture.listIds(document, "chapter"))
+        .map(bars::getClassName)
+        .containsExactly("", "changed");
   }
 }

@@ -193,6 +193,11 @@ KEY 2 times | 3 times | 40 3 times
 <dmodule><para>5<footnote id='f'><para>Cold</para></footnote>, 6<footnoteRef internalRefId='f'/></para></dmodule> | 6^[1] [1] Cold
 <book><para><phrase revision='A'>50</phrase><phrase revision='B'>80</phrase> Nm</para></book> | 50 [revision: A] 80 [revision: B] Nm
 <book><para>Shims <simplelist type='inline'><member>1</member><member>250</member></simplelist> um</para></book> | 1, 250 um
+<book><simplelist columns='2'><member>M8</member><!--x--><member>M10</member><member>25</member></simplelist></book> | [row 1, column 1] M8 • [row 2, column 1] M10 • [row 1, column 2] 25
+<book><para>Use <simplelist columns='2' type='horiz'><member>M8</member><member/><member>M10</member><member>50</member></simplelist></para></book> | [row 2, column 1] M10 [row 2, column 2] 50
+<book><para>Use <simplelist columns='2' type='inline'><member>1</member><member>2</member></simplelist></para></book> | Use 1, 2
+<book><chapter><title revisionflag='deleted'>Test at 40 bar</title></chapter></book> | Test at 40 bar [deleted]
+<book><chapter><info><title condition='tug'>Test at 40 bar</title></info></chapter></book> | Test at 40 bar [condition: tug]
 <book><para>Gap <inlineequation><math><mn>1</mn><mo>,</mo><mn>5</mn></math></inlineequation> mm</para></book> | 1,5 mm
 <book><para>Use <atict:del xmlns:atict='urn:a'>45</atict:del> 55</para></book> | Use [deleted: 45] 55
 <dmodule><para>Bore <quantity><quantityGroup quantityUnitOfMeasure='mm'><quantityValue>40</quantityValue><quantityTolerance quantityUnitOfMeasure='um'>5</quantityTolerance></quantityGroup></quantity></para></dmodule> | 40 mm ±5 um
@@ -252,5 +257,17 @@ KEY 2 times | 3 times | 40 3 times
             NodeContent.of("para", "", "Draft")));
     assertThat(printText(SourceFixture.reimportArchive(document, directory, "a.dita")))
         .isEqualTo(printText(document));
+  }
+
+  @Test
+  void descriptionOfALinkIsSeparateFromItsText() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic(
+                "a",
+                "<p><xref href='#a'>Valve 2<desc>40 bar</desc></xref>, <xref href='#a'> <desc>Spare</desc></xref>, <xref href='#a'><desc>Old</desc></xref>.</p>"));
+    assertThat(printText(document)).endsWith("Valve 2 (40 bar), a (Spare), a (Old).");
   }
 }

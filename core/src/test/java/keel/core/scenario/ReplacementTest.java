@@ -14,6 +14,7 @@ import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplacementTest {
   private final Peer peer =
@@ -121,6 +122,12 @@ class ReplacementTest {
     "12 Nm, 12, [24] Nm",
     "about 50, 50, [60] exactly",
     "50 max, 50, about [60]",
+    "50 max, 50, max [60]",
+    "at most 50, 50, [-60] at most",
+    "4 bolts: 50, 50, [50]: 4 bolts",
+    "4 bolts: 50, 50, [60]: 4 bolts",
+    "50 for 2 min, 50, for 2 min and 3 turns",
+    "4 bolts at 50, 50, 6 bolts",
     "about 5, 5, [60 to 70]",
     "about 50, 50, M8 [60]",
     "to 50, 50, to about [60]",
@@ -133,6 +140,13 @@ class ReplacementTest {
   @Test
   void keepsValueMarkWhenPrecedingWordIsRemoved() {
     assertMarkedReplacement("about 50", "50", "value", "[60]");
+  }
+
+  /** The same request can also mean a count of 100, which must not get the unit. */
+  @Test
+  @ExpectedToFail
+  void productOfACountAndAQuantityKeepsTheUnit() {
+    assertMarkedReplacement("2 x 50", "50", "value", "[100]");
   }
 
   @Test
@@ -156,6 +170,8 @@ class ReplacementTest {
         "2–3|2 3|-1 to 2|-1 2",
         "20/30|20 30|30/20|30 20",
         "M8: 20, 30|20 30|30, 40|30 40",
+        "from 40 to 50|40 50|at 60|60",
+        "from 40 to 50|40 50|60|60",
         "4 bolts at 50|50|50 Nm on 4 bolts|50",
         "4 at 50 Nm|50|50 Nm on 4|50"
       })

@@ -47,7 +47,7 @@ final class PrintedDifferences {
 
   private boolean hasOwnDifference(NodeView former, NodeView node) {
     return !former.text().equals(node.text())
-        || (Presenter.mayGenerateText(node)
+        || ((Presenter.mayGenerateText(node) || !node.label().isEmpty())
             && !describeNode(before, former).equals(describeNode(after, node)));
   }
 
@@ -77,6 +77,7 @@ final class PrintedDifferences {
     return List.of(
         presentation.heading(),
         presentation.title().formatPrinted(),
+        presentation.title().spans().stream().map(PresentedText.Span::style).toList(),
         presentation.formatAllText(),
         listReusedNodes(presenter, node),
         Stream.concat(

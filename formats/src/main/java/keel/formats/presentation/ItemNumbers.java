@@ -70,6 +70,22 @@ final class ItemNumbers {
     return new Numeral(shown, isStep(item) ? "Step " + path : path, path);
   }
 
+  /** As {@link ListColumns#locateMember}, for a node. Any other element is returned unchanged. */
+  Markup locateMember(Markup element) {
+    NodeView list =
+        element.type().equals("member") ? tree.findNode(element.holder().parent()) : null;
+    if (list == null || !list.attributes().containsKey("columns")) {
+      return element;
+    }
+    Map<Id, Integer> ordinals = getOrdinals(list).byItem;
+    int index = ordinals.getOrDefault(element.holder().id(), 0) - 1;
+    return new Markup(
+        element.type(),
+        ListColumns.locateMember(element.attributes(), list.attributes(), index, ordinals.size()),
+        element.holder(),
+        element.isEmpty());
+  }
+
   /** S1000D's alternatives of a step share one number. */
   private static boolean holdsAlternatives(String type) {
     return type.endsWith("StepAlts") || type.equals("isolationProcedureEndAlts");

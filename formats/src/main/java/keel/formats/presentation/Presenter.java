@@ -447,9 +447,9 @@ public final class Presenter {
             ? tree.findChild(
                 tree.getNode(Objects.requireNonNull(titleNode.parent())), "infoName"::equals)
             : null;
-    return infoName == null
-        ? title
-        : title.appendGenerated(" – " + Titles.computeLabel(infoName.text()));
+    return title.appendGenerated(
+        (infoName == null ? "" : " – " + Titles.computeLabel(infoName.text()))
+            + Wording.formatApplicability(titleNode.attributes()));
   }
 
   /** Returns the title of a map entry in which no topic stands. */
@@ -563,7 +563,7 @@ public final class Presenter {
           new Presentation.Generated(
               targets.describeMissing(element.getAttribute("href")), "", Link.BROKEN);
     } else if (mayGenerateText(node)) {
-      words = references.generateWords(element, isContainer);
+      words = references.generateWords(items.locateMember(element), isContainer);
     }
     String before = Whitespace.collapseRuns(findSeparator(node) + words.before()).stripLeading();
     String after = Whitespace.collapseRuns(words.after()).stripTrailing();

@@ -38,11 +38,11 @@ final class TextPresenter {
     }
     Vocabulary vocabulary = tree.getOrigin(parent.holder()).getVocabularyOrDefault();
     List<PresentedText.Span> spans = new ArrayList<>();
-    for (Mark mark : distributeUnits(content.marks())) {
+    for (Mark mark : ListColumns.locateMembers(distributeUnits(content.marks()))) {
       spans.add(
           content.isObject(mark)
               ? presentObject(parent.holder(), mark, vocabulary)
-              : presentRange(parent.holder(), mark, vocabulary));
+              : presentRange(parent.holder(), mark, content, vocabulary));
     }
     return new Spacing(new PresentedText(content.text(), spans), content.marks(), vocabulary)
         .arrangeWords(parent);
@@ -61,7 +61,8 @@ final class TextPresenter {
         : words.replaceWords(words.before(), " [missing: " + end + "] " + words.after());
   }
 
-  private PresentedText.Span presentRange(NodeView holder, Mark mark, Vocabulary vocabulary) {
+  private PresentedText.Span presentRange(
+      NodeView holder, Mark mark, InlineContent content, Vocabulary vocabulary) {
     Markup element = new Markup(mark.type(), mark.attributes(), holder, false);
     if (ReferencePresenter.isReuse(element)) { // Its target replaces its own text.
       Presentation.Generated words = generateReuseWords(element);
@@ -80,7 +81,24 @@ final class TextPresenter {
         style.equals(PresentedText.UNPRINTED_STYLE)
             ? Presentation.Generated.NONE
             : generateWords(element);
+    if (hasOnlyDescription(mark, content)) {
+      generated = generateWords(new Markup(mark.type(), mark.attributes(), holder, true));
+      generated = generated.replaceWords(generated.before() + generated.after(), "");
+    }
     return new PresentedText.Span(mark.from(), mark.to(), style, generated, null, null);
+  }
+
+  /** The {@code desc} of a DITA {@code link} does not replace the title of its target. */
+  private static boolean hasOnlyDescription(Mark link, InlineContent content) {
+    return link.type().equals("xref")
+        && content.marks().stream()
+            .anyMatch(
+                mark ->
+                    mark.type().equals("desc")
+                        && link.from() <= mark.from()
+                        && mark.to() <= link.to()
+                        && content.text().substring(link.from(), mark.from()).isBlank()
+                        && content.text().substring(mark.to(), link.to()).isBlank());
   }
 
   private PresentedText.Span presentObject(NodeView holder, Mark mark, Vocabulary vocabulary) {
@@ -159,6 +177,9 @@ final class TextPresenter {
 
   private Presentation.Generated generateWords(Markup element) {
     Presentation.Generated generated = references.generateWords(element, false);
+    if (element.type().equals("desc") && !element.isEmpty()) {
+      generated = generated.replaceWords(" (" + generated.before(), generated.after() + ") ");
+    }
     StringBuilder notices = new StringBuilder();
     references.listNotices(element).forEach(notice -> notices.append(" [" + notice.text() + "] "));
     // The blocks in an object, such as a footnote, are on one line.

@@ -59,7 +59,8 @@ final class Wording {
               && (!isContainer || "line".equals(Profile.STYLES.get(element.type())))) {
             after.append(' ').append(Profile.UNITS.getOrDefault(value, value)).append(' ');
           } else if (!value.isBlank()
-              && carriesValue(vocabulary, element.type(), declaration, name)) {
+              && (isCondition(name, value)
+                  || carriesValue(vocabulary, element.type(), declaration, name))) {
             values.add(formatWords(name) + ": " + value);
           }
         });
@@ -91,7 +92,7 @@ final class Wording {
             (name, value) -> {
               if (Profile.DELETION_FLAGS.contains(name + "." + value)) {
                 text.append(" [deleted]");
-              } else if (Profile.CONDITION_ATTRIBUTES.contains(name) && !value.isBlank()) {
+              } else if (isCondition(name, value) && !value.isBlank()) {
                 text.append(" [" + formatWords(name) + ": " + value + "]");
               }
             });
@@ -143,6 +144,11 @@ final class Wording {
     return Schema.hasSchema(vocabulary) ? Schema.getSchema(vocabulary).findType(type) : null;
   }
 
+  private static boolean isCondition(String name, String value) {
+    return Profile.CONDITION_ATTRIBUTES.contains(name)
+        || Profile.CONDITION_ATTRIBUTES.contains(name + "." + value);
+  }
+
   private static boolean carriesValue(
       Vocabulary vocabulary, String type, @Nullable ElementType declaration, String name) {
     // On an element of an unknown vocabulary, a name such as frame or class may be a value.
@@ -159,7 +165,6 @@ final class Wording {
     }
     return declaration == null
         || !declaration.declaresAttribute(name)
-        || Profile.CONDITION_ATTRIBUTES.contains(name)
         || Profile.VALUE_ATTRIBUTES.contains(name)
         || Profile.VALUE_ATTRIBUTES.contains(type + "@" + name);
   }
