@@ -6,5 +6,9 @@
 - **Fix.** `TopicSelection` flags the rest of the file as unprinted, unless another entry names it whole. A move clears the flag.
   Splitting the file was rejected, because the archive would no longer have the imported files.
 - **Test.** `SourceScopeTest.entryPrintsOnlyTheTopicThatItNames`, `entriesPrintEachTopicThatTheyNameOnce`.
+- **Attempt.** For imports of earlier releases, `Presenter.isPrintedContent` derived the selection from the entry. That passed
+  `entryOfAnEarlierImportPrintsOnlyTheTopicThatItNames`, but removed a topic whose own entry an author had deleted as redundant
+  (`topicThatAnEarlierReleasePrintedWithoutItsOwnEntryStaysPrinted`). It would equally remove what authors have written in those
+  topics, also from the HTML of issued releases. It was undone, and the first test is expected to fail.
 - **Cost and limits.** The titles of enclosing topics are still printed. An earlier import prints the whole file until it is
   imported again.

@@ -1,12 +1,16 @@
-# A refused import stored its pictures
+# A failed import kept its pictures
 
 - **Found by** an independent tester of the operator's tools (a model).
 - **Showed as** pictures that were due to reach every peer, although the command had failed.
-- **Cause.** They were stored before the position, the author and the size were checked. A new manual adopted those of a failed
-  `keel init`.
-- **Fix.** The staged file is written and checked first, by `GET /import` if the peer runs. `keel init` refuses a directory with
-  the pictures of another import.
+- **Cause.** They were stored one by one, before the position, the author and the size were checked. A new manual adopted those of
+  a failed `keel init`.
+- **Fix.** The staged file is written and checked first, by `GET /import` if the peer runs. All pictures are then written to
+  temporary files before any is renamed; a failure deletes those files, and so does the next start after a crash. `keel init`
+  refuses a directory with the pictures of another import.
 - **Test.** `CommandTargetTest.importAtAnInvalidPositionStoresNoPicture`, `LimitsTest.oversizedImportStoresNoPicture`,
-  `ImportTest.newManualRefusesThePicturesOfAFailedImport`.
-- **Cost and limits.** Pictures must be durable before the edit, so a crash or a full disk after the check still leaves them.
-  Deleting them then could lose one: the edit may exist, or a client may have stored the same file.
+  `ImportTest.newManualRefusesThePicturesOfAFailedImport`, `failureAtALaterPictureLeavesNoEarlierOne`,
+  `BlobStoreTest.fullDiskLeavesNoBlobOfABatch`.
+- **Why it stays open.** This does not cover a failure from the first rename to the edit
+  (`FailedSyncTest.importWhoseEditFailsLeavesNoPicture`, expected to fail). Deleting the pictures then could lose one: the edit
+  may exist, or a client may have stored the same file. Renaming after the edit was not tried: after a crash, a backup or export
+  of the stopped directory would lack pictures that the manual shows.

@@ -9,3 +9,6 @@
   `imported-markup.spec.ts`. That replaces a test which inserted the bare attributes. Such a request equals that for a new step
   which names the warning of its own module, so no peer can tell them apart.
 - **Cost and limits.** A copy that an earlier release made has no record of its original, and keeps the warning of its new module.
+  No fix is possible: where both modules have an equal step, a copy of either is the same stored edit. The tests
+  `stepThatAnEarlierReleaseCopiedKeepsItsWarning` (expected to fail) and `…CopiedWithinItsModuleKeepsItsWarning` build equal
+  states, and require different warnings.

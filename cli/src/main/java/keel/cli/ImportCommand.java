@@ -79,7 +79,7 @@ final class ImportCommand implements Callable<Integer> {
     StagedImport.writeSubtrees(stagedFile, subtrees);
     if (manuals.stream().anyMatch(manual -> !manual.pictures().listHashes().isEmpty())) {
       checkImport(Files.size(stagedFile));
-      manuals.forEach(manual -> Manuals.storePictures(data.directory, manual));
+      Manuals.storePictures(data.directory, manuals.toArray(ImportedManual[]::new));
     }
     PeerQuery.runRequest(
         data.directory,

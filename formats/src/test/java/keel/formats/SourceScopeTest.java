@@ -32,11 +32,13 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.formats.presentation.MovedScopes;
+import keel.formats.xml.Reserved;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id, key or path names the same element after a move, a further import and an export. */
 class SourceScopeTest {
@@ -357,6 +359,78 @@ class SourceScopeTest {
             listIds(document, "dmodule").getLast(),
             Position.LAST));
     assertThat(printText(document)).endsWith("Panel hazard Panel step");
+  }
+
+  @Test
+  @ExpectedToFail("a copy does not tell which module its original stands in")
+  void copyKeepsTheWarningOfAStepThatAnEarlierReleaseImported() throws IOException {
+    Document document = createUnboundModules();
+    NodeView step = findNode(document, "Panel step");
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "dmodule").getLast(),
+            Position.LAST,
+            new NodeContent(
+                step.type(), "", step.text(), step.attributes(), List.of(), List.of())));
+    assertThat(printText(document)).doesNotContain("Deck hazard Panel step");
+  }
+
+  /** Such a paste stored only the type, text and attributes of the original. */
+  @Test
+  @ExpectedToFail
+  void stepThatAnEarlierReleaseCopiedKeepsItsWarning() throws IOException {
+    assertThat(printUnboundCopy("Panel step")).endsWith("Panel hazard Isolate");
+  }
+
+  @Test
+  void stepThatAnEarlierReleaseCopiedWithinItsModuleKeepsItsWarning() throws IOException {
+    assertThat(printUnboundCopy("Deck step")).endsWith("Deck hazard Isolate");
+  }
+
+  private static String printUnboundCopy(String originalText) throws IOException {
+    Document document = createUnboundModules();
+    NodeView original = findNode(document, originalText);
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "dmodule").getLast(),
+            Position.LAST,
+            new NodeContent(
+                original.type(), "", "Isolate", original.attributes(), List.of(), List.of())));
+    return printText(document);
+  }
+
+  @Test
+  @ExpectedToFail
+  void entryOfAnEarlierImportPrintsOnlyTheTopicThatItNames() throws IOException {
+    assertThat(printText(importWithoutSelection("<topicref href='a.dita#tug'/>")))
+        .contains("Tug")
+        .doesNotContain("Ferry");
+  }
+
+  @Test
+  void topicThatAnEarlierReleasePrintedWithoutItsOwnEntryStaysPrinted() throws IOException {
+    Document document =
+        importWithoutSelection("<topicref href='a.dita#tug'/><topicref href='a.dita#ferry'/>");
+    applyEdit(document, new Operation.Delete(listIds(document, "topicref").getLast()));
+    assertThat(printText(document)).contains("Tug", "Ferry");
+  }
+
+  private Document importWithoutSelection(String entries) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(entries),
+            "a.dita",
+            "<dita><topic id='ferry'><title>Ferry</title></topic><topic id='tug'><title>Tug</title></topic></dita>");
+    for (NodeView node : XmlFixture.listNodes(document)) {
+      Stream.of(Reserved.SCOPE, Reserved.UNSELECTED)
+          .filter(node.attributes()::containsKey)
+          .forEach(name -> applyEdit(document, new Operation.SetAttribute(node.id(), name, null)));
+    }
+    return document;
   }
 
   private static Document createUnboundModules() {

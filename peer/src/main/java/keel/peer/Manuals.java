@@ -79,15 +79,21 @@ public final class Manuals {
   }
 
   /**
-   * Makes the pictures of {@code manual} durable, before the edit that names them. The peer may be
+   * Makes the pictures of {@code manuals} durable, before the edit that names them. The peer may be
    * running.
    */
-  public static void storePictures(Path dataDirectory, ImportedManual manual) {
-    try {
-      manual.pictures().forEachBlob(new BlobStore(dataDirectory)::writeLocalBlob);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public static void storePictures(Path dataDirectory, ImportedManual... manuals) {
+    new BlobStore(dataDirectory)
+        .writeLocalBlobs(
+            writer -> {
+              try {
+                for (ImportedManual manual : manuals) {
+                  manual.pictures().forEachBlob(writer);
+                }
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   /** Inserts {@code subtrees} as one durable edit, and returns the edit's id. */

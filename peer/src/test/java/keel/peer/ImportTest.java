@@ -16,6 +16,7 @@ import keel.core.NodeContent;
 import keel.formats.ImportedManual;
 import keel.formats.StagedImport;
 import keel.formats.importer.PictureImporter;
+import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,20 @@ class ImportTest {
             () -> Manuals.createManual(data, new ImportedManual(NodeContent.of("book", "", ""))))
         .hasMessageContaining("pictures of another import");
     assertThat(Manuals.createManual(data, picture)).isOne();
+  }
+
+  @Test
+  void failureAtALaterPictureLeavesNoEarlierOne() throws IOException {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    ImportedManual manual =
+        PictureImporter.importPicture(Files.writeString(directory.resolve("a.svg"), "<svg/>"));
+    Path second = Files.writeString(directory.resolve("b.svg"), "<svg id='b'/>");
+    manual.pictures().addFile(second);
+    Files.writeString(second, "<svg id='c'/>");
+
+    assertThatThrownBy(() -> Manuals.storePictures(data, manual))
+        .hasMessageContaining("changed during the import");
+    assertThat(data.resolve(BlobStore.DIRECTORY_NAME)).isEmptyDirectory();
   }
 
   @Test

@@ -68,6 +68,10 @@ final class ContentRepair {
           li choice dl dlentry dd parml plentry pd topic concept task reference
           """);
 
+  /** Elements whose content is not printed. */
+  private static final Set<String> METADATA_NAMES =
+      Resources.parseNames("prolog titlealts topicmeta bookmeta");
+
   private static final List<String> LEADING_NAMES =
       Whitespace.splitWords("title cmd glossterm dt pt");
   private static final List<String> FILLER_NAMES =
@@ -220,8 +224,10 @@ final class ContentRepair {
           groupNames.contains(openContainer.name)
               ? List.of(child)
               : Translator.wrapInlineRuns(child.getChildren(), "p"));
-    } else if (element.name.matches("prolog|titlealts|topicmeta|bookmeta")
-        && !child.name.equals("data")) {
+    } else if (METADATA_NAMES.contains(child.name)) {
+      Tags.renameElement(child, "data");
+      pending.push(child);
+    } else if (METADATA_NAMES.contains(element.name) && !child.name.equals("data")) {
       XmlNode data = createElement("data", takeRun(child)); // It keeps the content out of print.
       pending.push(data);
     } else if (element.name.matches("simpletable|strow|sthead") && !child.name.equals("sthead")) {
@@ -369,6 +375,14 @@ final class ContentRepair {
       content = new ArrayList<>(content);
       content.add(XmlNode.createComment(" " + child.name + " " + child.attributes + " "));
       content.getLast().isInline = true;
+    }
+    // Only cross-references name a generated id. A content reference must not get an empty target.
+    if ((Reserved.PREFIX + child.nodeId).equals(child.getXmlId())
+        && (state.acceptsName("ph") || state.acceptsName("p"))) {
+      XmlNode anchor = createElement("ph", List.of());
+      anchor.isInline = true;
+      anchor.setAttribute("id", child.getXmlId());
+      content = Stream.concat(Stream.of(anchor), content.stream()).toList();
     }
     if (child.isInline || state.acceptsName("p")) {
       return child.isInline ? content : Translator.wrapInlineRuns(content, "p");

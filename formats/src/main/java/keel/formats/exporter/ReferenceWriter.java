@@ -1,6 +1,7 @@
 package keel.formats.exporter;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.NodeState;
@@ -161,9 +162,26 @@ final class ReferenceWriter {
       }
       return true;
     }
+    if (isEntry && relatesMissingTopic(source)) {
+      element.setAttribute("href", null);
+    }
     return ((targets.overridesKey(source) || rewriteUri(source, element, "keyref", "href"))
             && rewriteUri(source, element, "conkeyref", "conref"))
         || (isEntry && !tree.getOrigin(source.holder()).isPrinted());
+  }
+
+  /**
+   * Returns whether {@code entry} is in a relationship table, and names a topic that the manual
+   * lacks.
+   */
+  private boolean relatesMissingTopic(Markup entry) {
+    List<NodeView> path = tree.listPath(entry.holder());
+    Map<String, String> inherited = new HashMap<>();
+    path.stream()
+        .dropWhile(node -> !node.type().equals("reltable"))
+        .forEach(node -> inherited.putAll(node.attributes()));
+    return DitaReferences.isLocalTopic(inherited)
+        && targets.findByUri(entry, "keyref", "href") == null;
   }
 
   /** A reference that was moved to another key scope needs the full name of its {@code key}. */

@@ -202,7 +202,8 @@ public final class PageWriter {
       json.writeEndObject();
     }
     if (TABLE_TYPES.contains(node.type())
-        && window.children().stream().anyMatch(id -> ROW_TYPES.contains(view.getNode(id).type()))) {
+        && window.children().stream().anyMatch(id -> ROW_TYPES.contains(view.getNode(id).type()))
+        && window.children().stream().noneMatch(this::holdsHtmlRows)) {
       writeColumns(json, Grid.read(view, node.id()));
     }
     Grid.Row row = gridRows.get(node.id());
@@ -214,6 +215,15 @@ public final class PageWriter {
     }
     writeConflicts(json, view.getConflicts(node.id()));
     return window.children();
+  }
+
+  private boolean holdsHtmlRows(Id group) {
+    return ROW_TYPES.contains(view.getType(group))
+        && view.getWindow(group).children().stream()
+            .map(view::getType)
+            .filter(type -> type.equals("tr") || type.equals("row"))
+            .limit(1)
+            .anyMatch("tr"::equals);
   }
 
   private void writeColumns(JsonGenerator json, Grid grid) throws IOException {

@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.Blob;
 import keel.core.ByteReader;
@@ -106,7 +110,15 @@ public final class BlobStore {
 
   /** Stores a blob of this device durably, in place of any damaged copy. A new one is unsent. */
   public void writeLocalBlob(Blob blob) {
-    writeBlob(blob, !Failures.call(() -> hasFile(blob.sha256())));
+    writeLocalBlobs(writer -> writer.accept(blob));
+  }
+
+  /**
+   * As {@link #writeLocalBlob}, for each blob that {@code producer} passes on. None is listed
+   * before all are written.
+   */
+  public void writeLocalBlobs(Consumer<Consumer<Blob>> producer) {
+    writeBlobs(producer, hash -> !Failures.call(() -> hasFile(hash)));
   }
 
   /** Stores a blob from another peer durably. */
@@ -189,25 +201,53 @@ public final class BlobStore {
   }
 
   private void writeBlob(Blob blob, boolean isUnsent) {
+    writeBlobs(writer -> writer.accept(blob), _ -> isUnsent);
+  }
+
+  private void writeBlobs(Consumer<Consumer<Blob>> producer, Predicate<String> isUnsent) {
+    Map<String, String> temporaryNames = new LinkedHashMap<>();
+    try {
+      producer.accept(
+          blob ->
+              temporaryNames.computeIfAbsent(
+                  blob.sha256(), _ -> Failures.call(() -> stageBlob(blob))));
+      temporaryNames.forEach(
+          (hash, name) ->
+              Failures.run(
+                  () -> {
+                    if (isUnsent.test(hash)) {
+                      // The marker is durable first, so that no crash makes the blob count as sent.
+                      commitFile(hash + UNSENT_SUFFIX, new byte[0]);
+                    }
+                    publishFile(name, hash);
+                  }));
+    } catch (RuntimeException e) {
+      temporaryNames.values().forEach(name -> DiskFiles.deleteQuietly(disk, name));
+      throw e;
+    }
+  }
+
+  private String stageBlob(Blob blob) throws IOException {
     ByteWriter payload = new ByteWriter(blob.bytes().length + 4 * Blob.HASH_LENGTH);
     payload.writeString(blob.sha256());
     payload.writeString(blob.mediaType());
     payload.writeBytes(blob.bytes());
-    Failures.run(
-        () -> {
-          createDirectory();
-          if (isUnsent) {
-            // The marker is durable first, so that no crash makes the blob count as sent.
-            commitFile(blob.sha256() + UNSENT_SUFFIX, new byte[0]);
-          }
-          commitFile(blob.sha256(), FileFormat.BLOB.encodeEnvelope(payload.toByteArray()));
-        });
+    createDirectory();
+    return writeTemporaryFile(FileFormat.BLOB.encodeEnvelope(payload.toByteArray()));
   }
 
   /** The temporary name is unique, since two writers may store the same blob at once. */
-  private void commitFile(String name, byte[] content) throws IOException {
+  private String writeTemporaryFile(byte[] content) throws IOException {
     String temporaryName = UUID.randomUUID() + FileNames.TEMPORARY_SUFFIX;
     DiskFiles.writeFile(disk, temporaryName, content);
+    return temporaryName;
+  }
+
+  private void commitFile(String name, byte[] content) throws IOException {
+    publishFile(writeTemporaryFile(content), name);
+  }
+
+  private void publishFile(String temporaryName, String name) throws IOException {
     disk.renameFile(temporaryName, name);
     disk.syncDirectory();
   }

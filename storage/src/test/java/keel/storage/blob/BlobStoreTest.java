@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import keel.core.Blob;
 import keel.simulateddisk.MemoryDisk;
@@ -75,5 +76,17 @@ class BlobStoreTest {
     assertThat(target.listFiles()).isEmpty();
     store.writeLocalBlob(BLOB);
     assertThat(store.verifyBlobs()).isEmpty();
+  }
+
+  @Test
+  void fullDiskLeavesNoBlobOfABatch() {
+    MemoryDisk disk = new MemoryDisk();
+    disk.setCapacityBytes(5000);
+    BlobStore store = new BlobStore(disk);
+    List<Blob> blobs = List.of(Blob.fromContent("image/png", new byte[10]), BLOB);
+
+    assertThatThrownBy(() -> store.writeLocalBlobs(blobs::forEach))
+        .hasMessageContaining("the disk is full");
+    assertThat(disk.getUsedBytes()).isZero();
   }
 }

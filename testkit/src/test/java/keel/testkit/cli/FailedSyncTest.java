@@ -15,6 +15,7 @@ import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Makes the kernel's {@code fsync} fail for a real peer. No other test would notice if the real
@@ -73,6 +74,28 @@ class FailedSyncTest {
           "may or may not have taken effect");
 
       assertThat(Workspace.queryPeer("export", data)).contains("Bilge");
+    }
+  }
+
+  @Test
+  @ExpectedToFail
+  void importWhoseEditFailsLeavesNoPicture(@TempDir Path directory) throws Exception {
+    assumeTrue(Files.isExecutable(SystemCallFault.STRACE), "strace is installed");
+    try (Workspace workspace = new Workspace(directory)) {
+      Path data = workspace.createManual("peer");
+      Path picture = Files.writeString(directory.resolve("pump.svg"), "<svg/>");
+      Launcher launcher =
+          Workspace.KEEL.withPrefix(
+              SystemCallFault.STRACE.toString(),
+              "-f",
+              "-o" + directory.resolve("strace.log"),
+              "-etrace=pwrite64",
+              "-einject=pwrite64:error=ENOSPC",
+              "-P" + data.resolve("00000001-0.wal"));
+
+      Workspace.assertFailure(launcher.runCommand("import", "--data", data, picture), 1, "space");
+
+      assertThat(Workspace.queryPeer("verify", data)).doesNotContain("picture");
     }
   }
 
