@@ -8,5 +8,7 @@
   memory area.
 - **Fix:** Changes and conflict sides have marks too, and every panel quotes through `flattenScripts`.
 - **Test:** `panels.spec.ts`, "… quotes …"; `imported-markup.spec.ts`, "the panels quote an imported …".
+- **Regression:** The marks of a change ignored its paragraph breaks, which gave 1⁰6. An independent tester (a model) found it;
+  `panels.spec.ts` has the case.
 - **Cost and limits:** A quotation omits generated units. `before` and `after` stay the stored text, because highlights need its
   offsets.

@@ -15,10 +15,11 @@ export interface ShownField {
 }
 
 export function readFields(page: Page): Promise<ShownField[]> {
-  return page
-    .locator(".ProseMirror :is([data-text], [data-label])")
-    .evaluateAll((fields: HTMLElement[]) =>
-      fields.map((field) => {
+  // A locator finds its elements in an earlier task, after which a rendering may detach them.
+  return page.evaluate(() =>
+    Array.from(
+      document.querySelectorAll<HTMLElement>(".ProseMirror :is([data-text], [data-label])"),
+      (field) => {
         let text = "";
         const walker = document.createTreeWalker(field, NodeFilter.SHOW_TEXT);
         for (let node = walker.nextNode(); node; node = walker.nextNode()) {
@@ -33,8 +34,9 @@ export function readFields(page: Page): Promise<ShownField[]> {
         }
         const { label, text: node = label! } = field.dataset;
         return { node, isLabel: label !== undefined, text, path };
-      }),
-    );
+      },
+    ),
+  );
 }
 
 /** Returns the page without node ids, which change when a new node is saved. */

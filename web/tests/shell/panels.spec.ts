@@ -207,3 +207,15 @@ test("a conflict card quotes the exponent of each side", async ({ startPeers, op
   expect((await panel.locator("q").allTextContents()).sort()).toEqual(["20⁴", "30⁴"]);
   await expect(panel).toContainText(/At [23]0⁴ Pa/);
 });
+
+test("Edits raises the right digit after a paragraph break", async ({ openSection }) => {
+  const marks = [{ from: 8, to: 9, ...FORMATS.superscript }];
+  const { page, peer } = await openSection({ ...createParagraph("Stop. 106 Pa"), marks });
+  const node = await peer.findNodeId("Stop. 106 Pa");
+  await peer.submitEdit(
+    "Bo",
+    { op: "splitText", node, offset: 6 },
+    { op: "text", node, offset: 0, insert: "Now " },
+  );
+  await expect(await openPanel(page, "Edits")).toContainText(/Now Stop\.\D*10⁶ Pa/);
+});

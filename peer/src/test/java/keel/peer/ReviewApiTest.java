@@ -131,6 +131,21 @@ class ReviewApiTest {
   }
 
   @Test
+  void concurrentChangeAffectsAReaderWhoseEditArrivedLater() throws Exception {
+    List<String> deck = insertChapter("Deck", 1);
+    first.waitUntilIdentical(second);
+    first.sendPost("/changes/read", "{'reader':'Ben'}").getJson();
+    second.setOnline(false);
+    submitEdit(second, "Ben", "{'op':'text','node':'%s','offset':0,'insert':'Now '}", deck.get(1));
+    submitEdit(first, "Ada", "{'op':'delete','node':'%s'}", deck.get(0));
+    second.setOnline(true);
+    first.waitUntilIdentical(second);
+
+    assertThat(first.sendGet("/changes?reader=Ben").getJson().findValuesAsText("affectsReader"))
+        .containsExactly("true");
+  }
+
+  @Test
   void unreadChangesSurviveARestartUntilTheyAreMarkedAsRead() throws Exception {
     List<String> hull = insertChapter("Hull", 1);
     List<String> deck = insertChapter("Deck", 1);

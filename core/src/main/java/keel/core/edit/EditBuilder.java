@@ -282,6 +282,7 @@ public final class EditBuilder {
     KeepMarkers keeps = new KeepMarkers(edit);
     boolean isFirstText =
         splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
+    marks.divideMarksAtBreak(node, splice);
     if (cursor == null) {
       texts.spliceText(
           node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());

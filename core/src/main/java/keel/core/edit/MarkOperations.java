@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
+import keel.core.Operation;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -64,6 +65,35 @@ final class MarkOperations {
         && revisions.hasOtherBreaks(revision)
         && new StaleMarks(edit, revisions.openRevision(node, revision))
             .tryHideChange(mark, isAddition);
+  }
+
+  /** Divides the marks that span a paragraph break at which {@code splice} inserts text. */
+  void divideMarksAtBreak(Node node, Operation.Splice splice) {
+    if (splice.insert().isEmpty()) {
+      return;
+    }
+    Revision revision = Revision.of(NodeText.of(edit.nodes, node));
+    Revision.Part first = revision.parts().getFirst();
+    Revision.Part last = revision.parts().getLast();
+    if (splice.offset() == 0) {
+      divideMarks(edit.nodes.getNode(first.family()), first.range().lower());
+    }
+    if (splice.offset() + splice.deleteCount() >= revision.length()) {
+      divideMarks(edit.nodes.getNode(last.family()), last.range().upper());
+    }
+  }
+
+  private void divideMarks(Node family, int @Nullable [] boundary) {
+    if (boundary == null) {
+      return;
+    }
+    for (Entry.Markup markup : family.<Entry.Markup>getList(EntryKind.MARK)) {
+      if (edit.keys.isOrdered(markup.first(), boundary)
+          && edit.keys.isOrdered(boundary, markup.last())
+          && Markups.countCharacters(markup, family.text, edit.sites) > 0) {
+        cutMarkup(family, markup, Markups.copyWithRange(markup, boundary, boundary));
+      }
+    }
   }
 
   /** Returns the keys between two adjacent characters that no mark reaches by an erased end. */

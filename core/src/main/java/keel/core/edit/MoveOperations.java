@@ -263,10 +263,12 @@ final class MoveOperations {
 
   /** Returns false in the same cases as {@link #revertMove}. */
   boolean repeatMove(Node node, Inverse.RepeatMove move) {
+    // The redo of an earlier split may have renewed the key.
+    int[] key = edit.isByUndoingAuthor(node.placement.id()) ? node.placement.key() : move.key();
     boolean isRepeatable =
         !node.isUndonePart()
             && (node.state == NodeState.LIVE || move.state() != NodeState.LIVE)
-            && canReturn(node, move.key(), move.target())
+            && canReturn(node, key, move.target())
             && !Joins.isJoined(nodes, nodes.getOwner(move.target()))
             && !crossings.wouldReorder(node, move.target(), move.target());
     if (isRepeatable) {

@@ -258,9 +258,9 @@ public final class ChangeFinder {
           Change.createTextChange(
               id,
               oldText,
-              concatenateMarks(before, oldPieces),
+              concatenateMarks(before, oldPieces, BREAK),
               text,
-              concatenateMarks(after, pieces)));
+              concatenateMarks(after, pieces, BREAK)));
     } else if (!mapMarkedOffsets(before, oldPieces).equals(mapMarkedOffsets(after, pieces))) {
       addChange(id, Change.Kind.FORMATTED, null);
     }
@@ -300,7 +300,7 @@ public final class ChangeFinder {
   /** Returns, by type and attributes, the marked offsets in the concatenation of {@code pieces}. */
   private static Map<Mark, BitSet> mapMarkedOffsets(ComparedState state, List<Node> pieces) {
     Map<Mark, BitSet> offsets = new HashMap<>();
-    for (Mark mark : concatenateMarks(state, pieces)) {
+    for (Mark mark : concatenateMarks(state, pieces, "")) {
       offsets
           .computeIfAbsent(new Mark(0, 0, mark.type(), mark.attributes()), _ -> new BitSet())
           .set(mark.from(), mark.to());
@@ -308,7 +308,8 @@ public final class ChangeFinder {
     return offsets;
   }
 
-  private static List<Mark> concatenateMarks(ComparedState state, List<Node> pieces) {
+  private static List<Mark> concatenateMarks(
+      ComparedState state, List<Node> pieces, String separator) {
     List<Mark> marks = new ArrayList<>();
     int start = 0;
     for (Node piece : pieces) {
@@ -316,7 +317,7 @@ public final class ChangeFinder {
       for (Mark mark : text.getMarks(state.nodes().sites)) {
         marks.add(mark.shift(start));
       }
-      start += text.getCharacters().length();
+      start += text.getCharacters().length() + separator.length();
     }
     return List.copyOf(marks);
   }

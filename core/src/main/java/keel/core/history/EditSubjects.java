@@ -79,6 +79,11 @@ public final class EditSubjects {
     this.rootId = rootId;
   }
 
+  /** Returns the device that made {@code edit}, which only the first edit of a site records. */
+  public int getDeviceId(Edit edit) {
+    return current.sites.getDeviceId(current.sites.findIndex(edit.site()));
+  }
+
   /** Returns whether {@code edit} is a part of the one that created the manual. */
   public boolean isCreation(Edit edit) {
     int siteIndex = PackedIds.getSiteIndex(rootId);

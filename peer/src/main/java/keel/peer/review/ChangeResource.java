@@ -52,6 +52,7 @@ final class ChangeResource {
   private final ApiContext context;
   private final PresentationQueries queries;
   private final ReadMarks marks;
+  private final int deviceId;
 
   /** Spares the next listing the edits that the last one has read. */
   private final ExpiringValue<UnreadEdits> cache;
@@ -61,6 +62,7 @@ final class ChangeResource {
   ChangeResource(ApiContext context, PresentationQueries queries, DataDirectory directory) {
     this.context = context;
     this.queries = queries;
+    deviceId = context.replica().getDeviceId();
     marks =
         ReadMarks.open(
             directory, context.replica().getDocument().createSnapshot().createReadMark());
@@ -188,7 +190,7 @@ final class ChangeResource {
     }
     UnreadEdits unread = cache.takeValue(); // An exception leaves it incomplete.
     if (unread == null || !unread.reader.equals(key.reader) || !isValid(unread, history)) {
-      unread = new UnreadEdits(key.reader, marks.getMark(key.reader));
+      unread = new UnreadEdits(key.reader, marks.getMark(key.reader), deviceId);
     }
     if (!getListingId(unread).equals(key.listing)) {
       unread.advanceTo(history, presenter);

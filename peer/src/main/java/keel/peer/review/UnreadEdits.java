@@ -67,6 +67,7 @@ final class UnreadEdits {
   /** The counters between {@link #mark} and {@link #end} whose edits are in a history gap. */
   long missingCounterCount;
 
+  private final int deviceId;
   private final Map<Id, Activity> activities = new HashMap<>();
 
   /** For each node, the position of the reader's first edit of it. */
@@ -80,7 +81,9 @@ final class UnreadEdits {
   private Set<Id> reportedOwnNodes = Set.of();
   private List<Section> sections = List.of();
 
-  UnreadEdits(String reader, ReadMark mark) {
+  /** {@code deviceId} is that of this peer. */
+  UnreadEdits(String reader, ReadMark mark, int deviceId) {
+    this.deviceId = deviceId;
     this.reader = reader;
     this.mark = mark;
     end = mark;
@@ -120,7 +123,7 @@ final class UnreadEdits {
 
   /** Returns the present result, which must not be advanced. This object may be. */
   UnreadEdits copyResult() {
-    UnreadEdits copy = new UnreadEdits(reader, mark);
+    UnreadEdits copy = new UnreadEdits(reader, mark, deviceId);
     copy.authors.addAll(authors);
     copy.end = end;
     copy.editCount = editCount;
@@ -180,7 +183,9 @@ final class UnreadEdits {
     String author = edit.getAuthor().intern();
     if (author.equals(reader)) {
       ownEditCount++;
-      nodes.forEach(node -> ownPositions.merge(node, position, Math::min));
+      // An edit from another device may be concurrent with those that arrived before it.
+      long ownPosition = subjects.getDeviceId(edit) == deviceId ? position : Long.MIN_VALUE;
+      nodes.forEach(node -> ownPositions.merge(node, ownPosition, Math::min));
       ownSites.add(edit.site());
       return;
     }
