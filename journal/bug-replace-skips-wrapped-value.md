@@ -6,5 +6,7 @@
 - **Cause:** The stored characters were compared exactly.
 - **Fix:** A single space between words matches any spaces, which the occurrence keeps. Objects that add no word to the line are
   left out of the comparison, and stay in the text (`RunningText`).
+- **Regression:** A second tester (a model) found that a footnote moved to the end of an occurrence that changed after it. The
+  number before an object is now aligned like a marked one (`footnoteStaysAfterItsReplacedValue`).
 - **Test:** `ReplacementTest.singleSpaceMatchesAnySpaces`, `PrintedTextApiTest.replacementMatchesAcrossSpacesAndObjectsAndKeepsThem`.
 - **Cost:** The first filter of a search or replacement passes every record with an inline object. The time was not measured.

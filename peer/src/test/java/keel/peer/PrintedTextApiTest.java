@@ -178,6 +178,25 @@ class PrintedTextApiTest {
     assertThat(peer.getExport("manual")).isEqualTo(original);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "50 Nm[1] or 60 Nm, 55 Nm[1] or 65 Nm",
+    "50 Nm[1] or 60 Nm, 37 lbf[1] or 44 lbf",
+    "50 Nm[1] or 60 Nm, 60 Nm[1] or 70 Nm",
+    "50 Nm[1] or 60 Nm, 40 Nm[1] or 50 Nm",
+    "2[1]–3, 4[1]–5",
+    "2[1]–3, 1[1]–2",
+    "1.5[1] to 2, 2[1] to 2.5"
+  })
+  void footnoteStaysAfterItsReplacedValue(String before, String expected) throws Exception {
+    importChapter(
+        "<title>Pump</title><para>Use %s.</para>"
+            .formatted(before.replace("[1]", "<footnote><para>Oiled</para></footnote>")));
+    replaceWord(before.replace("[1]", ""), expected.replace("[1]", ""));
+    assertThat(peer.exportDocument("html").replaceAll("<[^>]*>", ""))
+        .contains("Use " + expected + ".");
+  }
+
   @Test
   void replacementMatchesAcrossNoPrintedObject() throws Exception {
     importChapter(

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keel.core.Mark;
 import keel.core.RangeReplacement;
@@ -14,6 +17,11 @@ import keel.formats.xml.InlineContent;
 final class RunningText {
   /** One occurrence in the stored text. Its {@code parts} ascend, and include no omitted object. */
   record Match(int from, int to, List<RangeReplacement> parts) {}
+
+  private static final Pattern LAST_TOKEN =
+      Pattern.compile(
+          "(?s)(?:(?<![\\p{L}\\p{N}])([-+−]?\\p{N}++(?:[.,]\\p{N}++)?)\\P{N}*+|"
+              + "(?<![\\p{L}\\p{N}])[-+−]?[\\p{L}\\p{N}]++(?:[.,]\\p{N}++)?|.)\\z");
 
   final String text;
   private final List<Mark> marks;
@@ -53,7 +61,7 @@ final class RunningText {
   /** Maps the non-empty {@code range} of {@link #text} to the stored text. */
   Match createMatch(RangeReplacement range) {
     List<RangeReplacement> parts = new ArrayList<>();
-    for (RangeReplacement part : range.listParts(text, marks).reversed()) {
+    for (RangeReplacement part : range.listParts(text, listAlignedMarks(range)).reversed()) {
       if (part.from() < part.to()) {
         addStoredParts(part, parts);
       } else {
@@ -63,6 +71,25 @@ final class RunningText {
       }
     }
     return new Match(storedOffsets[range.from()], getStoredEnd(range.to()), parts.reversed());
+  }
+
+  /**
+   * Adds a mark on the last number, or else token, before each object in {@code range}, which then
+   * stays after it.
+   */
+  private List<Mark> listAlignedMarks(RangeReplacement range) {
+    List<Mark> aligned = new ArrayList<>(marks);
+    Matcher token = LAST_TOKEN.matcher(text);
+    int start = range.from();
+    for (int end = start + 1; end < range.to(); end++) {
+      if (getStoredEnd(end) < storedOffsets[end] && token.region(start, end).find()) {
+        aligned.add(
+            new Mark(
+                token.start(), token.group(1) != null ? token.end(1) : end, "token", Map.of()));
+        start = end;
+      }
+    }
+    return aligned;
   }
 
   /** Adds them in descending order. The text after an object stays if it ends the new text. */
