@@ -326,7 +326,9 @@ public final class EditBuilder {
               || (id.site() == undone.site() && id.counter() <= undone.counter())
               || (name != null && (name.equals(author) || name.equals(undoneAuthor)));
         };
+    CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
     applyInverses(inverses);
+    copiedCells.reportOutdatedCopies();
   }
 
   private void applyInverses(List<Inverse> inverses) {
@@ -346,7 +348,11 @@ public final class EditBuilder {
 
   private void revertEdits(Operation.Revert revert) {
     edit.undoingAuthor = id -> edit.hasSpent(id) || revert.isReverted().test(edit.sites.unpack(id));
-    applyInverses(InverseDecoder.decode(revert.inverses(), edit.sites));
+    List<Inverse> inverses = InverseDecoder.decode(revert.inverses(), edit.sites);
+    CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
+    applyInverses(inverses);
+    copiedCells.updateCopies(operation -> applyOperation("", operation));
+    copiedCells.reportOutdatedCopies();
   }
 
   /** A store may outlive an edit that was lost with a damaged log, so the version decides. */
