@@ -5,4 +5,4 @@
 - **Cause.** A join deletes the node that has the id.
 - **Fix.** `TargetIndex` also indexes joined nodes, and `Targets` returns their host.
 - **Test.** `ReuseTest.referenceFollowsAJoinedParagraph`.
-- **Cost and limits.** XML has such an imported reference as text. A content reference shows the whole joined paragraph.
+- **Cost and limits.** XML has such an imported reference as text. A content reference [follows no join](bug-joined-reuse-shows-other-value.md).
