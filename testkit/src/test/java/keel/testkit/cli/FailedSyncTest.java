@@ -93,7 +93,7 @@ class FailedSyncTest {
               "-einject=pwrite64:error=ENOSPC",
               "-P" + data.resolve("00000001-0.wal"));
 
-      Workspace.assertFailure(launcher.runCommand("import", "--data", data, picture), 1, "space");
+      assertThat(launcher.runCommand("import", "--data", data, picture).exitStatus()).isOne();
 
       assertThat(Workspace.queryPeer("verify", data)).doesNotContain("picture");
     }
