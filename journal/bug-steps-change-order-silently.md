@@ -23,7 +23,7 @@ After those fixes, 46 of 130,000 fresh `nesting` histories and 10 of 130,000 `st
 | An indent or join overrode the concurrent undo of a move. | The undo records its destination; that is a `concurrent_move` (`UndoneMoves`). |
 | An outdent, split or join closed a conflict without choosing an order. | It keeps the displacement, or the losing target. |
 | One user's undo of Enter, or two equal joins, reordered substeps. | They are placed by their former keys. |
-| An undo returned a node into a joined paragraph, or past content into a deleted section. | A restored node goes to the host; the undo of a move is skipped. |
+| An undo returned a node into a joined paragraph, or past content into a deleted section. | The undo of a deletion puts the node into the host; the undo of a move is skipped. |
 | A join restored a retained substep. | It repeats the deletion. |
 | The part of a joined text got an ordinary key, or stayed in a deleted section. | Its key is anchored to the host; an unseen part is `edited_while_deleted`. |
 | Two moves and their undos pruned a concurrent target, and a deletion that had not seen it applied (P6). | Every latest target of another site is kept. |
@@ -32,7 +32,8 @@ After those fixes, 46 of 130,000 fresh `nesting` histories and 10 of 130,000 `st
 **Costs:** One more entry for each undone move, for a paragraph that gets a child, and for a joined paragraph with children.
 `nesting` lists about 7% more conflicts (1.94 and 2.08 for each history, on different seeds).
 
-**Failed attempts:** Ordering a child's crossing by its id listed conflicts for one author across a restart; its carrier's
+**Failed attempts:** Putting an explicitly restored node into the host broke the rule that a restore changes no parent.
+Ordering a child's crossing by its id listed conflicts for one author across a restart; its carrier's
 placement decides now. Pruning keep markers once for each edit fixed neither of its two seeds. A record of both neighbours at
 every insert was rejected on paper: each insert would become a conflict candidate.
 

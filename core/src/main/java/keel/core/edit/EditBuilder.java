@@ -153,7 +153,7 @@ public final class EditBuilder {
       case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
       case Operation.Restore restore -> {
         Node node = getActiveNode(restore.node());
-        moves.restoreInHost(node, () -> moves.restoreNode(node));
+        moves.restoreNode(node);
         moves.confirmPosition(node);
       }
       case Operation.Relabel relabel ->
@@ -374,7 +374,11 @@ public final class EditBuilder {
       case Inverse.RevertDelete delete ->
           moves.restoreInHost(node, () -> reportUndo(node, deletes.revertDelete(node, delete)));
       case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
-      case Inverse.RepeatMove move -> reportUndo(node, moves.repeatMove(node, move));
+      case Inverse.RepeatMove move ->
+          reportUndo(
+              node,
+              moves.repeatMove(
+                  move.state() == NodeState.LIVE ? node : splits.activatePart(node), move));
       case Inverse.SeparateText _ -> {
         joins.separateText(node);
         reportUndo(node, !Joins.isJoined(edit.nodes, node));

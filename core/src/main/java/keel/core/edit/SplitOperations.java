@@ -205,8 +205,7 @@ final class SplitOperations {
     }
     Node family = nodes.getNode(part.getFamily(part.getSplitKind()));
     removeBoundary(family, boundaries.get(index), previous, part, false);
-    edit.inverses.add(new Inverse.RepeatSplit(part.id));
-    return true;
+    return true; // The redo of the restore splits it off again.
   }
 
   /**

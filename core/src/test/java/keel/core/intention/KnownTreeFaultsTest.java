@@ -128,7 +128,7 @@ class KnownTreeFaultsTest {
   /** See journal/bug-undo-of-restore-keeps-split.md. */
   @Test
   void undoOfRestoreRemovesRestoredSplit() {
-    checkSeeds(WorkloadType.STRUCTURE, 7000885);
+    checkSeeds(WorkloadType.STRUCTURE, 7000885, 8515773);
   }
 
   @Test

@@ -43,10 +43,10 @@ class SubstepTest {
   void restoredSubstepFollowsTheJoinOfItsStep() {
     Peer peer = Scenario.createPeers("P(s'A '(w) t'B'(x y z))", 1).getFirst();
     Id deletion = peer.deleteNode("y");
-    peer.deleteNode("x");
+    Id laterDeletion = peer.deleteNode("x");
     peer.joinText("t", "s");
     Id undo = peer.undoEdit(deletion);
-    peer.restoreNode("x");
+    peer.undoEdit(laterDeletion);
     assertThat(peer.renderTree()).isEqualTo("P(s'A B'(w x y z))");
     assertThat(peer.describeConflicts()).isEmpty();
     peer.undoEdit(undo);
