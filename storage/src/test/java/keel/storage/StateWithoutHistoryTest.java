@@ -35,6 +35,23 @@ class StateWithoutHistoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-joiner-sends-whole-manual.md",
+      withExceptions = AssertionError.class)
+  void differenceBeyondTheRecentHistoryIsNotTheWholeState() {
+    Fixtures.create(runtime, disk, Fixtures.createManual(100, 100));
+    Replica source = Fixtures.open(runtime, disk);
+    Replica receiver = Fixtures.join(runtime, source, new MemoryDisk());
+    for (int count = 0; count < 5; count++) {
+      runtime.await(submitInsert(source, "x".repeat(1_000_000), null));
+    }
+    Replica joiner = Fixtures.join(runtime, source, new MemoryDisk());
+
+    EditRange range = new EditRange(receiver.getSendableVersion(), joiner.getSendableVersion());
+    assertThat(joiner.readDifference(range, /* maySendState= */ false, true)).isNotNull();
+  }
+
+  @Test
   void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned() {
     assertRetryGetsTheFirstReply(false);
   }
