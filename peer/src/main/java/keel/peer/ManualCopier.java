@@ -4,16 +4,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import keel.peer.access.StoredAccess;
 import keel.peer.past.StateReader;
 import keel.peer.review.ReadMarks;
 import keel.peer.sync.Synchronizer;
+import keel.storage.Replica;
 import keel.storage.StorageException;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
 import keel.storage.file.Quarantine;
 
 /** Copies a data directory with its pictures, access files and irreplaceable releases. */
@@ -47,10 +51,25 @@ record ManualCopier(Path source, Path target) {
       if (repaired.readManifest() == null) {
         throw damage;
       }
+      applySalvagedEdits(repaired);
       sideFileNames.add(Quarantine.NOTES);
       return copyFiles(repaired, sideFileNames, true);
     } finally {
       deleteDirectory(path);
+    }
+  }
+
+  /** Commands that only read a directory do not see its salvage files. */
+  private static void applySalvagedEdits(DataDirectory directory) {
+    PeerThreads threads = new PeerThreads();
+    try {
+      CompletableFuture.supplyAsync(() -> directory.open(threads.getStorageEnvironment()), threads)
+          .thenComposeAsync(Replica::close, threads)
+          .join();
+    } catch (CompletionException e) {
+      throw Failures.translate(e);
+    } finally {
+      threads.stopThreads();
     }
   }
 
@@ -78,10 +97,12 @@ record ManualCopier(Path source, Path target) {
         sideFileNames,
         manual -> {
           Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
+          // A damaged blob must leave no stored state, or the second attempt finds the target in
+          // use.
+          new BlobStore(source).copyTo(new BlobStore(target), skipsDamagedBlobs);
           if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
             StateReader.createReadOnly(source).copyReleases(target);
           }
-          new BlobStore(source).copyTo(new BlobStore(target), skipsDamagedBlobs);
         });
   }
 }

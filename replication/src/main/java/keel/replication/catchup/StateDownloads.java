@@ -314,7 +314,7 @@ final class StateDownloads {
                 && job.download.getPartialMillis() < MAX_PROBED_MILLIS;
         job.remainingProbeCount -= takesOver ? 1 : 0;
       }
-      if (current != null && !current.isSuspect() && !takesOver) {
+      if (current != null && !current.isSuspect() && !takesOver && !job.download.isUnanswered()) {
         job.isYielding |= isFaster && job.target.isCoveredBy(lacking, held[0], held[1]);
         return;
       }

@@ -363,7 +363,7 @@ public final class Replicator implements LinkListener {
       case REQUEST -> catchUp.transfers.onRequest(connection, message);
       case PART, SLICE, END, CREDIT, CANCEL ->
           catchUp.transfers.handleMessage(connection, type, message);
-      case KEEPALIVE -> {}
+      case KEEPALIVE -> connection.keepaliveMillis = context.getMillis();
       case EPHEMERAL -> ephemeral.onMessage(connection, message);
       case QUESTION -> polls.onQuestion(connection, message);
       case ANSWER -> polls.onAnswer(connection, message);

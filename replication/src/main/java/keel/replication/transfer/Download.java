@@ -80,6 +80,15 @@ public final class Download {
     return source == null && unconsumedPartCount == 0;
   }
 
+  /** Returns whether the request seems not to have reached its source, as on a one-way link. */
+  public boolean isUnanswered() {
+    return source != null
+        && receivedBytes == 0
+        && !isPartAnnounced
+        && context.getMillis() - Math.max(progressMillis, source.keepaliveMillis)
+            > Tuning.FALLBACK_MILLIS;
+  }
+
   /** Returns the time that was spent on the incomplete part. */
   public long getPartialMillis() {
     return partial == null ? 0 : progressMillis - partial.millis;

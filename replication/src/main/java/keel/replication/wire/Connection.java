@@ -49,6 +49,9 @@ public final class Connection {
   /** The time of the request for a backlog in progress, or the maximum. It shortens the timeout. */
   public long backlogMillis = Long.MAX_VALUE;
 
+  /** The time of the latest sign that the neighbour is serving a request for state. */
+  public long keepaliveMillis = Member.NEVER;
+
   /** The window of the latest download, with which the next one starts. */
   public int windowBytes = 16 << 10;
 

@@ -1,10 +1,12 @@
 package keel.storage.repair;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.Version;
@@ -28,7 +30,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogSalvage {
   final List<String> fileNames = new ArrayList<>();
+
+  /** Omits the unsynced edits behind damage, which may wait for a torn write for good. */
   final List<byte[]> replies = new ArrayList<>();
+
+  /** The replies of the edits that a sync marker covers. */
+  final List<byte[]> syncedReplies = new ArrayList<>();
+
+  private record UnsyncedReply(
+      long sequence, int offset, LogFormat.Entry entry, boolean followsDamage) {}
+
+  private final ArrayDeque<UnsyncedReply> unsyncedReplies = new ArrayDeque<>();
 
   /** The records in order, with null for a damaged range. */
   private final List<LogFormat.@Nullable Entry> records = new ArrayList<>();
@@ -158,12 +170,26 @@ final class LogSalvage {
     endDigest = endDigest == 0 ? 0 : added.addToDigest(endDigest);
   }
 
+  private void confirmReplies(long sequence, long durableOffset) {
+    while (!unsyncedReplies.isEmpty()
+        && (unsyncedReplies.element().sequence() < sequence
+            || unsyncedReplies.element().offset() < durableOffset)) {
+      UnsyncedReply synced = unsyncedReplies.remove();
+      syncedReplies.add(Objects.requireNonNull(synced.entry().reply()));
+      if (synced.followsDamage()) {
+        replies.add(syncedReplies.getLast());
+      }
+    }
+  }
+
   private void readLog(byte[] bytes, LogFormat format) {
     boolean isInDamage = false;
+    boolean followsDamage = records.contains(null);
     for (int offset = FileFormat.HEADER_BYTES; offset < bytes.length; ) {
       LogFormat.Entry record = format.decodeRecord(bytes, offset, 0);
       if (record == null) {
         isInDamage = true;
+        followsDamage = true;
         offset++;
         continue;
       }
@@ -177,7 +203,13 @@ final class LogSalvage {
       advanceDigest(record);
       records.add(record);
       if (record.reply() != null) {
-        replies.add(record.reply());
+        unsyncedReplies.add(new UnsyncedReply(format.sequence(), offset, record, followsDamage));
+        if (!followsDamage) {
+          replies.add(record.reply());
+        }
+      }
+      if (record.durableOffset() > 0) {
+        confirmReplies(format.sequence(), record.durableOffset());
       }
       offset += record.byteCount();
     }

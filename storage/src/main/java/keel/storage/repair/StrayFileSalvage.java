@@ -197,7 +197,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
           } else {
             salvage.writeBranch(steps);
           }
-          replies.addAll(log.replies);
+          replies.addAll(file.kind() == FileNames.Kind.MIRROR ? log.replies : log.syncedReplies);
         }
       }
     }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -168,6 +169,21 @@ class OnlyCopyTest {
     damaged.copyFileFrom(backup, FileNames.MANIFEST);
 
     assertThat(dump(openOrRepair(damaged).getDocument())).isEqualTo(dump(laptop.getDocument()));
+  }
+
+  @Test
+  void editBehindATornWriteDoesNotAnswerItsRetry() throws IOException {
+    Replica laptop = join(runtime, origin, disk);
+    var _ = submitInsert(laptop, "torn", null);
+    var _ = submitInsert(laptop, "intact", "key");
+    String log = listNames(Kind.LOG).getLast();
+    String content = new String(DiskFiles.readFile(disk, log), StandardCharsets.ISO_8859_1);
+    disk.flipBit(log, content.indexOf("torn") * 8L);
+
+    Replica rejoined = join(runtime, origin, prepareRejoin());
+    EditReceipt receipt = runtime.await(submitInsert(rejoined, "intact", "key"));
+
+    assertThat(rejoined.getDocument().getVersion().contains(receipt.edit())).isTrue();
   }
 
   @Test

@@ -54,6 +54,7 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
     DiskRecord disk = machine.diskRecord;
     disk.hasDamagedReplies |= name.endsWith(".replies");
     disk.flippedBitCount++;
+    disk.editCountAtLastFlip = simulation.ledger.getEditCount();
     if (disk.damagedFiles.stream().anyMatch(earlier -> getStem(earlier).equals(getStem(name)))
         || (disk.lacksRedundancy && name.matches(".*\\.(mirror|checkpoint)"))) {
       disk.damaged.set(0, simulation.ledger.getEditCount());

@@ -28,6 +28,7 @@ final class DiskRecord {
   final List<String> damagedFiles = new ArrayList<>();
 
   boolean hasUnreadableSector;
+  int editCountAtLastFlip;
 
   /** Whether a power loss or an I/O error has occurred since the last undisturbed start. */
   boolean mayLackMirroredRecords;
@@ -73,6 +74,7 @@ final class DiskRecord {
     copy.flippedBitCount = flippedBitCount;
     copy.damagedFiles.addAll(damagedFiles);
     copy.hasUnreadableSector = hasUnreadableSector;
+    copy.editCountAtLastFlip = editCountAtLastFlip;
     copy.hasDamagedReplies = hasDamagedReplies;
     copy.mayHaveTornWrite = mayHaveTornWrite;
     copy.mayLackMirroredRecords = true;

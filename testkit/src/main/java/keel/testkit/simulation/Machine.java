@@ -77,6 +77,10 @@ final class Machine {
     }
   }
 
+  boolean isInboundBlocked() {
+    return isInboundBlocked;
+  }
+
   void setClockOffset(long offsetMillis) {
     clockOffsetMillis = offsetMillis;
     if (peer != null) {

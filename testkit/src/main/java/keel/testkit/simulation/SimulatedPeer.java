@@ -411,7 +411,8 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
         throw new Violation("P1", "the directory holds no manual, but has promised edits");
       }
       if (salvaged.stream().noneMatch(ranges -> ranges.contains(record.edit()))
-          && (!record.disk().equals(disk) || disk.flippedBitCount > 1)) {
+          && (!record.disk().equals(disk)
+              || (disk.flippedBitCount > 1 && record.index() < disk.editCountAtLastFlip))) {
         disk.damaged.set(record.index());
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.EmptyNodeStore;
@@ -110,7 +111,17 @@ public final class Simulation {
 
   /** Returns the addresses of a peer's invitation: a tree that is rooted at the founder. */
   List<PeerAddress> listSeedAddresses(Machine machine) {
-    return List.of(getInviter(machine).address);
+    // The founder's inviter may be behind a firewall. Its invitation then names further peers.
+    return Stream.concat(
+            Stream.of(getInviter(machine)),
+            machines.stream()
+                .filter(
+                    other ->
+                        getInviter(machine).isInboundBlocked()
+                            && !other.equals(machine)
+                            && !other.isInboundBlocked()))
+        .map(other -> other.address)
+        .toList();
   }
 
   Machine getInviter(Machine machine) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static keel.testkit.cli.Workspace.KEEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -81,6 +82,31 @@ class PictureCommandsTest {
           .isEqualTo(Workspace.queryPeer("export", data));
       assertThat(restored.resolve(picture)).doesNotExist();
       assertThat(restored.resolve("repaired-backup")).doesNotExist();
+    }
+  }
+
+  @Test
+  void restoreAppliesTheEditsThatItsRepairHasSalvaged() throws Exception {
+    try (Workspace workspace = new Workspace(directory)) {
+      Path data = workspace.createManual("office");
+      KEEL.runCommand(
+              "import", "--data", data, Files.writeString(directory.resolve("pump.svg"), SVG))
+          .requireSuccess();
+      Path backup = directory.resolve("backup");
+      Path restored = directory.resolve("restored");
+      KEEL.runCommand("backup", "--data", data, "--to", backup).requireSuccess();
+      try (DirectoryStream<Path> logs = Files.newDirectoryStream(backup, "*.{wal,mirror}")) {
+        for (Path log : logs) {
+          byte[] bytes = Files.readAllBytes(log);
+          bytes[1] ^= 1;
+          Files.write(log, bytes);
+        }
+      }
+
+      KEEL.runCommand("restore", "--data", restored, "--from", backup).requireSuccess();
+
+      assertThat(Workspace.queryPeer("export", restored))
+          .isEqualTo(Workspace.queryPeer("export", data));
     }
   }
 

@@ -219,6 +219,22 @@ class DeliveryTest {
   }
 
   @Test
+  void unansweredRequestMovesToAnotherNeighbor() {
+    for (int stalledIndex = 0; stalledIndex < 2; stalledIndex++) {
+      SimulatedCluster cluster = new SimulatedCluster(1, 3);
+      SimulatedPeer laptop = cluster.peers.getLast();
+      laptop.replicator.setOnline(false);
+      cluster.peers.getFirst().makeEdits(3, 30);
+      cluster.network.runFor(1000);
+      cluster.peers.get(stalledIndex).dropsRequests = true;
+
+      laptop.replicator.setOnline(true);
+
+      assertThat(cluster.awaitConvergence()).isLessThan(5000);
+    }
+  }
+
+  @Test
   void allPeersMergeABacklogAtTheSameTime() {
     SimulatedCluster cluster = new SimulatedCluster(1, 60);
     SimulatedPeer laptop = cluster.peers.getLast();

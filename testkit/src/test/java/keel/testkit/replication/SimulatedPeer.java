@@ -26,6 +26,9 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
 
   byte[] storedState;
 
+  /** Models a link whose inbound direction waits for a retransmission. */
+  boolean dropsRequests;
+
   /** The process that has sent the latest part, and the same until this peer had the manual. */
   SimulatedProcess partSource;
 
@@ -84,6 +87,9 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
 
   @Override
   protected void receiveFrame(Link link, byte[] frame) {
+    if (dropsRequests && frame[0] == MessageType.REQUEST.ordinal()) {
+      return;
+    }
     if (frame[0] == MessageType.PART.ordinal()) {
       partSource = ((SimulatedLink) link).getRemoteEnd().owner;
       joinSource = replica.hasManual ? joinSource : partSource;
