@@ -62,7 +62,7 @@ final class ChangeResource {
   ChangeResource(ApiContext context, PresentationQueries queries, DataDirectory directory) {
     this.context = context;
     this.queries = queries;
-    deviceId = context.replica().getDeviceId();
+    deviceId = context.replica().getManifest().deviceId();
     marks =
         ReadMarks.open(
             directory, context.replica().getDocument().createSnapshot().createReadMark());
