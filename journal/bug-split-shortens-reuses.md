@@ -8,3 +8,5 @@
 - **Cost and limits:** An XML export writes out the content of such a reference. Resolving a reference reads its target's siblings
   once. A part that is moved to another parent, or that an earlier release split off, is not reused. Deriving the parts from the
   text's boundaries was rejected on paper, because JSON Lines does not keep those.
+- **Later finds:** An independent tester (a model) found that a line added above a later part was not reused; it now gets the
+  attribute. Still open, with no fix attempted: the later part of a reused phrase loses its marks (`SplitReuseTest`, expected to fail).

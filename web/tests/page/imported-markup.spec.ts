@@ -420,3 +420,15 @@ test("a copy keeps the warning of a paragraph that an earlier release imported",
   await pasteAt(new OpenSection(page, peer, target), "Walk|", copy);
   await expectPrinted(section, "Walkp Warning: Panel hazard Open Panel hazard");
 });
+
+test("a reuse has a paragraph that is added between the parts of its target", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita('<p id="oil">Hot. Isolate.</p><p>Reuse</p><p conref="#a/oil"/>'),
+  );
+  await section.selectText("Hot. |Isolate.");
+  await pressKeys(section.page, "Enter", "Enter", "ArrowUp");
+  await section.page.keyboard.type("Vent.");
+  await expectPrinted(section, "Reuse Hot. Vent. Isolate.");
+});

@@ -126,7 +126,10 @@ function insertLineAbove(draft: Draft): void {
   const line = findBlock(draft, draft.node.id);
   const block = line && isItem(line) ? line : draft.node;
   const type = isItem(block) || getRole(block) === "paragraph" ? block.type : "para";
-  draft.insertNode(block.parent!, getSiblingId(draft.model, block, -1), { type });
+  // A line above a later part of a reused text is reused too.
+  const origin = block.attributes["keel-split-from"];
+  const attributes = origin ? { "keel-split-from": origin } : undefined;
+  draft.insertNode(block.parent!, getSiblingId(draft.model, block, -1), { type, attributes });
   draft.setCaret(draft.from);
 }
 

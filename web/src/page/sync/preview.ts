@@ -136,8 +136,10 @@ function replaceText(
 
 function splitText(model: PageModel, { node: id, offset }: Position, siblingId: NodeId): void {
   const node = model.nodes.get(id)!;
+  const attributes = { ...node.attributes };
+  if (attributes.id) attributes["keel-split-from"] = attributes.id;
   model.nodes.set(siblingId, {
-    ...createEmptyNode(siblingId, node.parent, node.type, node.attributes),
+    ...createEmptyNode(siblingId, node.parent, node.type, attributes),
     section: node.section,
     text: node.text.slice(offset),
     runs: sliceRuns(node.runs, offset),

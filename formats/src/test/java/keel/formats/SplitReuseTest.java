@@ -12,13 +12,28 @@ import java.io.IOException;
 import java.nio.file.Path;
 import keel.core.Operation;
 import keel.core.document.Document;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A DITA content reference shows all of a text that was split. */
 class SplitReuseTest {
   @TempDir Path directory;
+
+  @Test
+  @ExpectedToFail("presentReusedText appends each further part as plain text")
+  void reuseKeepsTheExponentOfASplitOffPart() throws IOException {
+    String body =
+        "<p><ph id='x'>Oil. Flow 5 m<sup>3</sup></ph></p><p>Reuse <ph conref='#a/x'/></p>";
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+    applyEdit(document, new Operation.SplitText(listIds(document, "p").get(0), 5, null));
+
+    String html = exportText(document, ExportFormat.HTML);
+
+    assertThat(html.substring(html.lastIndexOf("Reuse"))).contains("3</sup>");
+  }
 
   @ParameterizedTest
   @ValueSource(
