@@ -1,7 +1,8 @@
 /** What a tab has not saved is shown, sent once and whole, and never reported as saved. */
+import type { Page } from "@playwright/test";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { expectRows, getRow, pressKeys } from "../support/shell";
-import { createLine, test } from "./open-section";
+import { createLine, test, type OpenSection } from "./open-section";
 import {
   createParagraph,
   describeExport,
@@ -11,6 +12,7 @@ import {
 } from "./support";
 
 const EDITS_URL = "**/api/v1/edits";
+const PAGES_URL = "**/api/v1/pages/*";
 
 test("an outdated copy of the queue, as after a crash, repeats nothing", async ({
   openSection,
@@ -70,21 +72,43 @@ test("with a full disk, a reload shows the unsaved text", async ({ openSection }
   await section.expectExport("para:Set 55", "para:Tag");
 });
 
-test("after a day, a number is saved whole or not at all", async ({ openSection }) => {
-  const section = await openSection(createParagraph("Set 50"), createParagraph("Tag"));
-  const { page, peer } = section;
-  await section.selectText("Set |50", "Set 50|");
-  await peer.kill();
-  await Promise.all([page.waitForRequest(EDITS_URL), pressKeys(page, "1")]);
-  await pressKeys(page, "5", "0", "Control+End", "!");
+/** Closes the tab of `section`, starts its killed peer, and opens a new tab 48 hours later. */
+async function reopenAfterKeyExpiry({ page, peer }: OpenSection): Promise<Page> {
   const [url, context] = [page.url(), page.context()];
   await page.close();
   await peer.start();
   await context.clock.setFixedTime(Date.now() + 48 * 60 * 60 * 1000);
   const tab = await context.newPage();
   await tab.goto(url);
+  return tab;
+}
+
+test("after a day, a number is saved whole or not at all", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Set 50"), createParagraph("Tag"));
+  const { page, peer } = section;
+  await section.selectText("Set |50", "Set 50|");
+  // The request precedes the kill, because a tab sends no edit while it retries a failed read.
+  await page.route(EDITS_URL, (route) => route.abort());
+  await Promise.all([page.waitForRequest(EDITS_URL), pressKeys(page, "1")]);
+  await peer.kill();
+  await pressKeys(page, "5", "0", "Control+End", "!");
+  const tab = await reopenAfterKeyExpiry(section);
   await expect(tab.getByTestId("notices")).toContainText("Your text: “150”");
   await expectTexts(tab, ["Set 50", "Tag!"]);
+});
+
+test("after a day, a number typed during a failed read is saved whole", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Set 50"), createParagraph("Tag"));
+  const { page, peer } = section;
+  await section.selectText("Set |50", "Set 50|");
+  await page.route(PAGES_URL, (route) => route.abort());
+  await Promise.all([
+    page.waitForRequest(PAGES_URL),
+    peer.submitEdit("Bo", { op: "relabel", node: section.id, label: "Bilge pumps" }),
+  ]);
+  await peer.kill();
+  await pressKeys(page, "1", "5", "0", "Control+End", "!");
+  await expectTexts(await reopenAfterKeyExpiry(section), ["Set 150", "Tag!"]);
 });
 
 test("a paste copies a step whose unsent cut was undone", async ({ openSection }) => {
