@@ -9,4 +9,5 @@
   once. A part that is moved to another parent, or that an earlier release split off, is not reused. Deriving the parts from the
   text's boundaries was rejected on paper, because JSON Lines does not keep those.
 - **Later finds:** An independent tester (a model) found that a line added above a later part was not reused; it now gets the
-  attribute. Still open, with no fix attempted: the later part of a reused phrase loses its marks (`SplitReuseTest`, expected to fail).
+  attribute. The same tester found that the later part of a reused phrase lost its marks, so m³ read m3. It was appended as a string,
+  and now keeps its spans (`reuseKeepsTheExponentOfASplitOffPart`).

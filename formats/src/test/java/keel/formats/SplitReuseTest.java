@@ -16,14 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A DITA content reference shows all of a text that was split. */
 class SplitReuseTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("presentReusedText appends each further part as plain text")
   void reuseKeepsTheExponentOfASplitOffPart() throws IOException {
     String body =
         "<p><ph id='x'>Oil. Flow 5 m<sup>3</sup></ph></p><p>Reuse <ph conref='#a/x'/></p>";
@@ -33,6 +31,17 @@ class SplitReuseTest {
     String html = exportText(document, ExportFormat.HTML);
 
     assertThat(html.substring(html.lastIndexOf("Reuse"))).contains("3</sup>");
+  }
+
+  @Test
+  void referenceWithPlaceholderTextKeepsTheExponent() throws IOException {
+    String body =
+        "<p><ph id='x'>Flow 5 m<sup>3</sup></ph></p><p>Reuse <ph conref='#a/x'>flow</ph></p>";
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+
+    String html = exportText(document, ExportFormat.HTML);
+
+    assertThat(html.substring(html.lastIndexOf("Reuse"))).containsAnyOf("3</sup>", "m³");
   }
 
   @ParameterizedTest

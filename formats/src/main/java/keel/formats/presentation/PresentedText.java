@@ -143,15 +143,15 @@ public record PresentedText(String source, List<Span> spans) {
 
   /** Returns this text followed by the generated {@code suffix}. */
   PresentedText appendGenerated(String suffix) {
+    return appendGenerated(fromString(suffix));
+  }
+
+  /** Returns this text followed by the generated {@code suffix}, which keeps its spans. */
+  PresentedText appendGenerated(PresentedText suffix) {
     List<Span> all = new ArrayList<>(spans);
     all.add(
         new Span(
-            source.length(),
-            source.length() + 1,
-            "",
-            Presentation.Generated.NONE,
-            fromString(suffix),
-            null));
+            source.length(), source.length() + 1, "", Presentation.Generated.NONE, suffix, null));
     return suffix.isEmpty() ? this : new PresentedText(source + Mark.OBJECT_CHARACTER, all);
   }
 

@@ -135,7 +135,7 @@ final class ReferencePresenter {
     Presenter reusePresenter = presenter.enterReuse(reference);
     PresentedText text = presentReusedTarget(target, reusePresenter);
     for (Targets.Target part : tree.listSplitParts(target)) {
-      text = text.appendGenerated(" " + presentReusedTarget(part, reusePresenter).formatPrinted());
+      text = text.appendGenerated(" ").appendGenerated(presentReusedTarget(part, reusePresenter));
     }
     return text.appendGenerated(formatKeyConditions(reference, "conkeyref"));
   }
