@@ -2,12 +2,12 @@
 import type { Page } from "@playwright/test";
 import { expect, test, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
-import { listSeeds } from "../support/random";
-import { pressKeys } from "../support/shell";
+import { listSeeds, Random } from "../support/random";
+import { createSection, pressKeys } from "../support/shell";
 import { describePage, expectPageToEqualExport, readFields } from "./page-content";
 import { observePage } from "./page-observer";
 import { MIXED_MANUAL, RandomUser } from "./random-user";
-import { selectRange, sendClipboardEvent } from "./support";
+import { describeExport, selectRange, sendClipboardEvent } from "./support";
 
 /** Each starts a fault, and returns the function that ends it. */
 const FAULTS: ((peer: TestPeer) => Promise<() => unknown> | (() => unknown))[] = [
@@ -116,5 +116,69 @@ for (const { seed, addsSections } of CASES) {
     }
     expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({ items: [] });
     expect((await observations.jsonValue()).notices.join()).not.toContain("could not be saved");
+  });
+}
+
+/** Applies `key` to the row `index` of `rows`, which are lines of `describeExport`. */
+function applyOutlineKey(rows: string[], index: number, key: string): void {
+  const depth = getDepth(rows[index]!);
+  const end = rows.findIndex((row, other) => other > index && getDepth(row) <= depth);
+  const subtree = rows.splice(index, (end < 0 ? rows.length : end) - index);
+  if (key !== "Delete") rows.splice(index, 0, ...subtree.map((row) => ` ${row}`));
+}
+
+const getDepth = (row: string) => row.search(/\S/);
+
+/** Confirms a deletion that asks, and returns the rows below the root as `describeExport` does. */
+function confirmAndReadOutline(page: Page): Promise<string[]> {
+  return page
+    .getByRole("dialog")
+    .getByRole("button", { name: "Delete" })
+    .evaluateAll((buttons: HTMLElement[]) => {
+      buttons[0]?.click();
+      return Array.from(document.querySelectorAll("[role=treeitem]"))
+        .slice(1)
+        .map((row) => {
+          const title = row.querySelector(".outline-title")!.textContent;
+          return `${" ".repeat(Number(row.ariaLevel) - 2)}section:${title}`;
+        });
+    });
+}
+
+for (const seed of listSeeds("4")) {
+  test(`a failing peer saves each deletion and indent of the outline once, seed ${seed}`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const children = Array.from("ABCDEFGHIJKL", (label) => createSection(label));
+    const [peer] = await startPeers({ type: "book", label: "Manual", children }, 1);
+    const root = await peer.findNodeId("Manual");
+    const page = await openEditor(peer, "Ann");
+    await expect(page.locator(".ProseMirror h1")).toBeVisible();
+    const random = new Random(seed);
+    const rows = await describeExport(peer, root);
+    for (let round = 0; round < 6; round++) {
+      const key = round % 2 === 0 ? "Alt+Shift+ArrowRight" : "Delete";
+      // Only a row with a previous sibling can be indented.
+      const row = random.drawItem(
+        rows.filter((row, index) => index > 0 && getDepth(rows[index - 1]!) >= getDepth(row)),
+      );
+      const title = row.at(-1)!;
+      await page.locator(`#outline-${await peer.findNodeId(title)}`).click();
+      await expect(page.locator(".ProseMirror h1")).toHaveText(title);
+      const endFault = await FAULTS[round % FAULTS.length]!(peer);
+      await page.getByRole("tree").press(key);
+      await expect(page.getByTestId("save-state")).not.toHaveAttribute("data-state", "saved");
+      await endFault();
+      applyOutlineKey(rows, rows.indexOf(row), key);
+      await expect.poll(() => confirmAndReadOutline(page), `${key} on ${title}`).toEqual(rows);
+      await waitUntilSaved(page);
+      await peer.kill();
+      await page.route("**/edits", (route) => route.abort());
+      await peer.start();
+      expect(await describeExport(peer, root), `${key} on ${title}`).toEqual(rows);
+      await page.unrouteAll({ behavior: "wait" });
+    }
+    expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({ items: [] });
   });
 }
