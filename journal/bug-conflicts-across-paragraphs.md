@@ -32,9 +32,7 @@ These changes were made together, so each seed's cause is from its history and m
 | C 8010316, 8212907, 8216557 | a space is added | A join that an undo brings back is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
 | C 8208837, 8303830, 8415335, 8129492, 8114078, 8211726 | words fuse or are cut | A join is overridden and returns, or lies in a deleted paragraph. | None beyond the second fix above. |
 | W 125266; `words` 8117839 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | None. |
-| `marks` 8311727 | the undo of a redo shows another side | Two sides have one base. It follows from [the undo of sides](bug-undo-hides-colleague-value.md). | Recording no inverse for a skipped redo fixed only its shorter form. |
-| `hot_paragraph` 9003642 | a hidden side is lost | Not diagnosed. Its author partly undoes it while another peer stores a merge. The seed passed before the undo of sides. | Reverting only an author's own typing fixed 9002808 and C 8217295, but not this. |
-| `hot_paragraph` 9001592; `resolutions` 9018406, 9025755 | a word shows twice; a listed conflict shows no value | Not diagnosed. | None. |
+| `hot_paragraph` 9001592 | a word shows twice, in a listed conflict | Typing beside a range puts keys of its side outside it, so a choice types them again. | None. |
 
 From seed 9000000, 50,000 histories of each text workload failed: `traced_characters` and `surrogate_pairs` the same 7, `exponents` 4, `traced_words` 3,
 `resolutions` 2, `marks` 1, and the other five none. Of 5,000 of `hot_paragraph`, 3 failed. Six of these seeds were then fixed; the run was not repeated.

@@ -7,10 +7,11 @@
   the version whose characters it shows, and lists other changes as hidden sides. The characters merge as before, so the proofs are unaffected.
   An undo is skipped if the digits or the exponent have changed since. `StaleMarks` lists a late mark as a side.
 - **Failed attempt.** Reverting each change by itself cancelled two equal exponents, and split one author's two exponents into two sides.
-- **Test.** `TextMarkTest` and the `exponents` workload.
+- **Third sides.** The checker found two more causes. Where two undos showed a base that no head had, it got the mark of a third head (`exponents` 8400686); it now gets
+  that of a head which has not changed it. The mark of a stored side returned in a version that had removed it (8419158, 9020281); the recorded changes now decide.
+- **Test.** `TextMarkTest`, `KnownTextFaultsTest` and the `exponents` workload.
 - **Cost.** Such a mark conflicts with a concurrent change of the adjacent word. An inverse of a splice has one to five more bytes.
 - **Open.**
   - A splice that names a `revision` still gives 20⁶ if the exponent arrived after its client read the text. A client that saw the exponent sends the
     same request, so no rule on the peer can tell them apart; the request would have to name its marks. `TextMarkTest` has the expected failure.
   - An undo of 0.2.0 removes a mark without a tombstone, so a concurrently shown side lacks it (the tester's reading). The merged state no longer has that mark. It has no test.
-  - `exponents` 8400686 and 8419158, with three sides. No fix was tried.

@@ -268,6 +268,8 @@ abstract class EntryDecoder {
     long upperFamily = readId();
     int[] upper = readKey();
     int code = readInt(Integer.MAX_VALUE);
+    boolean isReopened = code == EntryEncoder.REOPENED_SIDES;
+    code = isReopened ? readInt(Integer.MAX_VALUE) : code;
     boolean hasBases = code == EntryEncoder.SIDES_WITH_BASES;
     code = hasBases ? readInt(Integer.MAX_VALUE) : code;
     if (code / 2 == 0) {
@@ -277,7 +279,8 @@ abstract class EntryDecoder {
     while (sides.size() < code / 2) {
       sides.add(readHiddenSide().withBaseDelta(hasBases ? readLong() : 0));
     }
-    return new Entry.TextSides(id, winner, lower, upperFamily, upper, code % 2 != 0, sides);
+    return new Entry.TextSides(
+        id, winner, lower, upperFamily, upper, code % 2 != 0, sides, isReopened);
   }
 
   private HiddenSide readHiddenSide() {

@@ -19,6 +19,9 @@ abstract class EntryEncoder {
   /** Precedes the count of an entry's sides, which is never 0, if each has a {@code baseDelta}. */
   static final int SIDES_WITH_BASES = 0;
 
+  /** Precedes both, if the entry {@code isReopened}. */
+  static final int REOPENED_SIDES = 1;
+
   /** The bits of an entry's tag that hold its kind. */
   static final int KIND_MASK = 31;
 
@@ -303,6 +306,9 @@ abstract class EntryEncoder {
     writeKey(entry.lower());
     writeId(entry.upperFamily());
     writeKey(entry.upper());
+    if (entry.isReopened()) {
+      writeNumber(REOPENED_SIDES);
+    }
     boolean hasBases = entry.sides().stream().anyMatch(side -> side.baseDelta() != 0);
     if (hasBases) {
       writeNumber(SIDES_WITH_BASES);

@@ -291,6 +291,7 @@ final class NodeTranscoder {
     fields.copyId(otherIds, id);
     otherKeys.copyKey(id, 0, id);
     long code = fields.copyVarint(otherNumbers);
+    code = code == EntryEncoder.REOPENED_SIDES ? fields.copyVarint(otherNumbers) : code;
     boolean hasBases = code == EntryEncoder.SIDES_WITH_BASES;
     code = hasBases ? fields.copyVarint(otherNumbers) : code;
     for (long count = code / 2; count > 0; count--) {

@@ -52,15 +52,16 @@ final class SideOperations {
   /** A closed entry stays, to close the copy that a concurrent edit may have stored. */
   void setSideOpen(Node family, Entry.TextSides side, boolean isOpen) {
     edit.texts.openText(family);
+    Entry.TextSides stored = isOpen ? side.withSides(UndoRecords.listReopenedSides(side)) : side;
     for (Entry.TextSides other : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
       if (isOpen
           ? other.isClosed()
               && side.sides().stream().anyMatch(each -> SideIndex.closes(other, side, each))
           : other.id() == side.id()) {
         edit.removeEntry(family.id, other.id());
+        stored = isOpen ? stored.copyAsReopened() : stored;
       }
     }
-    Entry.TextSides stored = isOpen ? side.withSides(UndoRecords.listReopenedSides(side)) : side;
     edit.insertEntry(family.id, stored.copy(edit.createId(), !isOpen));
     edit.inverses.add(new Inverse.RevertEntry(family.id, side, isOpen));
   }

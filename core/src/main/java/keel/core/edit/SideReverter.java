@@ -3,6 +3,7 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -134,6 +135,17 @@ record SideReverter(
         return;
       }
     }
+  }
+
+  /** Returns whether {@code entry} is a promotion whose range no longer has the promoted text. */
+  boolean isChangedPromotion(Node family, TextSides entry) {
+    OpenSide promoted = new OpenSide(family, entry, entry.sides().getFirst());
+    return UndoRecords.isPromotion(entry)
+        && !promoted
+            .getRange()
+            .slice(family.text, edit.sites)
+            .getCharacters()
+            .equals(promoted.side.text());
   }
 
   /** Returns whether a later splice has taken other words into the range of {@code entry}. */
@@ -337,7 +349,7 @@ record SideReverter(
         .toList();
   }
 
-  /** Returns the open sides whose base is known. */
+  /** Returns the open sides whose base is known; first those that a redo has hidden again. */
   private static List<OpenSide> listSides(Node family, Predicate<OpenSide> filter) {
     List<OpenSide> found =
         family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
@@ -353,6 +365,7 @@ record SideReverter(
     SideIndex index = new SideIndex(family);
     return found.stream()
         .filter(open -> index.listOpenSides(open.entry).contains(open.side))
+        .sorted(Comparator.comparing(open -> !open.entry.isReopened()))
         .toList();
   }
 }

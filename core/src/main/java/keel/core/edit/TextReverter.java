@@ -14,6 +14,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
 import keel.core.state.Text;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
@@ -104,6 +105,17 @@ final class TextReverter {
     List<Inverse.RevertSplice> skipped =
         skippedSplices.computeIfAbsent(family.id, _ -> new ArrayList<>());
     int skippedCount = skipped.size();
+    for (Inverse step : change.steps()) {
+      if (step instanceof Inverse.RevertEntry(_, Entry.TextSides entry, _)
+          && sides.isChangedPromotion(family, entry)) {
+        // The splices that this redo repeats in the range are skipped too.
+        lastSkipped =
+            new SplicedRange(
+                family, OrderKeys.getBoundAfter(entry.lower()), entry.upper(), edit.sites);
+        edit.reportSkipped(lastSkipped.locateStart(edit.nodes).text().node());
+        return;
+      }
+    }
     for (Inverse step : change.steps().reversed()) {
       if (!change.splices().isEmpty()
           && step instanceof Inverse.RevertEntry(_, Entry.TextSides entry, _)

@@ -557,6 +557,7 @@ public sealed interface Entry {
    * @param winner the id of the latest change of the side that was shown instead
    * @param upperFamily the text family of {@code upper}; another one if the range spans a join
    * @param isClosed whether someone has resolved the conflict
+   * @param isReopened whether an undo has opened these sides again
    */
   record TextSides(
       long id,
@@ -565,19 +566,36 @@ public sealed interface Entry {
       long upperFamily,
       int[] upper,
       boolean isClosed,
-      List<HiddenSide> sides)
+      List<HiddenSide> sides,
+      boolean isReopened)
       implements Entry {
+    public TextSides(
+        long id,
+        long winner,
+        int[] lower,
+        long upperFamily,
+        int[] upper,
+        boolean isClosed,
+        List<HiddenSide> sides) {
+      this(id, winner, lower, upperFamily, upper, isClosed, sides, false);
+    }
+
     @Override
     public EntryKind kind() {
       return EntryKind.TEXT_SIDE;
     }
 
     public TextSides copy(long newId, boolean newIsClosed) {
-      return new TextSides(newId, winner, lower, upperFamily, upper, newIsClosed, sides);
+      return new TextSides(
+          newId, winner, lower, upperFamily, upper, newIsClosed, sides, isReopened);
+    }
+
+    public TextSides copyAsReopened() {
+      return new TextSides(id, winner, lower, upperFamily, upper, isClosed, sides, true);
     }
 
     public TextSides withSides(List<HiddenSide> newSides) {
-      return new TextSides(id, winner, lower, upperFamily, upper, isClosed, newSides);
+      return new TextSides(id, winner, lower, upperFamily, upper, isClosed, newSides, isReopened);
     }
   }
 

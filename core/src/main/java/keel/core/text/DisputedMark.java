@@ -15,15 +15,27 @@ record DisputedMark(
             .filter(each -> !heads.getChange(family, each.markup().id()).isCommon())
             .toList();
     return MarkChange.listDistinctMarks(disputed).stream()
-        .map(
-            markup ->
-                new DisputedMark(
-                    family,
-                    markup,
-                    all.stream().filter(each -> each.coversMark(markup, sites)).toList(),
-                    heads,
-                    sites))
+        .map(markup -> of(family, markup, all, heads, sites))
         .toList();
+  }
+
+  /**
+   * Returns whether the latest change of {@code markup} that {@code branch} has seen removed it.
+   */
+  static boolean isRemovedIn(
+      Branch branch, Node family, Markup markup, Heads heads, SiteTable sites) {
+    DisputedMark mark = of(family, markup, MarkChange.listAll(family), heads, sites);
+    return !mark.changes.isEmpty() && !mark.isIn(branch);
+  }
+
+  private static DisputedMark of(
+      Node family, Markup markup, List<MarkChange> all, Heads heads, SiteTable sites) {
+    return new DisputedMark(
+        family,
+        markup,
+        all.stream().filter(each -> each.coversMark(markup, sites)).toList(),
+        heads,
+        sites);
   }
 
   boolean coversCell(Cell cell) {

@@ -120,6 +120,7 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
             Entry.Markup markup =
                 new Entry.Markup(entry.id(), first, last, mark.type(), mark.attributes());
             if (marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))
+                && !DisputedMark.isRemovedIn(branch, family, markup, heads, sites)
                 && hunk.stream()
                     .anyMatch(
                         cell ->

@@ -147,9 +147,20 @@ final class InsertionMerger {
             .noneMatch(each -> each.isAuthored() && first.hasSeen(each) != second.hasSeen(each));
   }
 
-  /** Returns whether only the author of {@code cell} removed it, as the last that they typed. */
+  /**
+   * Returns whether only the author of {@code cell} removed it, as the last that they typed. A word
+   * that a merge hid in {@code remover} may have been its replacement.
+   */
   private boolean isBackspace(Cell cell, Branch remover) {
-    if (!isLive || cell.kind != Cell.Kind.WORD) {
+    if (!isLive
+        || cell.kind != Cell.Kind.WORD
+        || (rules != MergeRules.FORMAT_2
+            && hunk.stream()
+                .anyMatch(
+                    other ->
+                        other.kind == Cell.Kind.WORD
+                            && !other.isIn(remover)
+                            && other.isChangedByMergeIn(remover)))) {
       return false;
     }
     int site = cell.getSiteIndex();

@@ -34,7 +34,7 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
             .mapToObj(
                 head -> findVersion(Branch.ofHead(head, 0), indexes.getMin(), indexes.getMax()))
             .toList();
-    List<Branch> shown = listShownBranches(versions);
+    List<Branch> shown = listShownBranches(mark, versions);
     Branch winner =
         shown.stream()
             .filter(
@@ -79,12 +79,17 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
         findRangeBound(last, 1, branch));
   }
 
-  /** Prefers those whose number is shown with both of its neighbours, and then with its unit. */
-  private List<Branch> listShownBranches(List<Version> versions) {
+  /**
+   * Prefers those whose number is shown with both of its neighbours, and then with its unit. A
+   * number that no branch has is their base, which has no change of {@code mark}.
+   */
+  private List<Branch> listShownBranches(DisputedMark mark, List<Version> versions) {
     return Stream.<Predicate<Version>>of(
             each -> isShown(each.from, each.to, each.branch),
             each -> isShown(each.wordStart, each.to, each.branch),
             each -> isShown(each.wordStart, each.wordEnd, each.branch),
+            each ->
+                versions.stream().noneMatch(other -> mark.isChangedBy(each.branch, other.branch)),
             _ -> true)
         .map(filter -> versions.stream().filter(filter).map(Version::branch).toList())
         .filter(branches -> !branches.isEmpty())

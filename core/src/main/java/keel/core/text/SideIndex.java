@@ -55,15 +55,18 @@ public final class SideIndex {
 
   /**
    * Returns the open entries whose sides are all closed, or are in earlier entries. All peers have
-   * the entries in one order, so concurrent removals leave the first copy of a side.
+   * the entries in one order, so concurrent removals leave the first copy of a side. A reopened
+   * side stays, because a peer that still has it closed may be removing its earlier copies.
    */
   public List<TextSides> listRedundantEntries() {
     Set<OpenKey> keys = new HashSet<>();
     List<TextSides> redundant = new ArrayList<>();
     for (TextSides entry : entries) {
       int keyCount = keys.size();
-      listOpenSides(entry).forEach(side -> keys.add(new OpenKey(entry, side)));
-      if (!entry.isClosed() && keys.size() == keyCount) {
+      List<HiddenSide> openSides = listOpenSides(entry);
+      openSides.forEach(side -> keys.add(new OpenKey(entry, side)));
+      if (!entry.isClosed()
+          && (entry.isReopened() ? openSides.isEmpty() : keys.size() == keyCount)) {
         redundant.add(entry);
       }
     }

@@ -32,9 +32,13 @@ public final class UndoRecords {
         side, base, new HiddenSide(side.author(), WITHDRAWAL_FLAG, List.of(), List.of()));
   }
 
+  public static boolean isPromotion(TextSides entry) {
+    return hasFlag(entry, PROMOTION_FLAG);
+  }
+
   /** Returns the sides that are listed once {@code entry} is opened again. */
   public static List<HiddenSide> listReopenedSides(TextSides entry) {
-    return hasFlag(entry, PROMOTION_FLAG) || hasFlag(entry, WITHDRAWAL_FLAG)
+    return isPromotion(entry) || hasFlag(entry, WITHDRAWAL_FLAG)
         ? entry.sides().subList(0, 1)
         : entry.sides();
   }

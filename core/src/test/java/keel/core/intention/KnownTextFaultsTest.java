@@ -125,13 +125,11 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfARedoShowsTheSameSide() {
     assertHistoriesPass(WorkloadType.MARKS, 8311727);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void exponentOfAThirdSideStaysHidden() {
     assertHistoriesPass(WorkloadType.EXPONENTS, 8400686, 8419158);
   }
@@ -148,7 +146,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void partlyUndoneSideSurvivesAConcurrentMerge() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 9003642);
   }
@@ -160,9 +157,18 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void crossedChoicesShowOneValue() {
     assertHistoriesPass(WorkloadType.RESOLUTIONS, 9018406, 9025755);
+  }
+
+  @Test
+  void skippedRedoKeepsTheSideThatTheUndoShowed() {
+    assertHistoriesPass(WorkloadType.MARKS, 9039954);
+  }
+
+  @Test
+  void removedExponentDoesNotReturnFromAnEarlierSide() {
+    assertHistoriesPass(WorkloadType.EXPONENTS, 9020281);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
