@@ -171,6 +171,12 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.EXPONENTS, 9020281);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfARedoneAndChosenSideRestoresItsMarks() {
+    assertHistoriesPass(WorkloadType.MARKS, 9104710);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
