@@ -30,6 +30,7 @@ record ManualCopier(Path source, Path target) {
   /** Implements {@link Manuals#restoreManual}. */
   VerificationReport restoreManual() throws IOException {
     try {
+      new DataDirectory(source).checkLogTails();
       return copyManual();
     } catch (StorageException e) {
       if (e.getCode() != StorageException.Code.CORRUPT) {

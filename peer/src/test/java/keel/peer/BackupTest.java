@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,6 +25,7 @@ import keel.formats.ImportedManual;
 import keel.peer.access.AdminKey;
 import keel.replication.PeerAddress;
 import keel.storage.directory.DataDirectory;
+import keel.storage.log.LogFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -144,6 +146,31 @@ class BackupTest {
     assertThatThrownBy(() -> Manuals.copyManual(source, target))
         .hasMessageContaining(archive.getFileName().toString());
     assertThat(listNames(target, "")).containsExactly("lock");
+  }
+
+  @Test
+  void restoreReportsATruncatedLogWithoutAMirror() throws Exception {
+    Path source = directory.resolve("source");
+    Path backup = directory.resolve("backup");
+    Path restored = directory.resolve("restored");
+    String intactNode;
+    try (PeerFixture peer = PeerFixture.createManual(source)) {
+      intactNode = peer.insertNode("root", PARAGRAPH.formatted("intact")).getFirst();
+      peer.insertNode("root", PARAGRAPH.formatted("Tighten to 50 Nm."));
+      Manuals.copyManual(source, backup);
+    }
+    // Backups of formats 1 and 2 have no mirror.
+    Files.delete(backup.resolve(listNames(backup, ".mirror").getLast()));
+    Path log = backup.resolve(listNames(backup, ".wal").getLast());
+    byte[] bytes = Files.readAllBytes(log);
+    Files.write(log, Arrays.copyOf(bytes, bytes.length - 3 * LogFormat.MARKER_BYTES));
+
+    Manuals.restoreManual(backup, restored);
+
+    DataDirectory result = new DataDirectory(restored);
+    assertThat(result.readRepairNotes()).anyMatch(note -> note.contains("saved edits are lost"));
+    assertThat(result.openReadOnly().document().getVersion().contains(Id.parse(intactNode)))
+        .isTrue();
   }
 
   private static int getFirstLog(Path dataDirectory) throws Exception {

@@ -105,6 +105,25 @@ class ReviewHistoryGapTest {
   }
 
   @Test
+  void releaseSurvivesTheRestoreOfABackupWithADamagedPicture() throws Exception {
+    Path data = directory.resolve("data");
+    Path backup = directory.resolve("backup");
+    peer.sendPost("/releases", "{'name':'R'}").getJson();
+    String expected = peer.getExport("manual");
+    assertThat(peer.sendGet("/export?release=R").body()).isEqualTo(expected);
+    setAttribute("Ada", affectedNode, "issue");
+    stopAndArchiveLog(data);
+    Manuals.copyManual(data, backup);
+    Path blobDirectory = Files.createDirectories(backup.resolve("blobs"));
+    Files.write(blobDirectory.resolve("a".repeat(64)), new byte[100]);
+
+    Manuals.restoreManual(backup, directory.resolve("restored"));
+
+    peer = PeerFixture.startPeer(directory.resolve("restored"), null);
+    assertThat(peer.sendGet("/export?release=R").body()).isEqualTo(expected);
+  }
+
+  @Test
   void authorFilterListsAConflictWhoseEditsAreMissing() throws Exception {
     Path data = directory.resolve("data");
     try (PeerFixture laptop =

@@ -239,6 +239,15 @@ public final class DataDirectory {
         });
   }
 
+  /**
+   * Fails with {@code CORRUPT} if a log ends in an invalid record. {@link #copyTo} omits that as a
+   * write in progress, but in a backup it is damage.
+   */
+  public void checkLogTails() {
+    int deviceId = requireManifest().deviceId();
+    Failures.run(() -> new LogTail(view).checkAbsent(deviceId));
+  }
+
   /** Copies the files, as they are, to the new directory {@code target}, and repairs them there. */
   public void copyAndRepair(DataDirectory target, List<String> sideFileNames) {
     Failures.run(target.disk::createDirectory);

@@ -13,6 +13,7 @@ import keel.storage.StorageException;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.file.Encodings;
 import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
@@ -147,13 +148,9 @@ public record LogFormat(int deviceId, long sequence) {
    */
   public @Nullable Entry decodeRecord(byte[] bytes, int position, long baseOffset) {
     int start = position + FRAME_BYTES;
-    if (start >= bytes.length) {
-      return null;
-    }
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int length = buffer.getInt(position);
-    if (length <= 0
-        || length > bytes.length - start
+    int length = readPayloadLength(bytes, position);
+    if (length == 0
         || buffer.getInt(position + Integer.BYTES)
             != computeChecksum(baseOffset + position, bytes, start, length)) {
       return null;
@@ -202,6 +199,42 @@ public record LogFormat(int deviceId, long sequence) {
     }
   }
 
+  /**
+   * Returns the format of another device in which the first two records of {@code file} are valid,
+   * or null. If both are whole and neither is valid here, it tests every id, which takes seconds.
+   */
+  public @Nullable LogFormat findFormatOfOtherDevice(byte[] file) {
+    int firstOffset = FileFormat.HEADER_BYTES;
+    int firstLength = readPayloadLength(file, firstOffset);
+    int secondOffset = firstOffset + FRAME_BYTES + firstLength;
+    if (firstLength == 0
+        || readPayloadLength(file, secondOffset) == 0
+        || measureRecord(file, firstOffset) > 0
+        || measureRecord(file, secondOffset) > 0) {
+      return null;
+    }
+    int positionHash =
+        ByteBuffer.wrap(file).getInt(firstOffset + Integer.BYTES)
+            ^ computeChecksum(firstOffset, file, firstOffset + FRAME_BYTES, firstLength)
+            ^ hashPosition(deviceId, firstOffset);
+    for (int candidateId = 0; candidateId < Integer.MAX_VALUE; candidateId++) {
+      if (hashPosition(candidateId, firstOffset) == positionHash) {
+        LogFormat candidate = new LogFormat(candidateId, sequence);
+        if (candidate.measureRecord(file, secondOffset) > 0) {
+          return candidate;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the payload length of the record at {@code position}, or 0 if it is not whole. */
+  private static int readPayloadLength(byte[] bytes, int position) {
+    int maxLength = bytes.length - position - FRAME_BYTES;
+    int length = maxLength > 0 ? ByteBuffer.wrap(bytes).getInt(position) : 0;
+    return length > 0 && length <= maxLength ? length : 0;
+  }
+
   /** Returns the highest offset that a marker at or after {@code position} reports, or 0. */
   long findDurableOffset(byte[] file, int position) {
     ByteBuffer buffer = ByteBuffer.wrap(file);
@@ -219,6 +252,10 @@ public record LogFormat(int deviceId, long sequence) {
   private int computeChecksum(long offset, byte[] bytes, int start, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, start, length);
-    return (int) (checksum.getValue() ^ Hashes.combine(Hashes.combine(deviceId, sequence), offset));
+    return (int) checksum.getValue() ^ hashPosition(deviceId, offset);
+  }
+
+  private int hashPosition(int writerDeviceId, long offset) {
+    return (int) Hashes.combine(Hashes.combine(writerDeviceId, sequence), offset);
   }
 }

@@ -6,11 +6,16 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import keel.storage.Manifest;
+import keel.storage.checkpoint.ManifestFile;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
+import keel.storage.log.LogFormat;
+import keel.storage.log.LogMirror;
 import keel.storage.repair.SalvageFile;
 
 /**
@@ -26,9 +31,38 @@ public final class Migration {
     // The earlier release reads the manifest first, and from then on refuses the directory.
     names.sort(Comparator.comparing(name -> !name.startsWith(FileNames.MANIFEST)));
     Map<String, FileFormat> formats = findFormats(disk, names);
+    for (String name : formats.keySet()) {
+      FileNames.Numbered file = FileNames.parse(name);
+      if (file != null && file.kind() == FileNames.Kind.LOG) {
+        // The repair that follows reports any damage.
+        Failures.findDamage(() -> mirrorLogOfOtherDevice(disk, file));
+      }
+    }
     writeReplacements(disk, formats);
     for (Map.Entry<String, FileFormat> file : formats.entrySet()) {
       commitFile(disk, file.getKey(), file.getValue());
+    }
+  }
+
+  /**
+   * After the manifest is replaced by that of a backup, only a mirror's name tells the repair which
+   * device id the checksums of {@code log} have. The names of format 1 have no such tag.
+   */
+  private static void mirrorLogOfOtherDevice(Disk disk, FileNames.Numbered log) throws IOException {
+    Disk view = new MigratedView(disk);
+    Manifest manifest = ManifestFile.read(view);
+    boolean hasTaggedMirror =
+        FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
+            .anyMatch(mirror -> mirror.number() == log.number() && mirror.tag() != 0);
+    if (manifest == null || hasTaggedMirror) {
+      return;
+    }
+    byte[] bytes = DiskFiles.readFile(view, log.toString());
+    LogFormat format =
+        new LogFormat(manifest.deviceId(), log.number()).findFormatOfOtherDevice(bytes);
+    if (format != null) {
+      DiskFiles.replaceFile(disk, LogMirror.formatName(format, 0), bytes);
+      disk.syncDirectory();
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
@@ -44,7 +45,7 @@ public record LogTail(Disk disk) {
    */
   public void quarantineDiscardedBytes(LogContent log) throws IOException {
     LogFormat format = log.index().getFormat();
-    long end = log.endOffset() + (log.isSealed() ? LogFormat.END_BYTES : 0);
+    long end = getValidByteCount(log);
     quarantineIfNonZero(format.getFileName(), end);
     // A mirror is longer only if the log has lost a record whose second copy is invalid.
     for (String mirror : LogMirror.listNames(disk, format.sequence())) {
@@ -57,9 +58,27 @@ public record LogTail(Disk disk) {
     }
   }
 
-  private void quarantineIfNonZero(String name, long offset) throws IOException {
+  /** Fails with {@code CORRUPT} if a log has data after its last valid record. Only reads. */
+  public void checkAbsent(int deviceId) throws IOException {
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.LOG)) {
+      long end = getValidByteCount(LogContent.read(disk, new LogFormat(deviceId, file.number())));
+      if (hasNonZeroTail(file.toString(), end)) {
+        throw Failures.createCorrupt(file.toString(), "invalid data at offset " + end);
+      }
+    }
+  }
+
+  private static long getValidByteCount(LogContent log) {
+    return log.endOffset() + (log.isSealed() ? LogFormat.END_BYTES : 0);
+  }
+
+  private boolean hasNonZeroTail(String name, long offset) throws IOException {
     byte[] tail = readTail(name, offset);
-    if (!Arrays.equals(tail, new byte[tail.length])) {
+    return !Arrays.equals(tail, new byte[tail.length]);
+  }
+
+  private void quarantineIfNonZero(String name, long offset) throws IOException {
+    if (hasNonZeroTail(name, offset)) {
       quarantineFile(
           name,
           offset,

@@ -86,7 +86,7 @@ public final class Repair {
       throw new StorageException(
           StorageException.Code.CORRUPT,
           problem
-              + " in both copies; replace it by the `manifest` of any `keel backup` of this manual, which keeps the saved edits, except those in the log of a directory that 0.1.0 ran last");
+              + " in both copies; replace it by the `manifest` of any `keel backup` of this manual, which keeps the saved edits");
     }
     Manifest manifest = ManifestFile.read(disk);
     if (manifest != null) {

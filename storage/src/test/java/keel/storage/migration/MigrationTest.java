@@ -115,6 +115,15 @@ class MigrationTest {
   }
 
   @Test
+  void manifestOfABackupKeepsTheEditsOfAFormatOneLog() throws IOException {
+    MemoryDisk disk = loadFixture("format-1/workstation");
+    Document expected = openOrRepair(disk.copyAfterKill());
+    byte[] manifest = DiskFiles.readFile(loadFixture("format-1/backup"), FileNames.MANIFEST);
+    DiskFiles.replaceFile(disk, FileNames.MANIFEST, manifest);
+    assertOpensAs(expected, disk);
+  }
+
+  @Test
   void olderFormatIsNotCalledCorrupt() throws IOException {
     MemoryDisk released = loadFixture("format-1/tablet");
     assertFails(StorageException.Code.TOO_OLD, "migrates it", () -> ManifestFile.read(released));
