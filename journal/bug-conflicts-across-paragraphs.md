@@ -32,7 +32,7 @@ These changes were made together, so each seed's cause is from its history and m
 | C 8010316, 8212907, 8216557 | a space is added | A join that an undo brings back is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
 | C 8208837, 8303830, 8415335, 8129492, 8114078, 8211726 | words fuse or are cut | A join is overridden and returns, or lies in a deleted paragraph. | None beyond the second fix above. |
 | W 125266; `words` 8117839 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | None. |
-| `hot_paragraph` 9001592 | a word shows twice, in a listed conflict | Typing beside a range puts keys of its side outside it, so a choice types them again. | None. |
+| `hot_paragraph` 9001592 | a word shows twice, in a listed conflict | Typing beside a range puts keys of its side outside it, so a choice types them again. | Giving words that are inserted before a range keys below those of its sides passed the seed. It was dropped: it covers neither single keystrokes nor the end of a range. |
 
 From seed 9000000, 50,000 histories of each text workload failed: `traced_characters` and `surrogate_pairs` the same 7, `exponents` 4, `traced_words` 3,
 `resolutions` 2, `marks` 1, and the other five none. Of 5,000 of `hot_paragraph`, 3 failed. Six of these seeds were then fixed; the run was not repeated.

@@ -71,9 +71,15 @@ record SideReverter(
         .anyMatch(open -> open.side.hasBase(open.getRange().slice(text, sites), sites));
   }
 
-  /** Applies the {@code skipped} inverses to the sides that have their text, and returns those. */
+  /**
+   * Applies the {@code skipped} inverses to the sides that have their text, and returns those. The
+   * undo of a redo also reverts the skipped {@code markRemovals}, as the side may be shown by then.
+   */
   List<RevertSplice> revertHiddenSides(
-      Node family, List<RevertSplice> skipped, boolean keepsSides) {
+      Node family,
+      List<RevertSplice> skipped,
+      List<Inverse.RevertMark> markRemovals,
+      boolean keepsSides) {
     List<RevertSplice> applied = new ArrayList<>();
     for (OpenSide open : listSides(family, _ -> true)) {
       List<RevertSplice> splices =
@@ -84,7 +90,16 @@ record SideReverter(
       int start = edit.inverses.size();
       if (!keepsSides && tryRevertSide(open, splices, splices.size() == skipped.size())) {
         applied.addAll(splices);
-        groupInverses(family, start, List.copyOf(splices.reversed()));
+        groupInverses(
+            family,
+            start,
+            Stream.<Inverse>concat(
+                    markRemovals.stream()
+                        .filter(
+                            each ->
+                                each.node() == family.id && isRemovedBy(each.markup(), splices)),
+                    splices.reversed().stream())
+                .toList());
       } else if (edit.isByUndoingAuthor(open.side.author())) {
         clearBases(open);
       }
@@ -162,6 +177,13 @@ record SideReverter(
                         each ->
                             each.toRun().countSharedCharacters(bound) > 0
                                 && OrderKeys.sharesRunPrefix(each.key(), bound.key())));
+  }
+
+  /** Returns whether {@code splices} removed characters of {@code markup}, and inserted none. */
+  private boolean isRemovedBy(Markup markup, List<RevertSplice> splices) {
+    Predicate<Text> isMarked = text -> Markups.countCharacters(markup, text, edit.sites) > 0;
+    return splices.stream().map(RevertSplice::removed).anyMatch(isMarked)
+        && splices.stream().map(RevertSplice::inserted).noneMatch(isMarked);
   }
 
   private void groupInverses(Node family, int start, List<Inverse> splices) {

@@ -37,6 +37,7 @@ final class TextReverter {
   private final SideReverter sides;
   private final List<Reverted> reverted = new ArrayList<>();
   private final List<Inverse> unrecordedSteps = new ArrayList<>();
+  private final List<Inverse.RevertMark> skippedMarkRemovals = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
 
@@ -147,7 +148,9 @@ final class TextReverter {
     skippedSplices.forEach(
         (id, splices) -> {
           Node family = edit.nodes.getNode(id);
-          splices.removeAll(sides.revertHiddenSides(family, splices, keptFamilies.contains(id)));
+          splices.removeAll(
+              sides.revertHiddenSides(
+                  family, splices, skippedMarkRemovals, keptFamilies.contains(id)));
           for (Inverse.RevertSplice splice : splices) {
             SplicedRange range =
                 SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
@@ -158,6 +161,7 @@ final class TextReverter {
         (id, splices) ->
             splices.forEach(splice -> sides.promoteSide(edit.nodes.getNode(id), splice)));
     skippedSplices.clear();
+    skippedMarkRemovals.clear();
     revertedSplices.clear();
     keptFamilies.clear();
     for (long id : redoneFamilies) {
@@ -178,6 +182,9 @@ final class TextReverter {
     SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), edit.sites);
     edit.texts.openText(family);
     if (adjoinsSkipped(range)) {
+      if (!wasInserted) {
+        skippedMarkRemovals.add(new Inverse.RevertMark(family.id, markup, false));
+      }
       return;
     }
     if (wasInserted) {

@@ -172,7 +172,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfARedoneAndChosenSideRestoresItsMarks() {
     assertHistoriesPass(WorkloadType.MARKS, 9104710);
   }
