@@ -124,6 +124,30 @@ record ChildKeys(EditContext edit) {
     };
   }
 
+  /** Returns whether {@code key} starts with a {@link #createJoinPrefix} of {@code joined}. */
+  private static boolean hasJoinPrefix(int[] key, Node joined) {
+    return key.length > OrderKeys.SEGMENT_LENGTH
+        && KeyFactory.getId(Arrays.copyOf(key, OrderKeys.SEGMENT_LENGTH)) == joined.id;
+  }
+
+  /**
+   * Returns the prefix that the join of {@code joined} gave a neighbour of {@code position}, if it
+   * puts {@code child} there; or null. Concurrently restored children then keep their order.
+   */
+  int @Nullable [] findJoinPrefix(Node joined, Node child, Node host, Position position) {
+    ChildGap gap = findGap(host, findIndex(host, position), child.id);
+    for (int[] neighbour : Arrays.asList(gap.left(), gap.right())) {
+      if (neighbour != null && hasJoinPrefix(neighbour, joined)) {
+        int[] prefix = Arrays.copyOf(neighbour, OrderKeys.SEGMENT_LENGTH);
+        int[] key = OrderKeys.concatenate(prefix, child.placement.key());
+        if (edit.keys.isOrdered(gap.left(), key) && edit.keys.isOrdered(key, gap.right())) {
+          return prefix;
+        }
+      }
+    }
+    return null;
+  }
+
   /**
    * Returns whether the key of {@code node} is anchored to a removed boundary of the sibling before
    * it.

@@ -80,12 +80,7 @@ final class MoveOperations {
             Candidates.listLosingTargets(node).stream()
                 .filter(target -> !JoinedChildren.isEqualMove(nodes, node, target))
                 .mapToLong(Entry::id));
-    if (prefix == null) {
-      moveNode(node, parent, position);
-    } else {
-      moveToKey(node, parent, OrderKeys.concatenate(prefix, node.placement.key()));
-      crossings.markSeen(node);
-    }
+    moveWithPrefix(node, parent, position, prefix);
     entries.keptTargets = LongList.of();
     markers.forEach(marker -> deletes.repeatAfterMove(node, marker));
     edit.runWithoutInverses(() -> survivors.forEach(this::restoreNode));
@@ -140,9 +135,29 @@ final class MoveOperations {
         parent == null || !Joins.isJoined(nodes, parent) || Joins.isJoined(nodes, node)
             ? null
             : nodes.findVisibleNode(Joins.findHost(nodes, parent));
+    // The restoration makes the parent retained, which suspends its join.
+    Node successor = host == null ? null : Placements.findFormerSuccessor(nodes, node, host);
     restoration.run();
-    if (host != null && node.state == NodeState.LIVE && !isAncestorOrSelf(node, host)) {
-      moveNode(node, host, Placements.findPositionBeforeFormerSuccessors(nodes, node, host));
+    if (parent == null
+        || host == null
+        || node.state != NodeState.LIVE
+        || isAncestorOrSelf(node, host)) {
+      return;
+    }
+    Position position =
+        successor == null
+            ? Position.LAST
+            : Placements.findPosition(nodes, successor, successor.placement);
+    moveWithPrefix(node, host, position, keys.findJoinPrefix(parent, node, host, position));
+  }
+
+  /** Unless {@code prefix} is null, the new key is that followed by the present one. */
+  private void moveWithPrefix(Node node, Node parent, Position position, int @Nullable [] prefix) {
+    if (prefix == null) {
+      moveNode(node, parent, position);
+    } else {
+      moveToKey(node, parent, OrderKeys.concatenate(prefix, node.placement.key()));
+      crossings.markSeen(node);
     }
   }
 

@@ -70,16 +70,47 @@ public final class Placements {
     return Position.FIRST;
   }
 
-  /** As above, but before the children that once were siblings after {@code node}, or else last. */
-  public static Position findPositionBeforeFormerSuccessors(
-      NodeSource nodes, Node node, Node parent) {
-    for (long id : ChildLists.getVisibleChildren(nodes, parent)) {
+  /**
+   * Returns the first child of {@code host} that followed the deleted {@code node} until their
+   * parents were joined, or null.
+   */
+  public static @Nullable Node findFormerSuccessor(NodeSource nodes, Node node, Node host) {
+    List<Node> joinedMembers = Joins.listMembers(nodes, host).stream().skip(1).toList();
+    for (long id : ChildLists.getVisibleChildren(nodes, host)) {
       Node child = nodes.getNode(id);
-      if (wasAfter(nodes, child, node)) {
-        return findPosition(nodes, child, child.placement);
+      if (wasAfter(nodes, child, node)
+          || (!wasBefore(nodes, child, node)
+              && wasAfterInOtherParent(nodes, child, node, joinedMembers))) {
+        return child;
       }
     }
-    return Position.LAST;
+    return null;
+  }
+
+  /** The parent of {@code node} is one of {@code joinedMembers}, whose host has {@code child}. */
+  private static boolean wasAfterInOtherParent(
+      NodeSource nodes, Node child, Node node, List<Node> joinedMembers) {
+    Node parent = nodes.getOwner(node.placement);
+    boolean isLaterMember = true;
+    for (Node member : joinedMembers.reversed()) {
+      isLaterMember &= member.id != parent.id;
+      if (wasChildOf(child, member) && !DocumentOrder.isInside(nodes, node, member)) {
+        return DocumentOrder.isInside(nodes, member, parent)
+            ? DocumentOrder.isBefore(nodes, node, member)
+            : isLaterMember;
+      }
+    }
+    return joinedMembers.stream()
+        .anyMatch(
+            member ->
+                wasAfter(nodes, child, member) && DocumentOrder.isInside(nodes, node, member));
+  }
+
+  private static boolean wasChildOf(Node child, Node parent) {
+    return Arrays.stream(child.getEffectiveEntries())
+        .anyMatch(
+            entry ->
+                entry instanceof Entry.Placement earlier && earlier.family() == parent.childFamily);
   }
 
   /** Returns whether some placement of {@code node} makes it a sibling before {@code other}. */

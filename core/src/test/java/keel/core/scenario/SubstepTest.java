@@ -54,6 +54,49 @@ class SubstepTest {
     assertThat(peer.describeConflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '/',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          P(s'A '(t'B'(e f) g)) / t s / P(s'A B'(e f g))
+          P(s'A '(t'B'(f) g)) / t s / P(s'A B'(f g))
+          P(s'A '(e) t'B '(f) u'C'(g)) / t s; u s / P(s'A B C'(e f g))
+          P(s'A '(e) t'B '(f) u'C'(g)) / u t; t s / P(s'A B C'(e f g))
+          P(s'A '(d) t'B '(e) u'C'(f)) / t s; u s / P(s'A B C'(d e f))
+          P(s'A '(t'B '(u'C'(e f) g) h)) / u t; t s / P(s'A B C'(e f g h))
+          """)
+  void restoredSubstepKeepsItsOrderAmongChildrenOfOtherSteps(
+      String tree, String joins, String expected) {
+    Peer peer = Scenario.createPeers(tree, 1).getFirst();
+    Id deletion = peer.deleteNode("f");
+    for (String join : joins.split("; ", -1)) {
+      peer.joinText(join.substring(0, 1), join.substring(2));
+    }
+    String joined = peer.renderTree();
+    Id undo = peer.undoEdit(deletion);
+    assertThat(peer.renderTree()).isEqualTo(expected);
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.undoEdit(undo);
+    assertThat(peer.renderTree()).isEqualTo(joined);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e, f", "f, e"})
+  void concurrentlyRestoredSubstepsKeepTheirOrder(String first, String second) {
+    List<Peer> peers = Scenario.createPeers("P(s'A ' t'B'(e f g))", 2);
+    Id firstDeletion = peers.getFirst().deleteNode(first);
+    Id secondDeletion = peers.getLast().deleteNode(second);
+    Peer.synchronize(peers);
+    peers.getFirst().joinText("t", "s");
+    Peer.synchronize(peers);
+    peers.getFirst().undoEdit(firstDeletion);
+    peers.getLast().undoEdit(secondDeletion);
+    Peer.synchronize(peers);
+    assertThat(peers).extracting(Peer::renderTree).containsOnly("P(s'A B'(e f g))");
+  }
+
   @Test
   void joinDoesNotRestoreARetainedSubstep() {
     Peer peer =
