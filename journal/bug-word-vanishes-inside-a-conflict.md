@@ -9,3 +9,5 @@ at the start. B, who had not seen W, replaced the last two of those four words a
 start and B's end, and none with W.
 
 **Cause.** Not diagnosed, and no fix was attempted. A suspect is `SideBuilder.addSides`, which removes an entry that it takes for continued.
+
+**Failed attempt at a test.** 5,000 random histories of three peers and 22 steps inside one conflict lost no word.
