@@ -102,6 +102,22 @@ test("plain text has an empty field below a merged cell", async ({ openImport })
   );
 });
 
+for (const [product, expected] of [
+  ["C", "M16 90 [product: C] M16 90 [product: C]"],
+  ["D", "M16 90 [product: C] M16 [product: C] 90 [product: C] [product: D]"],
+] as const) {
+  test(`cells of product C that are pasted into a row of product ${product} state only what it lacks`, async ({
+    openImport,
+  }) => {
+    const rows =
+      formatRows("M16,90").replace("<row", '<row product="C"') +
+      formatRows("Target,1").replace("<row", `<row product="${product}"`);
+    const section = await openImport(createDita(formatTable(2, rows)));
+    await pasteAt(section, "|Target", await copyText(section, "|M16", "90|"));
+    await expectPrinted(section, expected);
+  });
+}
+
 test("pasted cells keep their conditions and reused values, and take no others", async ({
   openImport,
 }) => {

@@ -135,11 +135,14 @@ export function unwrapNode(node: CopiedNode): CopiedNode[] {
   return [...lines.filter((line) => line.text), ...children];
 }
 
-/** As `unwrapNode`, and each block takes over the conditions of `entry`. */
-export function unwrapEntry(entry: CopiedNode): CopiedNode[] {
-  const { conditions } = entry;
+/** As `unwrapNode`, and each block takes over the conditions of `entry`, unless `inherited` has them all. */
+export function unwrapEntry(entry: CopiedNode, inherited: Attributes = {}): CopiedNode[] {
+  const { conditions = {} } = entry;
+  const addsCondition = Object.entries(conditions).some(
+    ([name, value]) => inherited[name] !== value,
+  );
   return unwrapNode(entry).map((block) =>
-    conditions
+    addsCondition
       ? { ...block, conditions, attributes: { ...conditions, ...block.attributes } }
       : block,
   );

@@ -237,19 +237,13 @@ class Copier {
 
   private copyCell({ table }: Grid, cell: GridCell): CopiedNode {
     const entries = cell.entries.map((id) => this.draft.getNode(id));
-    const path = listPath(this.draft.model, entries[0]!.id);
     const [first = { type: entries[0]!.type }, ...others] = entries.flatMap((entry) =>
       this.copyNode(entry),
     );
     return {
       ...first,
       reusedText: entries[0]!.presentation?.reused?.map(formatReused).join("").trim(),
-      conditions: readConditions(
-        path.slice(
-          0,
-          path.findIndex(({ id }) => id === table.id),
-        ),
-      ),
+      conditions: readCellConditions(this.draft, table, cell),
       isFragment: !this.extent.coversNode(entries[0]!.id),
       attributes: {
         ...copyAttributes(entries[0]!),
@@ -283,6 +277,17 @@ function formatReused(node: HtmlNode): string {
   if (tag === "sup" || tag === "sub")
     return formatScript(text, tag === "sup" ? "superscript" : "subscript");
   return ["p", "div", "li"].includes(tag) ? `${text} ` : text;
+}
+
+/** Returns the conditions of `cell`, and of its row and row group in `table`. */
+export function readCellConditions(
+  { model }: Draft,
+  table: PageNode,
+  cell: GridCell,
+): Attributes | undefined {
+  const path = listPath(model, cell.entries[0]!);
+  const tableIndex = path.findIndex(({ id }) => id === table.id);
+  return readConditions(path.slice(0, tableIndex));
 }
 
 /** Returns the conditions of `path`, a node and its ancestors, or undefined if they have none. */

@@ -23,6 +23,7 @@ import {
   unwrapNode,
   type CopiedNode,
 } from "./content";
+import { readCellConditions } from "./copy";
 
 /** A whole number or code with an optional unit: 25, 1 500, M16 or 2.5 bar, but not "25–" or "M16x". */
 const VALUE = /^\S*\p{N}(\s\d{3})*(?!\s?x$)(\s?[\p{L}°%"″]\S*)?$/u;
@@ -65,7 +66,7 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
     rowIndex: corner.rowIndex + area.rowIndex,
     columnIndex: (hasWholeRows ? 0 : corner.columnIndex) + area.columnIndex,
     ...(isSingle && { rowSpan: 1, columnSpan: 1 }),
-    blocks: unwrapEntry(entry),
+    entry,
   }));
   if (values.length === 0) return;
   draft.refusal = findObstacle(draft, grid, values);
@@ -78,7 +79,9 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   for (const target of readGrid(draft.model, draft.getNode(grid.table.id)).cells) {
     const value = slots.get(formatSlot(target));
     if (!value) continue;
-    const blocks = formatSlot(value) === formatSlot(target) ? value.blocks : [];
+    const inherited = readCellConditions(draft, grid.table, target);
+    const blocks =
+      formatSlot(value) === formatSlot(target) ? unwrapEntry(value.entry, inherited) : [];
     if (blocks.length === 1 && blocks[0]!.isFragment && formatSlot(target) === formatSlot(cell)) {
       draft.setCaret(caret);
       insertText(draft, blocks[0]!.text!, blocks[0]!.marks);
@@ -91,7 +94,7 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
 function findObstacle(
   draft: Draft,
   grid: Grid,
-  values: (Area & { blocks: CopiedNode[] })[],
+  values: (Area & { entry: CopiedNode })[],
 ): string | undefined {
   const [pasted, existing] = [computeBounds(values), computeBounds(grid.cells)];
   if (pasted.columnIndex + pasted.columnSpan > existing.columnSpan) {
@@ -106,7 +109,7 @@ function findObstacle(
   const targets = indexSlots(grid.cells);
   const isCovered = (value: Area) =>
     formatSlot(targets.get(formatSlot(value)) ?? value) !== formatSlot(value);
-  if (values.some((value) => value.blocks.length > 0 && isCovered(value))) {
+  if (values.some((value) => unwrapNode(value.entry).length > 0 && isCovered(value))) {
     return "Nothing was pasted: a merged cell is in the way. Split it first.";
   }
 }
