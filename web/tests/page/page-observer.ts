@@ -42,17 +42,12 @@ export function observePage(page: Page) {
     Storage.prototype.setItem = (key, value) => {
       setItem(key, value);
       if (!key.includes(".page-queue.")) return;
-      const intent = (JSON.parse(value) as { intents: Intent[] }).intents.at(-1)!;
-      // A further key rewrites the text or label of an unsent intent.
-      const inputKey = JSON.stringify(intent, [
-        "group",
-        "idempotencyKey",
-        "text",
-        "operation",
-        "label",
-      ]);
-      if (!inputKeys.has(inputKey)) void Promise.resolve(locateCharacters()).then(compareWith);
-      inputKeys.add(inputKey);
+      // Only input adds an intent, or rewrites the text or label of an unsent one.
+      const keys = (JSON.parse(value) as { intents: Intent[] }).intents.map((intent) =>
+        JSON.stringify(intent, ["group", "idempotencyKey", "text", "operation", "label"]),
+      );
+      if (!inputKeys.has(keys.at(-1)!)) void Promise.resolve(locateCharacters()).then(compareWith);
+      for (const inputKey of keys) inputKeys.add(inputKey);
     };
     let before = locateCharacters();
     const comparePages = () => compareWith(before);

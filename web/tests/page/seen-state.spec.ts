@@ -243,3 +243,17 @@ test("a deleted table leaves the page when the caret leaves a cell without an en
   await section.selectText("Top|");
   await expect(page.locator(".ProseMirror table")).toHaveCount(0);
 });
+
+test("a deletion keeps a paragraph whose move to the same position the page had not read", async ({
+  openSection,
+}) => {
+  const section = await openSection(...["Stop", "Lock", "Open"].map(createParagraph));
+  const { page, peer, id: parent } = section;
+  const [after, node] = [await peer.findNodeId("Stop"), await peer.findNodeId("Lock")];
+  await section.selectText("|Lock", "|Open");
+  await raceQueue(section, () => pressKeys(page, "Delete"), { op: "move", node, parent, after });
+  await section.expectExport("para:Stop", "para:Lock", "para:Open");
+  expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({
+    items: [{ kind: "moved_while_deleted", node }],
+  });
+});
