@@ -8,6 +8,7 @@
   marks that all old ones have. If the words and the other numbers only change their order, the remaining number gets the mark.
 - **Test.** `ReplacementTest.keepsValueMarkWhenPrecedingWordIsRemoved`, `markCoversTheWholeNewNumber`,
   `marksOfASeriesKeepTheirIndexes`.
-- **Why it stays open.** If a count and a quantity become one number, the request does not say which it is: "2 x 50" by "100" can
-  mean 100 N.m or 100 pieces. No rule gets both right. The new text is then shown as it was typed, without a unit
-  (`productOfACountAndAQuantityKeepsTheUnit`, expected to fail).
+- **A count and a quantity.** "2 x 50" by "100" first stayed open, as 100 could be a count. But the unit is printed after the match, so
+  nobody asked to remove it. A bare number that replaces a product now gets the marks of the only marked factor
+  (`productOfACountAndAQuantityKeepsTheUnit`). "3 bolts" and the unchanged count "2" get none. Giving any last number its marks was
+  rejected on paper: "5 Nm ¹" by "6" would raise the 6.

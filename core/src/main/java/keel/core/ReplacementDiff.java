@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keel.core.NumberTokens.Operand;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ final class ReplacementDiff {
 
   /** Bounds the depth of the recursion, as an unchanged number adds no part. */
   private static final int MAX_ANCHOR_COUNT = 300;
+
+  private static final Pattern MULTIPLICATION_SIGN = Pattern.compile("\\h*[xX×*·]\\h*");
 
   /** The old and the new tokens that correspond, as ranges of indexes. */
   private record Segment(int oldStart, int oldEnd, int newStart, int newEnd) {}
@@ -263,7 +266,7 @@ final class ReplacementDiff {
   /**
    * Pairs the first number that has its own mark with the new number of the same index, if both
    * sides have equally many. A single old number pairs with all new ones, as in "60 to 70", and a
-   * single new one gets the marks that all old ones have.
+   * single new one gets the marks that all old ones have, or those of the product that it replaces.
    */
   private @Nullable Segment pairNumber(Segment segment) {
     RangeReplacement part = createPart(segment);
@@ -271,6 +274,10 @@ final class ReplacementDiff {
     List<MatchResult> oldNumbers = listValues(text, part.from(), part.to());
     List<MatchResult> newNumbers =
         listValues(range.insert(), insertStart, newOffsets[segment.newEnd]);
+    MatchResult factor = findMarkedFactor(oldNumbers, part.from());
+    if (factor != null && newNumbers.size() == 1 && newNumbers.getFirst().group().equals(part.insert())) {
+      return findSegment(part.from() + factor.start(), part.from() + factor.end(), insertStart, newOffsets[segment.newEnd]);
+    }
     boolean isSingle =
         (oldNumbers.size() == 1 && !newNumbers.isEmpty())
             || (newNumbers.size() == 1 && haveEqualMarks(oldNumbers, part.from()));
@@ -287,6 +294,18 @@ final class ReplacementDiff {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the quantity if {@code numbers}, whose offsets are relative to {@code from}, are the product of an unmarked count and a marked quantity, as in "2 x 50".
+   */
+  private @Nullable MatchResult findMarkedFactor(List<MatchResult> numbers, int from) {
+    if (numbers.size() != 2
+        || !MULTIPLICATION_SIGN.matcher(text).region(from + numbers.getFirst().end(), from + numbers.getLast().start()).matches()) {
+      return null;
+    }
+    List<MatchResult> marked = numbers.stream().filter(number -> hasOwnMark(from + number.start(), from + number.end())).toList();
+    return marked.size() == 1 ? marked.getFirst() : null;
   }
 
   /**

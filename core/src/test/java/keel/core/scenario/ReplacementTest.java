@@ -14,7 +14,6 @@ import keel.core.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplacementTest {
   private final Peer peer =
@@ -91,6 +90,7 @@ class ReplacementTest {
     "m2, 2, m[3] in all",
     "m2 x, 2, m[3]/h x",
     "103, 3, 10.5",
+    "2 x 103, 3, 2000",
     "103, 3, 10[-3]",
     "m2, 2, m[2] in all",
     "106, 6, 6 million",
@@ -128,6 +128,13 @@ class ReplacementTest {
     "4 bolts: 50, 50, [60]: 4 bolts",
     "50 for 2 min, 50, for 2 min and 3 turns",
     "4 bolts at 50, 50, 6 bolts",
+    "2 × 50, 50, [120]",
+    "use 2 x 50, 50, use [100]",
+    "50 x 2, 50, [100]",
+    "2 x 50, 50, 3 x [40]",
+    "2 x 50, 50, [50]",
+    "2 x 50, 50, 2",
+    "2 x 50, 50, 3 bolts",
     "about 5, 5, [60 to 70]",
     "about 50, 50, M8 [60]",
     "to 50, 50, to about [60]",
@@ -142,9 +149,8 @@ class ReplacementTest {
     assertMarkedReplacement("about 50", "50", "value", "[60]");
   }
 
-  /** The same request can also mean a count of 100, which must not get the unit. */
+  /** The unit is printed after the match, so a replacement in the printed text would keep it. */
   @Test
-  @ExpectedToFail
   void productOfACountAndAQuantityKeepsTheUnit() {
     assertMarkedReplacement("2 x 50", "50", "value", "[100]");
   }
