@@ -44,7 +44,10 @@ public record RangeReplacement(int from, int to, String insert) {
     }
     int base = text.offsetByCodePoints(from, -1);
     Matcher number = EXPONENT.matcher(insert);
-    if (!number.lookingAt() || (number.start(1) > 0 && Character.isDigit(text.codePointAt(base)))) {
+    // A period or a zero continues a numeric base, as in 10.5 and 1000.
+    if (!number.lookingAt()
+        || (Character.isDigit(text.codePointAt(base))
+            && (insert.startsWith(".") || insert.startsWith("0")))) {
       return List.of(new RangeReplacement(base, to, text.substring(base, from) + insert));
     }
     return Stream.of(

@@ -138,7 +138,26 @@ final class ReplacementDiff {
    */
   private boolean acceptsRun(int start, int end, int insertStart) {
     return tokens.acceptsRun(start - range.from(), insertStart, end - start)
-        && exponents.stream().allMatch(mark -> keepsExponent(mark, start, end, insertStart));
+        && exponents.stream()
+            .allMatch(
+                mark ->
+                    keepsBase(mark, start, end, insertStart)
+                        && keepsExponent(mark, start, end, insertStart));
+  }
+
+  /** The digits of a numeric base match only together, and only at the start of a new number. */
+  private boolean keepsBase(Mark exponent, int start, int end, int insertStart) {
+    int baseStart = exponent.from();
+    while (baseStart > range.from() && Character.isDigit(text.charAt(baseStart - 1))) {
+      baseStart--;
+    }
+    if (Math.min(end, exponent.from()) <= Math.max(start, baseStart)) {
+      return true;
+    }
+    int newBaseStart = insertStart + baseStart - start;
+    return start <= baseStart
+        && exponent.from() <= end
+        && (newBaseStart == 0 || !Character.isDigit(range.insert().charAt(newBaseStart - 1)));
   }
 
   /** Without its base, an exponent matches only the whole exponent of a base of the same kind. */
@@ -275,8 +294,14 @@ final class ReplacementDiff {
     List<MatchResult> newNumbers =
         listValues(range.insert(), insertStart, newOffsets[segment.newEnd]);
     MatchResult factor = findMarkedFactor(oldNumbers, part.from());
-    if (factor != null && newNumbers.size() == 1 && newNumbers.getFirst().group().equals(part.insert())) {
-      return findSegment(part.from() + factor.start(), part.from() + factor.end(), insertStart, newOffsets[segment.newEnd]);
+    if (factor != null
+        && newNumbers.size() == 1
+        && newNumbers.getFirst().group().equals(part.insert())) {
+      return findSegment(
+          part.from() + factor.start(),
+          part.from() + factor.end(),
+          insertStart,
+          newOffsets[segment.newEnd]);
     }
     boolean isSingle =
         (oldNumbers.size() == 1 && !newNumbers.isEmpty())
@@ -297,14 +322,21 @@ final class ReplacementDiff {
   }
 
   /**
-   * Returns the quantity if {@code numbers}, whose offsets are relative to {@code from}, are the product of an unmarked count and a marked quantity, as in "2 x 50".
+   * Returns the quantity if {@code numbers}, whose offsets are relative to {@code from}, are the
+   * product of an unmarked count and a marked quantity, as in "2 x 50".
    */
   private @Nullable MatchResult findMarkedFactor(List<MatchResult> numbers, int from) {
     if (numbers.size() != 2
-        || !MULTIPLICATION_SIGN.matcher(text).region(from + numbers.getFirst().end(), from + numbers.getLast().start()).matches()) {
+        || !MULTIPLICATION_SIGN
+            .matcher(text)
+            .region(from + numbers.getFirst().end(), from + numbers.getLast().start())
+            .matches()) {
       return null;
     }
-    List<MatchResult> marked = numbers.stream().filter(number -> hasOwnMark(from + number.start(), from + number.end())).toList();
+    List<MatchResult> marked =
+        numbers.stream()
+            .filter(number -> hasOwnMark(from + number.start(), from + number.end()))
+            .toList();
     return marked.size() == 1 ? marked.getFirst() : null;
   }
 
