@@ -1,13 +1,12 @@
-# A saved word vanishes inside an unresolved conflict (open)
+# A saved word vanished beside a partly formatted number
 
-**Found by** a developer (a model) with `bin/keel-check run --seed 30811 --peers 30 --nodes 100000 --rate 600 --rounds 7`, in one run.
-
-**Symptom.** All peers agree, but one acknowledged word that nobody erased is neither shown nor in a side.
-
-**History.** The paragraph had an open conflict of 14 sides. Inside its range, A replaced the last four words by W and then typed four words
-at the start. B, who had not seen W, replaced the last two of those four words and then the first word. The merge lists a side with A's new
-start and B's end, and none with W.
-
-**Cause.** Not diagnosed, and no fix was attempted. A suspect is `SideBuilder.addSides`, which removes an entry that it takes for continued.
-
-**Failed attempt at a test.** 5,000 random histories of three peers and 22 steps inside one conflict lost no word.
+- **Found by** a developer (a model) with `bin/keel-check run --seed 30811 --peers 30 --nodes 100000 --rate 600 --rounds 7`.
+- **Symptom.** All peers agreed, but one acknowledged word that nobody erased was neither shown nor in a side. Two authors had each
+  changed the start and the end of a range, and only the conflict at the start was listed.
+- **Cause.** A mark on a part of a number becomes a side that absorbs its author's other sides beside the number. `MarkConflicts.addSide` removed
+  the side after the number, then found that the side before it already had the number, and returned without listing what it had removed.
+  Two authors and one mark are enough.
+- **Fix.** It looks for a side that has the number before it changes any.
+- **Tests.** `TextMarkTest.markedNumberBetweenTwoConflictsKeepsBothHiddenSides` and `ContendedTextPropertiesTest`.
+- **Evidence.** The run's data was gone, so the cause is from a simulation of its workload that gives the same history. Without marks, none of 7,500 histories
+  lost a word. With marks, 13 of 1,858 did, and none of 2,548 after the fix.

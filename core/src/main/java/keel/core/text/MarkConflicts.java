@@ -100,17 +100,19 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
   /** The overlapping ranges of one branch form one side, so that a choice gives all its marks. */
   private static void addSide(
       Version version, Branch winner, List<Change> changes, List<Hunk> hunks) {
+    Predicate<Branch> isSame = branch -> branch.head() == version.branch.head();
+    if (hunks.stream()
+        .filter(hunk -> hunk.from() <= version.wordStart && version.wordEnd <= hunk.to())
+        .anyMatch(hunk -> hunk.listHiddenSides().stream().anyMatch(isSame))) {
+      return;
+    }
     int from = version.from;
     int to = version.to;
     for (int index = hunks.size() - 1; index >= 0; index--) {
       Hunk hunk = hunks.get(index);
-      Predicate<Branch> isSame = branch -> branch.head() == version.branch.head();
       if (hunk.from() < to
           && from < hunk.to()
           && hunk.listHiddenSides().stream().anyMatch(isSame)) {
-        if (hunk.from() <= version.wordStart && version.wordEnd <= hunk.to()) {
-          return;
-        }
         from = Math.min(from, hunk.from());
         to = Math.max(to, hunk.to());
         hunks.set(

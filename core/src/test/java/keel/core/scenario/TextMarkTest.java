@@ -338,6 +338,29 @@ class TextMarkTest {
   }
 
   @Test
+  void markedNumberBetweenTwoConflictsKeepsBothHiddenSides() {
+    Scenario.parseTree("R(t'bolts 20 Nm')")
+        .editOffline(
+            peer -> {
+              peer.replaceText("t", "20 ", "30 ");
+              peer.spliceText("t", 0, 0, "105 ");
+              peer.addMark("t", "5", "sup");
+            })
+        .editOffline(
+            peer -> {
+              peer.replaceText("t", "20 ", "40 ");
+              peer.typeText("t", 0, "888 ");
+            })
+        .assertConvergesTo("R(t'888 bolts 40 Nm')")
+        .forEachOutcome(
+            peers ->
+                assertThat(peers.getFirst().document.listConflicts())
+                    .flatExtracting(Conflict::sides)
+                    .extracting(Conflict.Side::value)
+                    .containsExactly("888 bolts", "105 bolts", "40 Nm", "30 Nm"));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a revision does not say which marks its client saw",
       withExceptions = AssertionError.class)
