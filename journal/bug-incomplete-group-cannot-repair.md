@@ -10,7 +10,7 @@ made one of them set its manual aside and wait for a join, which the other did n
 **Fix.** `BitErrorCorrector` locates one flipped bit in each block, header or footer from its CRC-32C, so the peer gets its own bytes back.
 Wider damage of a 4 KB block has the syndrome of one bit with a probability of 2^15 / 2^32. The tree hash is checked afterwards, if the peer has a memory area.
 
-**Still open: a table that is destroyed.** Its content then exists only as another peer's incomplete state. Format 2 guessed separately on each peer, so that
+**Still open: a table that is destroyed with [its spare](bug-destroyed-table-hides-joiners-edits.md).** Its content then exists only as another peer's incomplete state. Format 2 guessed separately on each peer, so that
 state may differ from the lost one at the same version. Sending it would break the rule that no peer sends or adopts a state that lacks effects of its edits,
 so that design was rejected, and not built. The saved edits stay in `salvage-` files, and the repair's note says how to apply them to a backup of another peer.
 

@@ -54,6 +54,10 @@ record ManualCopier(Path source, Path target) {
       }
       applySalvagedEdits(repaired);
       sideFileNames.add(Quarantine.NOTES);
+      String notes = String.join("\n", repaired.readRepairNotes());
+      repaired.listSideFiles(Quarantine.COPY_NAME_PATTERN).stream()
+          .filter(notes::contains)
+          .forEach(sideFileNames::add);
       return copyFiles(repaired, sideFileNames, true);
     } finally {
       deleteDirectory(path);

@@ -115,6 +115,10 @@ public final class UndoHistory {
     return operation;
   }
 
+  public boolean hasInverses(Id id) {
+    return findInverses(id) != null;
+  }
+
   byte @Nullable [] findInverses(Id id) {
     byte[] inverses = edits.get(id);
     return inverses != null ? inverses : store.findInverses(id);

@@ -103,7 +103,9 @@ public final class HttpException extends RuntimeException {
   private static HttpResponseStatus mapStatus(StorageException.Code code) {
     return switch (code) {
       case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
-      case HISTORY_UNAVAILABLE, BLOB_UNAVAILABLE, CLOSED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      // Damage starts a repair, and the editor discards a save unless its status asks for a retry.
+      case HISTORY_UNAVAILABLE, BLOB_UNAVAILABLE, CLOSED, CORRUPT ->
+          HttpResponseStatus.SERVICE_UNAVAILABLE;
       default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
     };
   }

@@ -29,6 +29,7 @@ import keel.peer.editor.ChangeJson;
 import keel.peer.editor.Locator;
 import keel.peer.http.Exchange;
 import keel.peer.presentation.PresentationQueries;
+import keel.storage.StoredHistory;
 import keel.storage.directory.DataDirectory;
 import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;

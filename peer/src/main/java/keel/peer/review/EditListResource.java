@@ -21,6 +21,7 @@ import keel.peer.editor.Locator;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.presentation.PresentationQueries;
+import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /edits}: the stored edits that a filter selects, the last stored first. */

@@ -28,6 +28,7 @@ import keel.peer.editor.Locator;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.presentation.PresentationQueries;
+import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
 /** Reverts anyone's edits, chosen by id or by a filter, and previews that. */

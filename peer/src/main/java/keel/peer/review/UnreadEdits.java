@@ -19,6 +19,7 @@ import keel.core.Version;
 import keel.core.history.EditSubjects;
 import keel.core.history.ReadMark;
 import keel.formats.presentation.Presenter;
+import keel.storage.StoredHistory;
 import keel.storage.segment.SiteRanges;
 
 /**

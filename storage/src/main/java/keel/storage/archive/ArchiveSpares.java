@@ -33,9 +33,7 @@ record ArchiveSpares(Disk disk) {
           totalBytes += file.getSize();
           String name = archived.formatName(FileNames.Kind.SPARE);
           if (!obsolete.remove(name)) {
-            DiskFiles.copyFile(file, disk, name + FileNames.TEMPORARY_SUFFIX);
-            disk.renameFile(name + FileNames.TEMPORARY_SUFFIX, name);
-            disk.syncDirectory();
+            DiskFiles.copyFileAtomically(file, disk, name);
           }
         } catch (IOException e) {
           throw MonitoredDisk.reportDamage(disk, Failures.translate(e));

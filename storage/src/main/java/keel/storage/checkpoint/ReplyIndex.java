@@ -87,13 +87,21 @@ public final class ReplyIndex {
   }
 
   private void addInverses(Reply reply) {
-    EditReceipt receipt = reply.receipt();
     if (reply.inverses().length > 0) {
-      EditReceipt idOnly = new EditReceipt(receipt.edit(), List.of());
       addRecord(
-          hashEdit(receipt.edit()),
-          encodeReply("", idOnly, reply.inverses(), advanceTime(reply.timeMillis())));
+          hashEdit(reply.receipt().edit()), encodeInverses(reply, advanceTime(reply.timeMillis())));
     }
+  }
+
+  /** Returns a reply that has the inverses of {@code encoded}, and answers no key. */
+  public static byte[] removeKey(byte[] encoded) {
+    Reply reply = decodeReply(encoded);
+    return encodeInverses(reply, reply.timeMillis());
+  }
+
+  private static byte[] encodeInverses(Reply reply, long timeMillis) {
+    return encodeReply(
+        "", new EditReceipt(reply.receipt().edit(), List.of()), reply.inverses(), timeMillis);
   }
 
   public @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables) {

@@ -15,6 +15,7 @@ import keel.storage.StorageException.Code;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.checkpoint.ManifestFile;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
@@ -177,6 +178,7 @@ final class Backup {
     return file != null
         && file.kind() != FileNames.Kind.MIRROR
         && file.kind() != FileNames.Kind.SPARE
+        && !TableSpares.isSpareName(file.toString())
         && file.kind() != FileNames.Kind.CHECKPOINT_COPY;
   }
 

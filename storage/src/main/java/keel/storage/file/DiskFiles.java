@@ -85,6 +85,13 @@ public final class DiskFiles {
     }
   }
 
+  /** As {@link #copyFile}, but {@code name} is durable, and never that of a partial copy. */
+  public static void copyFileAtomically(DiskFile input, Disk disk, String name) throws IOException {
+    copyFile(input, disk, name + FileNames.TEMPORARY_SUFFIX);
+    disk.renameFile(name + FileNames.TEMPORARY_SUFFIX, name);
+    disk.syncDirectory();
+  }
+
   /** Allocates the bytes from {@code start} to {@code end}. */
   public static void writeZeros(DiskFile file, long start, long end) throws IOException {
     for (long offset = start; offset < end; offset += ZEROS.length) {
@@ -152,7 +159,9 @@ public final class DiskFiles {
         sizes[FileNames.Kind.LOG.ordinal()] + sizes[FileNames.Kind.MIRROR.ordinal()],
         sizes[FileNames.Kind.EDITS.ordinal()]
             + sizes[FileNames.Kind.COMPOSED.ordinal()]
-            + sizes[FileNames.Kind.SPARE.ordinal()],
+            + sizes[FileNames.Kind.SPARE.ordinal()]
+            + sizes[FileNames.Kind.LIVE_SPARE.ordinal()]
+            + sizes[FileNames.Kind.MEMORY_SPARE.ordinal()],
         sizes[FileNames.Kind.REPLIES.ordinal()]);
   }
 

@@ -27,7 +27,9 @@ public final class FileNames {
     MEMORY("memory"),
     REPLIES("replies"),
     COMPOSED("composed"),
-    SPARE("spare");
+    SPARE("spare"),
+    LIVE_SPARE("livespare"),
+    MEMORY_SPARE("memoryspare");
 
     private final String extension;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import keel.storage.disk.Disk;
 
 /**
@@ -12,6 +13,7 @@ import keel.storage.disk.Disk;
  */
 public record Quarantine(Disk disk) {
   public static final String NOTES = "repairs.txt";
+  public static final Pattern COPY_NAME_PATTERN = Pattern.compile("damaged-\\d+-.+");
 
   public List<String> readNotes() throws IOException {
     byte[] text = DiskFiles.readFileIfPresent(disk, NOTES);

@@ -162,7 +162,7 @@ public final class LogMirror {
 
   /**
    * Runs after the fsync that covers {@code batch} has succeeded. Fails only if it has a local
-   * edit. No space is reserved for the remote edits after that, so they may stay unmirrored.
+   * edit. The remote edits after that are taken without room here, and may stay unmirrored.
    */
   void writeBatch(Batch batch) throws IOException {
     appendBatch(batch);

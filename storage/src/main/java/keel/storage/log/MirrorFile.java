@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
+import keel.storage.disk.DiskFullException;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
@@ -68,14 +69,13 @@ final class MirrorFile {
       }
       String name = formatName(generation);
       disk.renameFile(previousNames.getFirst(), name);
-      int mismatch =
-          Arrays.mismatch(
-              Arrays.copyOf(DiskFiles.readFile(disk, log.getFileName()), byteCount),
-              DiskFiles.readFile(disk, name));
+      byte[] logged = Arrays.copyOf(DiskFiles.readFile(disk, log.getFileName()), byteCount);
+      int mismatch = Arrays.mismatch(logged, DiskFiles.readFile(disk, name));
       writtenBytes = mismatch < 0 ? byteCount : mismatch;
       renamedBytes = writtenBytes;
       if (mismatch >= 0) {
         try (DiskFile previous = disk.openFile(name, true)) {
+          fillAllocatedSpace(previous, logged);
           previous.truncate(writtenBytes);
           previous.sync();
         }
@@ -86,6 +86,19 @@ final class MirrorFile {
       return sync(byteCount);
     } catch (IOException e) {
       return false; // A peer starts on a full disk.
+    }
+  }
+
+  /** Precedes the truncation of {@code mirror}, since a full disk may not return that space. */
+  private void fillAllocatedSpace(DiskFile mirror, byte[] logged) throws IOException {
+    byte[] missing =
+        Arrays.copyOfRange(
+            logged, (int) writtenBytes, (int) Math.min(logged.length, mirror.getSize()));
+    try {
+      mirror.write(writtenBytes, missing, missing.length);
+      writtenBytes += missing.length;
+    } catch (DiskFullException ignored) {
+      // A copy-on-write file system needs space for any write. A later sync repeats it.
     }
   }
 

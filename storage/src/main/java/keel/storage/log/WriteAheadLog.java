@@ -168,6 +168,12 @@ public final class WriteAheadLog {
       throw e;
     }
     allocatedBytes = Math.max(allocatedBytes, size);
+    if (!includesMirror) {
+      try { // With this space, a start after a crash can complete the mirror on a full disk.
+        mirror.reserveSpace(getSequence(), size);
+      } catch (IOException ignored) { // A received edit has a second copy on its sender.
+      }
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package keel.storage.recovery;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -12,7 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import keel.core.FixedVersion;
 import keel.core.Version;
+import keel.storage.archive.ArchiveFile;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
@@ -35,6 +39,12 @@ final class HistorySelection {
   private final Checkpoint checkpoint;
   private final Version version;
   private final Map<Numbered, SiteRanges> contents = new LinkedHashMap<>();
+
+  /** For each archive file that names them, the edits that precede it in its own directory. */
+  private final Map<Numbered, SiteRanges> predecessors = new HashMap<>();
+
+  /** For each file that names its start, the digest of its own directory's version after it. */
+  private final Map<Numbered, Long> endDigests = new HashMap<>();
 
   /** The logs and mirrors that lack an end record, or belong to another device. */
   private final Set<Numbered> unusable = new HashSet<>();
@@ -65,9 +75,13 @@ final class HistorySelection {
         Comparator.<Numbered>comparingLong(file -> -getRanges(file).countCounters())
             .thenComparing(HistorySelection::getFirst);
     Comparator<Numbered> archivedFirst = Comparator.comparing(file -> file.kind() != Kind.EDITS);
-    List<Numbered> archived = selectFiles(archivedFirst.thenComparing(largestFirst));
-    List<Numbered> largest = selectFiles(largestFirst.thenComparing(archivedFirst));
-    selected = countCounters(archived) >= countCounters(largest) ? archived : largest;
+    selected =
+        Collections.max(
+            List.of(
+                selectFiles(archivedFirst.thenComparing(largestFirst), this::endsAtCounters),
+                selectFiles(archivedFirst.thenComparing(largestFirst), this::precedesCounters),
+                selectFiles(largestFirst.thenComparing(archivedFirst), this::precedesCounters)),
+            Comparator.comparingLong(this::countCounters));
   }
 
   static Position getFirst(Numbered file) {
@@ -104,7 +118,8 @@ final class HistorySelection {
             && (ranges.isEmpty() || getRanges(file).countCounters() == ranges.countCounters()));
   }
 
-  private List<Numbered> selectFiles(Comparator<Numbered> preference) {
+  private List<Numbered> selectFiles(
+      Comparator<Numbered> preference, BiPredicate<Numbered, Map<Long, Integer>> fitsCounters) {
     List<Numbered> files = new ArrayList<>(contents.keySet());
     files.removeIf(file -> unusable.contains(file) || uncovered.contains(file));
     files.sort(
@@ -121,12 +136,30 @@ final class HistorySelection {
         lowerCounters(counters, SiteRanges.decode(gaps.removeLast().ranges()));
       }
       if ((kept.isEmpty() || getLast(file).compareTo(getFirst(kept.getLast())) < 0)
-          && endsAtOrBelow(getRanges(file), counters)) {
+          && fitsCounters.test(file, counters)) {
         lowerCounters(counters, getRanges(file));
         kept.add(file);
       }
     }
     return kept;
+  }
+
+  /**
+   * Returns whether neither {@code file} nor an edit that it may depend on exceeds {@code
+   * counters}.
+   */
+  private boolean precedesCounters(Numbered file, Map<Long, Integer> counters) {
+    return endsAtOrBelow(getRanges(file), counters)
+        && endsAtOrBelow(predecessors.getOrDefault(file, new SiteRanges()), counters);
+  }
+
+  /** As {@link #precedesCounters}, but rejects a file that is known to leave a gap after it. */
+  private boolean endsAtCounters(Numbered file, Map<Long, Integer> counters) {
+    SiteRanges remaining = SiteRanges.subtract(version, FixedVersion.EMPTY);
+    counters.forEach(remaining::removeSuffix);
+    long expectedDigest = remaining.addToDigest(0);
+    return precedesCounters(file, counters)
+        && endDigests.getOrDefault(file, expectedDigest) == expectedDigest;
   }
 
   private static boolean endsAtOrBelow(SiteRanges ranges, Map<Long, Integer> counters) {
@@ -145,20 +178,32 @@ final class HistorySelection {
 
   private void readRanges(Disk disk, int deviceId, Numbered file) throws IOException {
     if (file.kind() == Kind.EDITS) {
-      contents.put(
-          file, SiteRanges.decode(ArchiveSegment.fromName(file).openBlocks(disk).getSummary()));
+      ArchiveFile archive = ArchiveSegment.fromName(file).openBlocks(disk);
+      contents.put(file, SiteRanges.decode(archive.getSummary()));
+      SiteRanges earlier = new SiteRanges();
+      Failures.findDamage(() -> earlier.addEncoded(archive.readPredecessors(disk)));
+      if (!earlier.isEmpty()) {
+        predecessors.put(file, earlier);
+        endDigests.put(file, getRanges(file).addToDigest(earlier.addToDigest(0)));
+      }
       return;
     }
     LogFormat format = LogMirror.getFormat(file, deviceId);
     LogContent log = LogContent.parse(DiskFiles.readFile(disk, file.toString()), format);
-    if (log.composition() != null
-        && !SiteRanges.decode(log.composition().gained()).isCoveredBy(version)) {
+    SiteRanges gained =
+        log.composition() == null
+            ? new SiteRanges()
+            : SiteRanges.decode(log.composition().gained());
+    if (!gained.isCoveredBy(version)) {
       uncovered.add(file);
     }
     if (!log.isSealed() || format.deviceId() != deviceId) {
       unusable.add(file);
     }
     contents.put(file, SiteRanges.decode(log.index().createSegment().getSummary()));
+    if (log.startDigest() != 0) {
+      endDigests.put(file, getRanges(file).addToDigest(gained.addToDigest(log.startDigest())));
+    }
   }
 
   private SiteRanges getRanges(Numbered file) {

@@ -58,6 +58,23 @@ public record LogTail(Disk disk) {
     }
   }
 
+  /** Copies {@code mirror}, with a note, if it has an invalid record of which no log has a copy. */
+  public void quarantineUnrestorableRecord(FileNames.Numbered mirror, int deviceId)
+      throws IOException {
+    LogFormat format = LogMirror.getFormat(mirror, deviceId);
+    byte[] mirrored = DiskFiles.readFile(disk, mirror.toString());
+    byte[] logged = DiskFiles.readFileIfPresent(disk, format.getFileName());
+    int end = FileFormat.HEADER_BYTES;
+    for (int byteCount; (byteCount = format.measureRecord(mirrored, end)) > 0; ) {
+      end += byteCount;
+    }
+    if (logged == null
+        || format.measureRecord(logged, end) == 0
+        || !Arrays.equals(logged, 0, end, mirrored, 0, Math.min(end, mirrored.length))) {
+      quarantineIfNonZero(mirror.toString(), end);
+    }
+  }
+
   /** Fails with {@code CORRUPT} if a log has data after its last valid record. Only reads. */
   public void checkAbsent(int deviceId) throws IOException {
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.LOG)) {

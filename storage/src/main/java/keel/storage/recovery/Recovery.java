@@ -19,6 +19,7 @@ import keel.storage.archive.ArchiveSegment;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointCopy;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
@@ -90,7 +91,8 @@ public record Recovery(
       } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY
           && file.kind() != FileNames.Kind.SPARE) {
         lastFileNumber = Math.max(lastFileNumber, file.number());
-        if (!tableNames.contains(name)) {
+        if (!tableNames.contains(
+            TableSpares.isSpareName(name) ? TableSpares.getTableName(name) : name)) {
           garbage.add(name);
         }
       }

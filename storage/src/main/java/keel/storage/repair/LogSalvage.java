@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.Version;
+import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
@@ -31,11 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class LogSalvage {
   final List<String> fileNames = new ArrayList<>();
 
-  /** Omits the unsynced edits behind damage, which may wait for a torn write for good. */
-  final List<byte[]> replies = new ArrayList<>();
-
   /** The replies of the edits that a sync marker covers. */
-  final List<byte[]> syncedReplies = new ArrayList<>();
+  private final List<byte[]> syncedReplies = new ArrayList<>();
 
   private record UnsyncedReply(
       long sequence, int offset, LogFormat.Entry entry, boolean followsDamage) {}
@@ -69,6 +68,30 @@ final class LogSalvage {
   /** Reads the one log or mirror that has the content {@code bytes}. */
   LogSalvage(byte[] bytes, LogFormat format) {
     readLog(bytes, format);
+  }
+
+  /**
+   * Omits the keys of the unsynced edits behind damage, which may wait for a torn write for good.
+   */
+  List<byte[]> listReplies() {
+    return listReplies(unsynced -> !unsynced.followsDamage());
+  }
+
+  /**
+   * An edit whose key is omitted keeps its inverses, so that it can be undone once it is applied.
+   */
+  private List<byte[]> listReplies(Predicate<UnsyncedReply> keepsKey) {
+    List<byte[]> replies = new ArrayList<>(syncedReplies);
+    for (UnsyncedReply unsynced : unsyncedReplies) {
+      byte[] reply = Objects.requireNonNull(unsynced.entry().reply());
+      replies.add(keepsKey.test(unsynced) ? reply : ReplyIndex.removeKey(reply));
+    }
+    return replies;
+  }
+
+  /** As {@link #listReplies()}, but omits the keys of all unsynced edits. */
+  List<byte[]> listRepliesWithSyncedKeys() {
+    return listReplies(_ -> false);
   }
 
   /** Returns the digest of the version before the first log, or 0 if it names none. */
@@ -174,11 +197,7 @@ final class LogSalvage {
     while (!unsyncedReplies.isEmpty()
         && (unsyncedReplies.element().sequence() < sequence
             || unsyncedReplies.element().offset() < durableOffset)) {
-      UnsyncedReply synced = unsyncedReplies.remove();
-      syncedReplies.add(Objects.requireNonNull(synced.entry().reply()));
-      if (synced.followsDamage()) {
-        replies.add(syncedReplies.getLast());
-      }
+      syncedReplies.add(Objects.requireNonNull(unsyncedReplies.remove().entry().reply()));
     }
   }
 
@@ -204,9 +223,6 @@ final class LogSalvage {
       records.add(record);
       if (record.reply() != null) {
         unsyncedReplies.add(new UnsyncedReply(format.sequence(), offset, record, followsDamage));
-        if (!followsDamage) {
-          replies.add(record.reply());
-        }
       }
       if (record.durableOffset() > 0) {
         confirmReplies(format.sequence(), record.durableOffset());

@@ -2,7 +2,9 @@ package keel.storage.repair;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import keel.core.Edit;
@@ -45,7 +47,9 @@ public final class Repair {
   private final Quarantine quarantine;
   private final List<String> nodeProblems = new ArrayList<>();
   private final List<String> replyProblems = new ArrayList<>();
-  private final List<String> damagedTables = new ArrayList<>();
+
+  /** The problem of each, by name. */
+  private final Map<String, String> damagedTables = new LinkedHashMap<>();
 
   private boolean isDiscarding;
 
@@ -158,9 +162,7 @@ public final class Repair {
     addNotes(
         archive.problems,
         "the intact edits are kept, and the others fetched if another peer stores them");
-    addNotes(
-        replyProblems,
-        "its keys are restored from the edit archive; use revert instead of undo for their edits");
+    addNotes(replyProblems, "its keys are restored from the edit archive");
     TableStore store = checkpoint == null || !nodeProblems.isEmpty() ? null : checkpoint.store();
     if (store == null && (version != null || archive.problems.isEmpty())) {
       store = new TableRebuild(disk).replayArchive(archive, version);
@@ -192,7 +194,7 @@ public final class Repair {
         || !damagedTables.isEmpty()
         || !archive.problems.isEmpty()) {
       // Recovery deletes the tables that the new checkpoint does not name.
-      for (String name : damagedTables) {
+      for (String name : damagedTables.keySet()) {
         if (disk.listFiles().contains(name)) {
           quarantine.copyFile(name);
         }
@@ -251,19 +253,21 @@ public final class Repair {
     String problem = Failures.findDamage(() -> read.add(Checkpoint.read(disk, this::openTable)));
     if (problem != null) {
       nodeProblems.add(problem);
-      damagedTables.add(FileNames.CHECKPOINT);
+      damagedTables.put(FileNames.CHECKPOINT, problem);
       return null;
     }
     return read.getFirst();
   }
 
   /**
-   * As {@link #readCheckpoint}, after correcting flipped bits. The tables may be all that exists of
-   * the edits in a history gap.
+   * As {@link #readCheckpoint}, after restoring spares and correcting flipped bits. The tables may
+   * be all that exists of the edits in a history gap.
    */
   private @Nullable Checkpoint correctTables() throws IOException {
-    for (String name : damagedTables) {
-      BitErrorCorrector.correctFile(disk, name);
+    for (Map.Entry<String, String> table : damagedTables.entrySet()) {
+      if (!new SpareRestorer(disk, quarantine).restoreTable(table.getKey(), table.getValue())) {
+        BitErrorCorrector.correctFile(disk, table.getKey());
+      }
     }
     boolean hadNodeProblem = !nodeProblems.isEmpty();
     nodeProblems.clear();
@@ -293,7 +297,7 @@ public final class Repair {
       FileNames.Numbered file = FileNames.parse(name);
       boolean holdsReplies = file != null && file.kind() == FileNames.Kind.REPLIES;
       (holdsReplies ? replyProblems : nodeProblems).add(problem);
-      damagedTables.add(name);
+      damagedTables.put(name, problem);
     }
     return intact;
   }
@@ -321,7 +325,7 @@ public final class Repair {
     LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog, version);
     List<Step> steps = new ArrayList<>(logs.listSteps());
     steps.addFirst(new Barrier(version));
-    new SalvageFile(manifest.manualId(), logs.replies, steps).write(disk);
+    new SalvageFile(manifest.manualId(), logs.listReplies(), steps).write(disk);
     // The mirrors go first, or they would be restored into the new log.
     quarantine.moveFiles(
         FileNames.listNumbered(disk, FileNames.Kind.MIRROR).stream()
@@ -355,7 +359,7 @@ public final class Repair {
     SiteRanges unstoredEdits = salvage.copyUnstoredEdits();
     salvage.addSteps(logs.listSteps());
     List<byte[]> replies = ReplyIndex.readReplies(replyTables);
-    replies.addAll(logs.replies);
+    replies.addAll(logs.listReplies());
     salvage.finish(replies);
     if (store != null) {
       new StateSalvage(disk, manifest.manualId()).writeState(store, unstoredEdits);

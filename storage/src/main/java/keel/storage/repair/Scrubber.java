@@ -2,11 +2,13 @@ package keel.storage.repair;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import keel.core.document.StoredTreeHash;
 import keel.storage.StorageException;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ManifestFile;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.disk.Disk;
 import keel.storage.file.BlockFile;
 import keel.storage.file.DiskFiles;
@@ -106,6 +108,17 @@ public final class Scrubber {
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.SPARE)) {
       checkArchiveFile(disk, file.toString());
     }
+    for (String name : new TableSpares(disk).listNames()) {
+      checkTableSpare(disk, name);
+    }
+  }
+
+  static void checkTableSpare(Disk disk, String name) throws IOException {
+    boolean isLive =
+        Objects.requireNonNull(FileNames.parse(name)).kind() == FileNames.Kind.LIVE_SPARE;
+    checkBlocks(
+        disk,
+        BlockFile.open(disk, name, isLive ? FileFormat.LIVE_TABLE : FileFormat.MEMORY_SEGMENT));
   }
 
   static void checkArchiveFile(Disk disk, String name) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import keel.storage.archive.ArchiveSegment;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -12,7 +13,7 @@ import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces damaged and missing archive files by their spares. The replica then writes new ones. */
+/** Replaces damaged and missing files by their spares. The replica then writes new ones. */
 record SpareRestorer(Disk disk, Quarantine quarantine) {
   void restoreFiles() throws IOException {
     List<FileNames.Numbered> spares = FileNames.listNumbered(disk, FileNames.Kind.SPARE);
@@ -25,20 +26,46 @@ record SpareRestorer(Disk disk, Quarantine quarantine) {
       String problem = current.contains(segment) ? findDamage(name) : null;
       String spareProblem = findDamage(spare.toString());
       if (spareProblem != null) {
-        quarantine.addNote(spareProblem + "; it was a second copy, and is written again");
-        quarantine.moveFiles(List.of(spare.toString()));
+        quarantineSpare(spare.toString(), spareProblem);
       } else if (problem != null) {
-        quarantine.addNote(problem + "; restored from its second copy, without loss");
-        quarantine.moveFiles(List.of(name));
-        disk.renameFile(spare.toString(), name);
+        replaceBySpare(name, spare.toString(), problem);
       } else {
         disk.deleteFile(spare.toString()); // The repair may set its original aside.
+      }
+    }
+    for (String name : new TableSpares(disk).listNames()) {
+      String problem = Failures.findDamage(() -> Scrubber.checkTableSpare(disk, name));
+      if (problem != null) {
+        quarantineSpare(name, problem);
       }
     }
     disk.syncDirectory();
     for (ArchiveSegment segment : ArchiveSegment.selectCurrent(disk.listFiles())) {
       restoreHeader(segment.getFileName());
     }
+  }
+
+  /**
+   * Returns false if the damaged table {@code name} has no spare. Follows {@link #restoreFiles}.
+   */
+  boolean restoreTable(String name, String problem) throws IOException {
+    if (!disk.listFiles().contains(TableSpares.getSpareName(name))) {
+      return false;
+    }
+    replaceBySpare(name, TableSpares.getSpareName(name), problem);
+    disk.syncDirectory();
+    return true;
+  }
+
+  private void replaceBySpare(String name, String spareName, String problem) throws IOException {
+    quarantine.addNote(problem + "; restored from its second copy, without loss");
+    quarantine.moveFiles(List.of(name));
+    disk.renameFile(spareName, name);
+  }
+
+  private void quarantineSpare(String name, String problem) throws IOException {
+    quarantine.addNote(problem + "; it was a second copy, and is written again");
+    quarantine.moveFiles(List.of(name));
   }
 
   /** The header is constant, and its damage would make every intact block unreadable. */

@@ -26,6 +26,7 @@ import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
 import keel.storage.log.LogMirror;
+import keel.storage.recovery.LogTail;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
@@ -176,6 +177,9 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
             };
         addLossNote(Failures.findDamage(salvageSegment));
       } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
+        if (file.kind() == FileNames.Kind.MIRROR && file.number() >= latest.firstLog()) {
+          new LogTail(disk).quarantineUnrestorableRecord(file, manifest.deviceId());
+        }
         LogSalvage log = readLog(file);
         List<Step> steps = new ArrayList<>(log.listStepsAfterBarrier());
         Version base = findBaseVersion(log, intactVersions);
@@ -197,7 +201,10 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
           } else {
             salvage.writeBranch(steps);
           }
-          replies.addAll(file.kind() == FileNames.Kind.MIRROR ? log.replies : log.syncedReplies);
+          replies.addAll(
+              file.kind() == FileNames.Kind.MIRROR
+                  ? log.listReplies()
+                  : log.listRepliesWithSyncedKeys());
         }
       }
     }

@@ -23,6 +23,7 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointSchedule;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
@@ -191,7 +192,14 @@ final class Checkpointer {
             throw new StorageException(
                 Code.HISTORY_UNAVAILABLE, "recent history is stored after the memory area");
           }
-          return history.fillGap(environment, checkpoint, edits);
+          boolean neededSpares = needsTableSpares();
+          return history
+              .fillGap(environment, checkpoint, edits)
+              .thenCompose(
+                  _ ->
+                      neededSpares && !needsTableSpares()
+                          ? updateTableSpares()
+                          : CompletableFuture.completedFuture(null));
         });
   }
 
@@ -233,7 +241,21 @@ final class Checkpointer {
   private CompletableFuture<Void> archiveLogs() {
     return history
         .archiveLogs(environment, checkpoint)
-        .thenRun(() -> mayHaveUnarchivedLogs = false);
+        .thenRun(() -> mayHaveUnarchivedLogs = false)
+        .thenCompose(_ -> updateTableSpares());
+  }
+
+  private boolean needsTableSpares() {
+    return !history.listUncomposedGaps().isEmpty();
+  }
+
+  /** The next checkpoint or start repeats a copy that fails. */
+  private CompletableFuture<Void> updateTableSpares() {
+    TableSpares spares = new TableSpares(disk);
+    List<RecordTable> tables = checkpoint.store().listTables();
+    return Tasks.runOnWorker(
+        environment,
+        needsTableSpares() ? () -> spares.writeMissingFiles(tables) : spares::deleteFiles);
   }
 
   private CompletableFuture<Void> checkpoint(TableStore base, long maxMergeBytes) {
@@ -254,7 +276,8 @@ final class Checkpointer {
     }
     Cut cut = createCut();
     DocumentSnapshot snapshot = document.createSnapshot();
-    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, maxMergeBytes))
+    boolean needsSpares = needsTableSpares();
+    return callAfterFlush(() -> commitCheckpoint(cut, base, snapshot, maxMergeBytes, needsSpares))
         .thenCompose(
             next ->
                 switchCheckpoint(
@@ -347,7 +370,8 @@ final class Checkpointer {
     }
     DocumentSnapshot snapshot = document.createSnapshot();
     // Remote edits wait for this commit, so it does not merge tables.
-    return new Installation(document, snapshot, commitCheckpoint(cut, received, snapshot, 0));
+    return new Installation(
+        document, snapshot, commitCheckpoint(cut, received, snapshot, 0, /* needsSpares= */ true));
   }
 
   private void rotateLog(long startDigest) {
@@ -370,7 +394,8 @@ final class Checkpointer {
 
   /** Runs on a worker. */
   private Checkpoint commitCheckpoint(
-      Cut cut, TableStore base, DocumentSnapshot snapshot, long maxMergeBytes) throws IOException {
+      Cut cut, TableStore base, DocumentSnapshot snapshot, long maxMergeBytes, boolean needsSpares)
+      throws IOException {
     try (CheckpointWriter writer = new CheckpointWriter(disk, fileNumbers, maxMergeBytes)) {
       runningWriter = writer;
       Checkpoint next =
@@ -380,6 +405,9 @@ final class Checkpointer {
                   cut.replyTables(), cut.replies(), cut.firstLog(), cut.nowMillis()),
               cut.firstLog(),
               cut.gaps());
+      if (needsSpares) {
+        new TableSpares(disk).writeMissingFiles(next.store().listTables());
+      }
       writer.commit(next);
       return next;
     } finally {

@@ -112,11 +112,24 @@ final class EditAppender {
   /** Implements {@link Replica#submitEdit}. */
   CompletableFuture<EditReceipt> submitEdit(
       String author, List<Operation> operations, @Nullable String idempotencyKey) {
+    return submitUnlessAnswered(
+        idempotencyKey,
+        () -> {
+          UndoPlanner planner = UndoPlanner.createIfNeeded(replica, operations);
+          return planner == null
+              ? applyLocalEdit(author, operations, idempotencyKey)
+              : applyPlannedUndo(author, operations, idempotencyKey, planner);
+        });
+  }
+
+  private CompletableFuture<EditReceipt> submitUnlessAnswered(
+      @Nullable String idempotencyKey,
+      Failures.IoSupplier<CompletableFuture<EditReceipt>> submission) {
     try {
       replica.checkOpen();
       CompletableFuture<EditReceipt> first =
           idempotencyKey == null ? null : findReceipt(idempotencyKey);
-      return first != null ? first : applyLocalEdit(author, operations, idempotencyKey);
+      return first != null ? first : submission.get();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(Failures.translate(e));
     } catch (UncheckedIOException e) {
@@ -125,6 +138,23 @@ final class EditAppender {
       failIfFatal(e);
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Without a plan, the document refuses {@code operations}. */
+  private CompletableFuture<EditReceipt> applyPlannedUndo(
+      String author,
+      List<Operation> operations,
+      @Nullable String idempotencyKey,
+      UndoPlanner planner) {
+    long nowMillis = environment.clock().millis();
+    return Tasks.callOnWorker(environment, () -> planner.planOperations(nowMillis))
+        .thenCompose(
+            planned ->
+                submitUnlessAnswered(
+                    idempotencyKey,
+                    () ->
+                        applyLocalEdit(
+                            author, planned.isEmpty() ? operations : planned, idempotencyKey)));
   }
 
   private CompletableFuture<EditReceipt> applyLocalEdit(

@@ -18,6 +18,7 @@ import keel.storage.StorageException;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ManifestFile;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.MonitoredDisk;
@@ -108,7 +109,11 @@ public final class JoinTarget implements CheckpointDownload.Target {
       TableStore store, List<Edit> recentEdits, RandomGenerator random) throws IOException {
     Version version =
         Failures.decode("the received header", () -> Document.open(store, 0, random).getVersion());
-    ManifestFile.commit(disk, store, writeRecentEdits(version, recentEdits));
+    List<Checkpoint.Gap> gaps = writeRecentEdits(version, recentEdits);
+    if (gaps.getFirst().ranges().length > 0) {
+      new TableSpares(disk).writeMissingFiles(store.listTables());
+    }
+    ManifestFile.commit(disk, store, gaps);
     try {
       return new DurableReplica(
           disk, lock, environment, Recovery.read(disk, manifest, random), fileNumbers);

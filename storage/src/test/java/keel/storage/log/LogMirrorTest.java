@@ -151,7 +151,9 @@ class LogMirrorTest {
 
   @Test
   void saveIsRefusedIfAnUnsyncedEarlierLogHasNoRoomInItsMirror() {
-    replica.appendRemoteEdits(createLargeRemoteEdit());
+    List<Edit> remoteEdits = createLargeRemoteEdit();
+    disk.setCapacityBytes(disk.getUsedBytes() + 150_000);
+    replica.appendRemoteEdits(remoteEdits);
     var _ = replica.writeCheckpoint();
     assertThat(disk.listFiles()).contains("00000002-0.wal");
     disk.setCapacityBytes(disk.getUsedBytes() + 80_000);

@@ -15,6 +15,7 @@ import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.BitErrorCorrector;
 import keel.storage.file.DiskFiles;
@@ -76,6 +77,17 @@ class IncompleteGroupTest {
   }
 
   @Test
+  void lostTableIsRestoredFromItsSpare() throws IOException {
+    new TableSpares(disk).deleteFiles(); // Format 2 had none.
+    incomplete.runMaintenance();
+    runtime.runAllTasks();
+    MemoryDisk damaged = disk.copyAfterKill();
+    damaged.deleteFile(tableName);
+
+    assertThat(listVisibleNodes(openOrRepair(damaged))).isEqualTo(listVisibleNodes(incomplete));
+  }
+
+  @Test
   void editsBehindALostTableReturnInABackupOfAColleague() throws IOException {
     MemoryDisk damaged = repairLostTable();
     MemoryDisk backup = new MemoryDisk();
@@ -126,6 +138,7 @@ class IncompleteGroupTest {
   private MemoryDisk repairLostTable() throws IOException {
     MemoryDisk damaged = disk.copyAfterKill();
     damaged.deleteFile(tableName);
+    new TableSpares(damaged).deleteFiles();
     new Repair(damaged).repairFiles();
     return damaged;
   }

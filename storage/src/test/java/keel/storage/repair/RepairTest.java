@@ -33,6 +33,7 @@ import keel.storage.ReplicaListener;
 import keel.storage.StorageException;
 import keel.storage.TestRuntime;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
@@ -215,6 +216,7 @@ class RepairTest {
     runtime.await(joiner.writeCheckpoint());
     saveInserts(runtime, joiner, 2);
     MemoryDisk damaged = joinerDisk.copyAfterKill();
+    new TableSpares(damaged).deleteFiles();
     // One flipped bit would be corrected.
     flipBitInText(damaged, ".live", "Inspect valve");
     flipBitInText(damaged, ".live", "Inspect valve");
@@ -296,6 +298,8 @@ class RepairTest {
     runtime.await(joiner.writeCheckpoint());
     MemoryDisk damaged = joinerDisk.copyAfterKill();
     damaged.deleteFile(FileNames.listNumbered(damaged, FileNames.Kind.LIVE).getFirst().toString());
+
+    new TableSpares(damaged).deleteFiles();
 
     assertThat(openOrRepair(damaged)).isNull();
     assertThat(SalvageFile.listNames(damaged)).hasSize(3);

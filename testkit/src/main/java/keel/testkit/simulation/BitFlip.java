@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import keel.storage.checkpoint.TableSpares;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 
@@ -23,6 +24,11 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
     if (random.nextInt(3) == 0) {
       names.removeIf(name -> !name.endsWith(".wal"));
     }
+    boolean destroysTable =
+        random.nextInt(4) == 0 && names.stream().anyMatch(TableSpares::isSpareName);
+    if (destroysTable) {
+      names.removeIf(name -> !TableSpares.isSpareName(name));
+    }
     if (names.isEmpty()) {
       return;
     }
@@ -37,11 +43,15 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
         int offset = random.nextInt(usedBytes);
         simulation.trace(machine, "gets a flipped bit at offset " + offset + " of " + name);
         recordDamage(name);
-        if (random.nextInt(4) > 0) {
+        if (!destroysTable && random.nextInt(4) > 0) {
           machine.disk.flipBit(name, offset * 8L + random.nextInt(8));
         } else {
           machine.diskRecord.hasUnreadableSector = true;
           machine.disk.makeUnreadable(name, offset);
+          if (destroysTable && machine.disk.listFiles().contains(TableSpares.getTableName(name))) {
+            recordDamage(TableSpares.getTableName(name));
+            machine.disk.makeUnreadable(TableSpares.getTableName(name), offset);
+          }
         }
       }
     } catch (IOException e) {
@@ -65,6 +75,9 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
 
   /** Returns what the names of a file and of its second copy have in common. */
   private static String getStem(String name) {
+    if (TableSpares.isSpareName(name)) {
+      return name; // TableLoss excuses less for both copies of a table.
+    }
     return name.endsWith("checkpoint") ? "checkpoint" : name.replaceFirst("\\..*", "");
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import keel.core.Edit;
 import keel.core.Id;
@@ -15,6 +16,7 @@ import keel.core.document.Document;
 import keel.storage.EditReceipt;
 import keel.storage.Replica;
 import keel.storage.StorageException;
+import keel.storage.checkpoint.ReplyIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Submits and retries edits, records them in the {@link Ledger}, and checks each reply. */
@@ -67,10 +69,19 @@ final class Clients {
         });
   }
 
-  /** An edit of an earlier process needs its stored reply. */
-  private static List<Id> listUndoableEdits(SimulatedPeer peer, Document document) {
+  /** An edit of an earlier process needs its stored reply, or the history. */
+  private List<Id> listUndoableEdits(SimulatedPeer peer, Document document) {
     DiskRecord disk = peer.machine.diskRecord;
     List<Id> edits = new ArrayList<>(peer.ownEdits);
+    if (Objects.requireNonNull(peer.replica).hasHistory()) {
+      simulation.ledger.listRecords(Objects.requireNonNull(peer.observation).edits()).stream()
+          .map(EditRecord::edit)
+          .filter(
+              edit ->
+                  edit.getRequestHash() > 0
+                      && document.isSiteOfDevice(edit.site(), getDeviceId(peer)))
+          .forEach(edit -> edits.add(edit.getId()));
+    }
     if (!disk.hasDamagedReplies) {
       disk.acknowledgedEdits.stream().filter(document.getVersion()::contains).forEach(edits::add);
     }
@@ -167,6 +178,9 @@ final class Clients {
     if (!applied.isEmpty()) {
       recordEdit(peer, request, applied.getFirst(), before);
     } else if (!reply.isCompletedExceptionally()) {
+      peer.deferredRecorders.put(
+          new ReplyIndex(request.deviceId).hashKey(request.key),
+          edit -> recordEdit(peer, request, edit, Objects.requireNonNull(peer.lastObservation)));
       simulation.countBranch(
           request.receipt == null
               ? Branch.RETRY_OF_UNACKNOWLEDGED_EDIT
@@ -265,14 +279,20 @@ final class Clients {
 
   private boolean isRefusalAllowed(
       SimulatedPeer peer, Request request, boolean isRetry, Throwable refusal) {
-    return switch (refusal) {
+    return switch (refusal instanceof CompletionException
+        ? Objects.requireNonNull(refusal.getCause())
+        : refusal) {
       // The state may have changed since the operation was drawn.
       case InvalidOperationException _ -> isRetry && request.receipt == null;
       case StorageException failure -> {
         if (failure.getCode() == StorageException.Code.DISK_FULL) {
           simulation.countBranch(Branch.EDIT_REFUSED_ON_FULL_DISK);
         }
-        yield peer.machine.hasDiskFault || peer.isInjectedDamage(failure);
+        boolean isInterruptedUndo =
+            request.operation instanceof Operation.Undo
+                && peer.isClosing()
+                && failure.getCode() == StorageException.Code.CLOSED;
+        yield peer.machine.hasDiskFault || peer.isInjectedDamage(failure) || isInterruptedUndo;
       }
       default -> false;
     };

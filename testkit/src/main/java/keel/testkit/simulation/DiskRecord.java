@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import keel.core.Id;
+import keel.storage.segment.SiteRanges;
 
 /** What one data directory has promised, across all processes that have used it. */
 final class DiskRecord {
@@ -21,6 +22,14 @@ final class DiskRecord {
 
   /** The edits that it made and acknowledged, which its later processes can undo. */
   final List<Id> acknowledgedEdits = new ArrayList<>();
+
+  /** The edits in its undamaged logs and archive files, at the last start with damage. */
+  final List<SiteRanges> intactEdits = new ArrayList<>();
+
+  int deviceId;
+
+  /** Whether a full disk or an I/O error may have kept the spare of a table from being written. */
+  boolean hasHadWriteFault;
 
   int flippedBitCount;
 
@@ -71,6 +80,9 @@ final class DiskRecord {
     copy.promised.or(promised);
     copy.damaged.or(damaged);
     copy.acknowledgedEdits.addAll(acknowledgedEdits);
+    copy.intactEdits.addAll(intactEdits);
+    copy.deviceId = deviceId;
+    copy.hasHadWriteFault = hasHadWriteFault;
     copy.flippedBitCount = flippedBitCount;
     copy.damagedFiles.addAll(damagedFiles);
     copy.hasUnreadableSector = hasUnreadableSector;

@@ -72,18 +72,21 @@ final class FaultInjector {
       }
       case FAILED_FSYNC -> {
         machine.hasDiskFault = true;
+        machine.diskRecord.hasHadWriteFault = true;
         MemoryDisk disk = machine.disk;
         disk.setSyncFailing(true);
         scheduleEnd(() -> disk.setSyncFailing(false));
       }
       case FULL_DISK -> {
         machine.hasDiskFault = true;
+        machine.diskRecord.hasHadWriteFault = true;
         MemoryDisk disk = machine.disk;
         disk.setCapacityBytes(random.nextBoolean() ? 0 : disk.getUsedBytes() + random.nextInt(900));
         scheduleEnd(() -> disk.setCapacityBytes(Long.MAX_VALUE));
       }
       case TRANSIENT_IO_ERROR -> {
         machine.hasDiskFault = true;
+        machine.diskRecord.hasHadWriteFault = true;
         machine.isCrashTransient = true;
         machine.disk.crashAfterSteps(random.nextInt(random.nextBoolean() ? 8 : 50));
       }

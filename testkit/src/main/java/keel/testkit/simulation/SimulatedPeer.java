@@ -1,14 +1,16 @@
 package keel.testkit.simulation;
 
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.Id;
@@ -26,10 +28,8 @@ import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
-import keel.storage.file.Failures;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile;
-import keel.storage.segment.SiteRanges;
 import keel.testkit.network.simulation.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +63,16 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
   /** The state that was last checked; null while the peer shows none. */
   SafetyChecker.@Nullable Observation observation;
 
+  /** As {@link #observation}, but it stays after damage. */
+  SafetyChecker.@Nullable Observation lastObservation;
+
   /** Runs once, before the next call of {@link Replica#runMaintenance}. */
   @Nullable Runnable beforeMaintenance;
 
   boolean isClientSubmitting;
+
+  /** By request hash, the recorder of an undo that the replica plans on a worker. */
+  final Map<Long, Consumer<Edit>> deferredRecorders = new HashMap<>();
 
   private final Simulation simulation;
   private @Nullable Synchronizer synchronizer;
@@ -112,6 +118,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     DataDirectory directory = new DataDirectory(machine.disk.mount());
     int noteCount = directory.readRepairNotes().size();
     DiskRecord disk = machine.diskRecord;
+    new TableLoss(simulation, machine).recordIntactEdits();
     OpenedManual stored = directory.openOrRepair(environment);
     Replica opened = stored == null ? null : stored.replica();
     for (String note : directory.readRepairNotes().stream().skip(noteCount).toList()) {
@@ -128,6 +135,9 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
       if (note.contains("; restored from") && note.endsWith(".mirror")) {
         simulation.countBranch(Branch.LOG_RESTORED_FROM_MIRROR);
       }
+      if (note.matches("\\S+\\.(live|memory) .*restored from its second copy.*")) {
+        simulation.countBranch(Branch.TABLE_RESTORED_FROM_SPARE);
+      }
       simulation.countBranch(
           opened == null ? Branch.REJOINED_AFTER_DAMAGE : Branch.REPAIRED_LOCALLY);
       if (disk.flippedBitCount == 0
@@ -142,7 +152,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     disk.lacksRedundancy = false;
     if (opened == null) {
       Manifest manual = stored == null ? simulation.manifest : stored.manifest();
-      excuseFetchedEdits(stored != null);
+      new TableLoss(simulation, machine).excuseDestroyedEdits(stored != null);
       synchronizer =
           Synchronizer.forJoin(
               directory, manual.manualId(), manual.secret(), environment, this, this);
@@ -229,6 +239,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   private void acceptTree(Document document, TreeView tree) {
     observation = simulation.checker.checkState(document, tree, shownEdits, machine.diskRecord);
+    lastObservation = observation;
     shownEdits = observation.edits();
     checkedDigest = document.getVersion().getDigest();
 
@@ -286,10 +297,15 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     simulation.trace(machine, "installed a checkpoint");
   }
 
-  /** Records an edit that no client asked for, which must mark two edits of one request. */
+  /** Records a deferred undo, or an edit that marks two edits of one request. */
   @Override
   public void onLocalEditApplied(Edit edit) {
     if (isClientSubmitting) {
+      return;
+    }
+    if (edit.getRequestHash() > 0) {
+      simulation.countBranch(Branch.UNDO_PLANNED_FROM_HISTORY);
+      Objects.requireNonNull(deferredRecorders.remove(edit.getRequestHash())).accept(edit);
       return;
     }
     simulation.countBranch(Branch.REPETITION_MARKED);
@@ -354,6 +370,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
 
   private void attachReplica(Replica opened) {
     replica = opened;
+    machine.diskRecord.deviceId = opened.getManifest().deviceId();
     opened.addListener(this);
     schedule(this::runMaintenance, MAINTENANCE_INTERVAL_MILLIS);
   }
@@ -397,43 +414,6 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     if (unsent.intersects(machine.diskRecord.promised)) {
       simulation.countBranch(Branch.EDIT_SALVAGED);
     }
-  }
-
-  /** A peer that joins again may have held edits only in a table that is now destroyed. */
-  private void excuseFetchedEdits(boolean isRejoin) {
-    DiskRecord disk = machine.diskRecord;
-    if (isRejoin && disk.flippedBitCount == 1 && !disk.hasUnreadableSector) {
-      throw new Violation("storage", "one flipped bit has made the peer join again");
-    }
-    List<SiteRanges> salvaged = Failures.call(this::listSalvagedEdits);
-    for (EditRecord record : simulation.ledger.listRecords(disk.promised)) {
-      if (!isRejoin && disk.flippedBitCount == 0) {
-        throw new Violation("P1", "the directory holds no manual, but has promised edits");
-      }
-      if (salvaged.stream().noneMatch(ranges -> ranges.contains(record.edit()))
-          && (!record.disk().equals(disk)
-              || (disk.flippedBitCount > 1 && record.index() < disk.editCountAtLastFlip))) {
-        disk.damaged.set(record.index());
-      }
-    }
-  }
-
-  private List<SiteRanges> listSalvagedEdits() throws IOException {
-    List<SiteRanges> salvaged = new ArrayList<>();
-    for (String name : SalvageFile.listNames(machine.disk)) {
-      List<SalvageFile.Step> steps = new ArrayList<>();
-      Failures.findDamage(() -> steps.addAll(SalvageFile.read(machine.disk, name).steps()));
-      for (SalvageFile.Step step : steps) {
-        if (step instanceof SalvageFile.Salvaged(Edit edit)) {
-          salvaged.add(new SiteRanges());
-          salvaged.getLast().addEdit(edit);
-        } else if (step instanceof SalvageFile.Barrier barrier
-            && barrier.composition().length > 0) {
-          salvaged.add(barrier.required());
-        }
-      }
-    }
-    return salvaged;
   }
 
   /**

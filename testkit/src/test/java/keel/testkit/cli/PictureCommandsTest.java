@@ -111,6 +111,23 @@ class PictureCommandsTest {
   }
 
   @Test
+  void restoreKeepsTheDamagedFileThatItsWarningNames() throws Exception {
+    try (Workspace workspace = new Workspace(directory)) {
+      Path backup = workspace.createManual("backup");
+      Path restored = directory.resolve("restored");
+      Files.writeString(
+          backup.resolve("00000001-0.wal"), "part of a record", StandardOpenOption.APPEND);
+
+      CommandResult result = KEEL.runCommand("restore", "--data", restored, "--from", backup);
+
+      result.requireSuccess();
+      assertThat(result.errorOutput()).contains("kept in damaged-1-00000001-0.wal");
+      assertThat(restored.resolve("damaged-1-00000001-0.wal"))
+          .hasSameBinaryContentAs(backup.resolve("00000001-0.wal"));
+    }
+  }
+
+  @Test
   void commandsNameAnUnsupportedDamagedOrMissingPicture() throws Exception {
     try (Workspace workspace = new Workspace(directory)) {
       Path data = workspace.createManual("office");

@@ -77,6 +77,33 @@ class RepairOnProcessTest extends ProcessFixture {
     assertThat(peer.readLog()).contains(".wal is corrupt", "restored from");
   }
 
+  @Test
+  void retryThatMeetsADamagedReplyTableGetsTheFirstReplyAfterStatus503() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    Object body = Map.of("operations", List.of(createInsert("root", "x".repeat(600_000))));
+
+    String expected = sendKeyedEdit(peer, body).body();
+    Polling.waitUntil(
+        "a checkpoint holds the reply", () -> !Files.exists(data.resolve("00000001-0.wal")));
+    damageFiles(data, "*.replies");
+
+    Polling.waitUntil(
+        "the retry is answered",
+        () -> {
+          PeerClient.Response response;
+          try {
+            response = sendKeyedEdit(peer, body);
+          } catch (IOException e) {
+            return false; // The peer closes its connections for the repair.
+          }
+          assertThat(response.statusCode()).as(response.body()).isIn(200, 503);
+          return response.statusCode() == 200;
+        });
+
+    assertThat(sendKeyedEdit(peer, body).body()).isEqualTo(expected);
+    assertThat(peer.readLog()).contains(".replies is corrupt");
+  }
+
   /** A mapped page beyond the end of its file raises SIGBUS, as an unreadable one does. */
   @Test
   void unreadablePageOfATableIsRepaired() throws Exception {
@@ -238,5 +265,10 @@ class RepairOnProcessTest extends ProcessFixture {
           }
         });
     assertThat(peer.createClient().getExport("all")).isEqualTo(expectedExport);
+  }
+
+  private static PeerClient.Response sendKeyedEdit(PeerProcess peer, Object body)
+      throws IOException, InterruptedException {
+    return peer.createClient().sendRequest("POST", "/edits", body, "Idempotency-Key", "key");
   }
 }

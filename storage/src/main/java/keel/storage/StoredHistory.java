@@ -1,4 +1,4 @@
-package keel.peer.review;
+package keel.storage;
 
 import java.util.Collection;
 import java.util.List;
@@ -10,29 +10,26 @@ import keel.core.document.DocumentSnapshot;
 import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeHistory;
 import keel.core.history.HistoryCheck;
-import keel.storage.Replica;
-import keel.storage.StorageException;
-import keel.storage.StoredEdits;
 
 /**
  * A snapshot with the stored edits that led to it. Created on the event loop, and used by one
  * worker.
  */
-record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
+public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
   /** The operations of a revert, and the edits that they revert at least in part. */
-  record RevertPlan(List<Operation> operations, List<Edit> edits) {}
+  public record RevertPlan(List<Operation> operations, List<Edit> edits) {}
 
-  static StoredHistory open(Replica replica) {
+  public static StoredHistory open(Replica replica) {
     return new StoredHistory(replica.getDocument().createSnapshot(), replica.getStoredEdits());
   }
 
   /** Returns false if the history has a gap: edits that are not yet fetched, or lost. */
-  boolean isComplete() {
+  public boolean isComplete() {
     return edits.hasEdits(FixedVersion.EMPTY, snapshot.getVersion());
   }
 
   /** The changes of a node that a gap affects have the kind {@code UNKNOWN}. */
-  ChangeHistory readChanges(Collection<Id> nodes) {
+  public ChangeHistory readChanges(Collection<Id> nodes) {
     Collection<Id> replayable = listReplayableNodes(nodes);
     ChangeHistory changes = snapshot.startChangeHistory(replayable);
     if (!replayable.isEmpty()) {
@@ -45,7 +42,7 @@ record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
    * Returns the operations that revert what {@code reverted} changed in the subtree of {@code
    * root}.
    */
-  RevertPlan planRevert(List<Edit> reverted, Id root) {
+  public RevertPlan planRevert(List<Edit> reverted, Id root) {
     RevertPlanner planner = snapshot.startRevert(reverted);
     if (!planner.isComplete()) {
       List<Id> sources = planner.listSourceNodes();
@@ -66,7 +63,7 @@ record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
     return new RevertPlan(planner.planOperations(), retained);
   }
 
-  static StorageException createUnavailable(String missingEdits) {
+  public static StorageException createUnavailable(String missingEdits) {
     return new StorageException(
         StorageException.Code.HISTORY_UNAVAILABLE,
         "this peer lacks " + missingEdits + "; retry after a peer that has them has connected");

@@ -1,0 +1,10 @@
+# One unreadable sector hid the edits of a new laptop
+
+- **Found by:** the simulator, seed 20046007.
+- **Symptom:** A laptop without history lost a table, joined again from a peer that was behind, and showed neither its own edits nor some received ones.
+- **Cause:** The edits of its join existed only in that table, and every later edit must wait for them.
+- **Fix:** While some edits exist only as state, each node table has a second copy (`TableSpares`), which is written before the checkpoint's commit.
+- **Tests:** `TableSpareTest`, `IncompleteGroupTest.lostTableIsRestoredFromItsSpare`. The simulator refuses a second join after one damaged file, unless a write fault or a mixed directory
+  may have prevented the spare. It reads the intact logs and archive files itself, before the repair, and excuses none of their edits.
+- **Cost:** Until the history is complete, the tables take twice the space and writes, also during a join. If history is lost for good, that lasts.
+- **Limit:** If both copies are destroyed, the later edits still wait. An edit does not list its dependencies, so only the stored order shows what it may need.

@@ -1,0 +1,113 @@
+package keel.storage.repair;
+
+import static keel.storage.Fixtures.assertVerifies;
+import static keel.storage.Fixtures.createAndOpen;
+import static keel.storage.Fixtures.dump;
+import static keel.storage.Fixtures.join;
+import static keel.storage.Fixtures.readMissing;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.saveInserts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import keel.core.FixedVersion;
+import keel.core.Operation;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.Fixtures;
+import keel.storage.Replica;
+import keel.storage.TestRuntime;
+import keel.storage.checkpoint.TableSpares;
+import keel.storage.directory.DataDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A laptop has joined and edited, and lacks the history from which it could rebuild a table. */
+class TableSpareTest {
+  private final TestRuntime runtime = new TestRuntime(1);
+  private final Replica origin = createAndOpen(runtime, new MemoryDisk());
+  private final MemoryDisk disk = new MemoryDisk();
+  private final Replica laptop;
+
+  TableSpareTest() {
+    save(runtime, origin, new Operation.Delete(Fixtures.getChapter(origin, 3)));
+    laptop = join(runtime, origin, disk);
+    saveInserts(runtime, laptop, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void destroyedTableIsRestoredWithoutAPeer(boolean writesCheckpoint) throws IOException {
+    if (writesCheckpoint) {
+      runtime.await(laptop.writeCheckpoint());
+    }
+
+    assertEachTableIsRestored(disk);
+  }
+
+  @Test
+  void restoredBackupWritesItsOwnSpares() throws IOException {
+    MemoryDisk backup = new MemoryDisk();
+    new DataDirectory(disk).copyTo(new DataDirectory(backup), List.of());
+    assertThat(new TableSpares(backup).listNames()).isEmpty();
+
+    startPeer(backup);
+
+    assertEachTableIsRestored(backup);
+  }
+
+  @Test
+  void damagedSpareIsFoundAndWrittenAgain() throws IOException {
+    String name = new TableSpares(disk).listNames().getFirst();
+    disk.flipBit(name, 20 * 8);
+
+    assertThatThrownBy(() -> runtime.await(laptop.scrubFiles())).hasMessageContaining(name);
+    MemoryDisk restarted = disk.copyAfterKill();
+    startPeer(restarted);
+
+    assertEachTableIsRestored(restarted);
+  }
+
+  @Test
+  void sparesAreDeletedOnceTheHistoryIsComplete() throws IOException {
+    assertThat(new TableSpares(disk).listNames()).isNotEmpty();
+
+    runtime.await(laptop.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY)));
+
+    assertThat(new TableSpares(disk).listNames()).isEmpty();
+  }
+
+  private void assertEachTableIsRestored(MemoryDisk source) throws IOException {
+    List<String> tableNames =
+        source.listFiles().stream().filter(name -> name.matches("\\d.*\\.(live|memory)")).toList();
+    assertThat(tableNames)
+        .anyMatch(name -> name.endsWith(".memory"))
+        .hasSameSizeAs(new TableSpares(source).listNames());
+    for (String name : tableNames) {
+      for (boolean isDeleted : List.of(false, true)) {
+        MemoryDisk damaged = source.copyAfterPowerLoss(runtime.random);
+        if (isDeleted) {
+          damaged.deleteFile(name);
+        } else {
+          damaged.makeUnreadable(name, 0);
+        }
+
+        Replica repaired = startPeer(damaged);
+
+        assertThat(dump(repaired.getDocument())).isEqualTo(dump(laptop.getDocument()));
+        assertVerifies(damaged);
+      }
+    }
+  }
+
+  private Replica startPeer(MemoryDisk target) {
+    Replica replica = new DataDirectory(target).openOrRepair(runtime.createEnvironment()).replica();
+    assertThat(replica).as("a replica that needs no join").isNotNull();
+    runtime.runAllTasks();
+    replica.runMaintenance();
+    runtime.runAllTasks();
+    return replica;
+  }
+}
