@@ -7,3 +7,4 @@
 - **Fix:** `Failures` removes invitations and administrator keys from each message, and `--token-file` does not quote a name that
   looks like a token.
 - **Test:** `ArgumentsTest.secretInPlaceOfAFileNameIsNotPrinted`.
+- **Later find:** An independent operator tester (a model) found that a wrapped invitation was still printed. The pattern now spans white space.

@@ -28,7 +28,7 @@ final class Failures {
 
   /** An invitation or administrator key, which a user may pass where a file name is expected. */
   private static final Pattern SECRET_PATTERN =
-      Pattern.compile("(keel(?:-admin)?[0-9]+\\.)[A-Za-z0-9_-]{40,}(?:\\R[A-Za-z0-9_-]+)*");
+      Pattern.compile("(keel(?:-admin)?[0-9]+\\.)[-\\w\\h\\v]*?[\\w-]{30}[-\\w\\h\\v]*");
 
   private Failures() {}
 

@@ -64,10 +64,14 @@ class ArgumentsTest extends ProcessFixture {
     for (CommandResult result :
         List.of(
             runServe(data, "--join-file", invitation),
+            runServe(data, "--join-file", invitation.replace(".", ".\n  ")),
+            runServe(data, "--join-file", invitation.replaceAll(".{40}", "$0 ")),
             runServe(data, invitation),
             runServe(data, "--token-file", token))) {
       assertThat(result.exitStatus()).isNotZero();
-      assertThat(result.errorOutput()).isNotEmpty().doesNotContain(invitation.substring(6), token);
+      assertThat(result.errorOutput().replaceAll("\\s", ""))
+          .isNotEmpty()
+          .doesNotContain(invitation.substring(6), token);
     }
   }
 
