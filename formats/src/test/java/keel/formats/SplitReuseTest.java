@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import keel.core.Id;
 import keel.core.Operation;
+import keel.core.Position;
 import keel.core.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,5 +63,20 @@ class SplitReuseTest {
     assertThat(xml).doesNotContain(Operation.SplitText.ORIGIN_ATTRIBUTE);
     assertThat(printText(importSources(directory, "a.dita", xml)))
         .endsWith("Reuse Hot. Stop. Vent.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<p id='x'>Stop. Vent.</p><p>Reuse</p><p conref='#a/x'/>",
+        "<p><ph id='x'>Stop. Vent.</ph></p><p>Reuse <ph conref='#a/x'/></p>"
+      })
+  void reuseHasThePartsInTheOrderOfItsSource(String body) throws IOException {
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+    applyEdit(document, new Operation.SplitText(listIds(document, "p").get(0), 6, null));
+    Id parent = listIds(document, "body").getFirst();
+    applyEdit(document, new Operation.Move(listIds(document, "p").get(1), parent, Position.FIRST));
+
+    assertThat(printText(document)).endsWith("Reuse Vent. Stop.");
   }
 }

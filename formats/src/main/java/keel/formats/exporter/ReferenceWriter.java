@@ -133,7 +133,7 @@ final class ReferenceWriter {
         && tree.getOrigin(source.holder()).isPrinted()) {
       return false; // The keys of the reused content would be resolved in another key scope.
     }
-    if (reused != null && !tree.listSplitParts(reused).isEmpty()) {
+    if (reused != null && tree.listParts(reused).size() > 1) {
       return false; // The id names only the first part.
     }
     for (String name : List.of("keys", "keyref", "conkeyref")) {

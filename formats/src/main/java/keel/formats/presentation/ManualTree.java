@@ -2,6 +2,7 @@ package keel.formats.presentation;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -138,17 +139,21 @@ public final class ManualTree {
     return ids;
   }
 
-  /** Returns the siblings that hold text which was split off {@code target}, in order. */
-  public List<Targets.Target> listSplitParts(Targets.Target target) {
+  /** Returns {@code target} and the siblings with text that was split off it, in their order. */
+  public List<Targets.Target> listParts(Targets.Target target) {
     Mark mark = target.mark();
     String xmlId = (mark == null ? target.node().attributes() : mark.attributes()).get("id");
     NodeView parent = findNode(target.node().parent());
     if (xmlId == null || parent == null) {
-      return List.of();
+      return List.of(target);
     }
-    List<Targets.Target> parts = new ArrayList<>();
-    for (NodeView part :
-        splitPartsByParent.computeIfAbsent(parent.id(), _ -> readSplitParts(parent))) {
+    List<Targets.Target> parts = new ArrayList<>(List.of(target));
+    // The id of a phrase leads to its first part, which a move can make one that was split off.
+    List<NodeView> candidates =
+        mark != null && target.node().attributes().containsKey(SplitText.ORIGIN_ATTRIBUTE)
+            ? getChildren(parent).stream().map(this::getNode).toList()
+            : splitPartsByParent.computeIfAbsent(parent.id(), _ -> readSplitParts(parent));
+    for (NodeView part : candidates) {
       if (mark == null && xmlId.equals(part.attributes().get(SplitText.ORIGIN_ATTRIBUTE))) {
         parts.add(new Targets.Target(part, null));
       } else if (mark != null && !part.id().equals(target.node().id())) {
@@ -158,6 +163,7 @@ public final class ManualTree {
             .ifPresent(other -> parts.add(new Targets.Target(part, other)));
       }
     }
+    parts.sort(Comparator.comparingInt(part -> getChildren(parent).indexOf(part.node().id())));
     return parts;
   }
 

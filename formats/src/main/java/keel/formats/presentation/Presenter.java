@@ -490,11 +490,16 @@ public final class Presenter {
       return List.of();
     }
     List<Id> range = Objects.requireNonNullElse(findReusedRange(node), List.of());
-    NodeView last = range.isEmpty() ? first : tree.getNode(range.getLast());
+    Targets.Target last =
+        range.isEmpty()
+            ? targets.findReused(new Markup(node.type(), node.attributes(), node, true))
+            : new Targets.Target(tree.getNode(range.getLast()), null);
     return Stream.concat(
             range.stream(),
-            tree.listSplitParts(new Targets.Target(last, null)).stream()
+            Stream.ofNullable(last)
+                .flatMap(target -> tree.listParts(target).stream())
                 .map(part -> part.node().id()))
+        .filter(id -> !id.equals(first.id()))
         .distinct()
         .toList();
   }
@@ -538,7 +543,9 @@ public final class Presenter {
     Markup element = new Markup(node.type(), node.attributes(), node, true);
     if (ReferencePresenter.isReuse(element)) {
       Targets.Target target = targets.findReused(element);
-      return target == null || target.mark() != null ? null : target.node();
+      return target == null || target.mark() != null
+          ? null
+          : tree.listParts(target).getFirst().node();
     }
     // A topic is printed where it stands, unless that is only a key definition or the like.
     NodeView topic = tree.getOrigin(node).isPrinted() ? findRemoteTopic(node) : null;

@@ -133,8 +133,9 @@ final class ReferencePresenter {
       return PresentedText.fromString(describeMissing(reference));
     }
     Presenter reusePresenter = presenter.enterReuse(reference);
-    PresentedText text = presentReusedTarget(target, reusePresenter);
-    for (Targets.Target part : tree.listSplitParts(target)) {
+    List<Targets.Target> parts = tree.listParts(target);
+    PresentedText text = presentReusedTarget(parts.getFirst(), reusePresenter);
+    for (Targets.Target part : parts.subList(1, parts.size())) {
       text = text.appendGenerated(" ").appendGenerated(presentReusedTarget(part, reusePresenter));
     }
     return text.appendGenerated(formatKeyConditions(reference, "conkeyref"));
