@@ -5,7 +5,9 @@ import {
   copyText,
   createDita,
   createDocBook,
+  createModule,
   expectPrinted,
+  formatQuantity,
   formatTable,
   pasteAt,
   test,
@@ -52,16 +54,6 @@ test("each reuse shows all of a phrase or warning that is edited or copied", asy
   await section.selectText("Hot. |Isolate.");
   await pressKeys(section.page, "Enter");
   await expectPrinted(section, "Reuse 320 Note Hot. Isolate.");
-});
-
-const formatQuantity = (value: number, unit: string) =>
-  `<quantity><quantityGroup quantityUnitOfMeasure="${unit}"><quantityValue>${value}</quantityValue></quantityGroup></quantity>`;
-
-const createModule = (...paragraphs: string[]) => ({
-  "module.xml":
-    "<dmodule><identAndStatusSection/><content><description><levelledPara><title>Cover</title><para>Top</para>" +
-    paragraphs.map((content) => `<para>${content}</para>`).join("") +
-    "</levelledPara></description></content></dmodule>",
 });
 
 test("the unit of an edited or erased quantity stays in its paragraph", async ({ openImport }) => {

@@ -56,3 +56,13 @@ export async function pasteAt(
   await section.selectText(position);
   await sendClipboardEvent(section.page, "paste", data);
 }
+
+export const formatQuantity = (value: number, unit: string) =>
+  `<quantity><quantityGroup quantityUnitOfMeasure="${unit}"><quantityValue>${value}</quantityValue></quantityGroup></quantity>`;
+
+export const createModule = (...paragraphs: string[]) => ({
+  "module.xml":
+    "<dmodule><identAndStatusSection/><content><description><levelledPara><title>Cover</title><para>Top</para>" +
+    paragraphs.map((content) => `<para>${content}</para>`).join("") +
+    "</levelledPara></description></content></dmodule>",
+});

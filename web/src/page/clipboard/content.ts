@@ -29,9 +29,6 @@ export interface ClipboardContent {
   rows?: CopiedNode[][];
 }
 
-/** DITA's content references. */
-export const REUSE_ATTRIBUTES = ["conref", "conkeyref", "conrefend"];
-
 /** XML cannot hold the control characters, and U+FFFC needs a mark to mean anything. */
 // eslint-disable-next-line no-control-regex
 const INVALID_CHARACTERS = /[\u0000-\u0008\u000B\u000C\u000E-\u001F\uFFFC\uFFFE\uFFFF]/g;

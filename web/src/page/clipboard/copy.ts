@@ -3,6 +3,7 @@ import type { Attributes } from "../../api/types";
 import { deleteSelection } from "../commands/delete-selection";
 import type { Draft } from "../commands/draft";
 import { isItem, isList } from "../commands/list-commands";
+import { bindScope, copyAttributes, readConditions } from "../model/attributes";
 import {
   computeBounds,
   createSpanAttributes,
@@ -18,32 +19,14 @@ import {
   isOnPage,
   listChildren,
   listPath,
-  omitIds,
   type PageNode,
 } from "../model/page-model";
-import {
-  findMarkPresentation,
-  setMarkPresentation,
-  hasConditions,
-  type HtmlNode,
-} from "../model/presentation";
+import { findMarkPresentation, setMarkPresentation, type HtmlNode } from "../model/presentation";
 import { isGridPart, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
-import {
-  createTable,
-  getCopiedRole,
-  REUSE_ATTRIBUTES,
-  unwrapNode,
-  type CopiedNode,
-} from "./content";
+import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
 import { formatScript } from "./scripts";
-
-/** A copied table states its layout anew, because it may have only some of the columns. */
-const LAYOUT_ATTRIBUTE =
-  /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-column|column|span|moved)|keel-(position|deleted|columns|spans|spanned-by|inserted-in|merged|copy)-.*)$/;
-/** A paragraph cannot have these. */
-const CELL_ATTRIBUTE = /^(v?align|char(off)?|(col|row)(sep|span)|rotate|class|keel-.*)$/;
 
 /** Returns undefined after a refusal. */
 export function copySelection(draft: Draft): CopiedNode[] | undefined {
@@ -290,25 +273,6 @@ export function readCellConditions(
   return readConditions(path.slice(0, tableIndex));
 }
 
-/** Returns the conditions of `path`, a node and its ancestors, or undefined if they have none. */
-function readConditions(path: PageNode[]): Attributes | undefined {
-  const entries = path
-    .filter(({ presentation }) => hasConditions(presentation))
-    .reverse()
-    .flatMap((node) => Object.entries(copyAttributes(node)))
-    .filter(([name]) => !CELL_ATTRIBUTE.test(name) && !REUSE_ATTRIBUTES.includes(name));
-  return entries.length > 0 ? Object.fromEntries(entries) : undefined;
-}
-
-/** Returns the attributes of `element`, which is `node` or one of its marks, with the scope of its references. */
-function bindScope(
-  { presentation }: PageNode,
-  { type, attributes }: Pick<PageNode, "type" | "attributes">,
-): Attributes {
-  const scopes = presentation?.copyScopes ?? {};
-  return Object.hasOwn(scopes, type) ? { "keel-scope": scopes[type]!, ...attributes } : attributes;
-}
-
 function copyMarks(node: PageNode, marks = node.marks): PageNode["marks"] {
   return marks.map((mark) => {
     const copy = { ...mark, attributes: bindScope(node, mark) };
@@ -316,10 +280,4 @@ function copyMarks(node: PageNode, marks = node.marks): PageNode["marks"] {
     if (presentation) setMarkPresentation(copy, presentation);
     return copy;
   });
-}
-
-function copyAttributes(node: PageNode): Attributes {
-  const attributes = bindScope(node, node);
-  const isCopied = ([name]: [string, string]) => !LAYOUT_ATTRIBUTE.test(name);
-  return Object.fromEntries(Object.entries(omitIds(attributes)).filter(isCopied));
 }

@@ -12,6 +12,7 @@ import { countFiles, createContent, listMarkIds, omitMarkIds, type CopiedNode } 
 import { copySelection, copySubtree, cutSelection } from "./copy";
 import { hasRemovedText, parseHtml } from "./html-parser";
 import { pasteContent } from "./paste";
+import { flattenNodes, hasScripts } from "./scripts";
 import { serializeCells, serializeSelection } from "./serialize";
 
 const NODES_MEDIA_TYPE = "application/x-keel-nodes+json";
@@ -133,7 +134,11 @@ export class PageClipboard {
         : nodes;
       const origins = source?.origins && [...source.origins, { node: draft.node.id }];
       if (deleted?.length) this.session.baseVersions.addVersion(cut!.baseVersion);
-      pasteContent(draft, createContent(pasted, text), deleted);
+      const content = createContent(pasted, text);
+      // The plain text of another program has struck-out words, and 103 for 10³.
+      if (!json && (hasRemovedText(html) || nodes.some(hasScripts)))
+        content.text = flattenNodes(nodes);
+      pasteContent(draft, content, deleted);
       if (source && draft.hasChanges) this.pastedCut = { ...source, deleted: [], origins };
       if (cut && draft.hasChanges) this.setCut(null);
     });

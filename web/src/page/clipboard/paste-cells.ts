@@ -3,6 +3,8 @@ import { deleteSelection } from "../commands/delete-selection";
 import type { Draft } from "../commands/draft";
 import { appendRow } from "../commands/table-commands";
 import { insertText } from "../commands/text-commands";
+import { replaceWithinValue } from "../commands/value-marks";
+import { REUSE_ATTRIBUTES } from "../model/attributes";
 import {
   computeBounds,
   findGridCell,
@@ -15,14 +17,7 @@ import type { Area, Grid, GridCell } from "../model/grid";
 import { isInside, listChildren } from "../model/page-model";
 import { hasConditions } from "../model/presentation";
 import { getRole } from "../model/vocabulary";
-import {
-  isPlainText,
-  REUSE_ATTRIBUTES,
-  toNewNode,
-  unwrapEntry,
-  unwrapNode,
-  type CopiedNode,
-} from "./content";
+import { isPlainText, toNewNode, unwrapEntry, unwrapNode, type CopiedNode } from "./content";
 import { readCellConditions } from "./copy";
 
 /** A whole number or code with an optional unit: 25, 1 500, M16 or 2.5 bar, but not "25–" or "M16x". */
@@ -109,8 +104,14 @@ function findObstacle(
   const targets = indexSlots(grid.cells);
   const isCovered = (value: Area) =>
     formatSlot(targets.get(formatSlot(value)) ?? value) !== formatSlot(value);
-  if (values.some((value) => unwrapNode(value.entry).length > 0 && isCovered(value))) {
+  const filled = values.filter(({ entry }) => unwrapNode(entry).length > 0);
+  if (filled.some(isCovered)) {
     return "Nothing was pasted: a merged cell is in the way. Split it first.";
+  }
+  if (
+    filled.some((value) => value.rowIndex < grid.rows.length && !targets.has(formatSlot(value)))
+  ) {
+    return "Nothing was pasted: a row of this table has no cell for one of the values.";
   }
 }
 
@@ -134,7 +135,7 @@ function setCellContent(draft: Draft, { entries }: GridCell, blocks: CopiedNode[
   }
   const line = blocks[0] && isPlainText(blocks[0]) && !blocks[0].conditions ? blocks[0] : undefined;
   const range = { node: host.id, field: "text" as const, from: 0, to: host.text.length };
-  draft.setCaret(draft.replaceText(range, line?.text ?? "", line?.marks));
+  draft.setCaret(replaceWithinValue(draft, range, line?.text ?? "", line?.marks));
   for (const block of blocks.slice(line ? 1 : 0)) {
     draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
     draft.insertNode(host === entry ? draft.from.node : entry!.id, undefined, toNewNode(block));

@@ -1,5 +1,5 @@
 /** Pasting. Content lands at the caret, or after the innermost block that cannot hold it. */
-import type { NodeId } from "../../api/types";
+import type { Attributes, NodeId } from "../../api/types";
 import { findBody, isContainer } from "../commands/block-commands";
 import { deleteSelection } from "../commands/delete-selection";
 import type { Draft, Gap } from "../commands/draft";
@@ -9,9 +9,19 @@ import { isItem, isList } from "../commands/list-commands";
 import { insertSections } from "../commands/section-commands";
 import { insertText, moveTailToParagraph } from "../commands/text-commands";
 import { createTextPosition, isSameField, type Position } from "../model/anchors";
+import { readConditions } from "../model/attributes";
 import { findGridCell } from "../model/grid";
-import { getParent, getSiblingId, isInside, listPath, type PageNode } from "../model/page-model";
-import { listShownChildren } from "../model/selection";
+import {
+  addReuseId,
+  getParent,
+  getReuseId,
+  hasXmlId,
+  getSiblingId,
+  isInside,
+  listPath,
+  type PageNode,
+} from "../model/page-model";
+import { isListCell, listShownChildren } from "../model/selection";
 import { getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary";
 import type { LocalNode } from "../sync/intents";
 import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
@@ -38,9 +48,11 @@ export function pasteContent(
   if (nodes.length === 0) return;
   if (
     nodes.every((node) => isPlainText(node) && !node.original) &&
-    (isLabel || nodes.length === 1)
+    (isLabel || nodes.length === 1 || isListCell(draft.model, draft.node))
   ) {
-    return isLabel ? insertText(draft, formatLabel(nodes, text)) : pasteLine(draft, nodes[0]!);
+    return isLabel || nodes.length > 1
+      ? insertText(draft, formatLabel(nodes, text))
+      : pasteLine(draft, nodes[0]!);
   }
   if (deleteSelection(draft, "replace")) new BlockPaster(draft, cutNodes).pasteNodes(nodes);
 }
@@ -105,6 +117,7 @@ class BlockPaster {
     if (
       isLine(node) &&
       isEmpty(draft, node) &&
+      !hasXmlId(node) &&
       node.parent === gap.parent &&
       draft.from.node !== id
     ) {
@@ -127,9 +140,12 @@ class BlockPaster {
     const { draft } = this;
     draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
     const item = this.findItem(copies);
-    const blocks = item ? convertToItems(copies, item.type) : wrapItems(copies);
+    const inherited = item && readConditions(listPath(draft.model, item.parent!));
+    let blocks = item ? convertToItems(copies, item.type, inherited) : wrapItems(copies);
     const [first] = blocks;
-    const fillsFrame = !isLine(draft.node) && !draft.node.text && !first?.original;
+    const reuseId = isLine(draft.node) && getReuseId(draft.node);
+    const isFrame = !isLine(draft.node) || hasXmlId(draft.node) || !!reuseId;
+    const fillsFrame = isFrame && !draft.node.text && !first?.original;
     const isSameItem =
       item?.id === draft.node.id &&
       first?.type === item.type &&
@@ -140,6 +156,7 @@ class BlockPaster {
       const caret = draft.from;
       this.insertBlocks({ parent: caret.node, after: null }, blocks.shift()!.children ?? []);
       if (blocks.length > 0) draft.setCaret(caret);
+      if (fillsFrame && reuseId) blocks = blocks.map((block) => addReuseId(block, reuseId));
     }
     const { gap, tail } = this.openGap(item, blocks);
     const last = blocks.at(-1);
@@ -212,6 +229,7 @@ class BlockPaster {
     if (cutNode) {
       const operation = { op: "move", node: cutNode.id, parent, after } as const;
       this.draft.addChange({ kind: "operation", operation, subtree: this.listCutSubtree(cutNode) });
+      this.draft.addMissingAttributes(cutNode, block.conditions);
       return cutNode.id;
     }
     const movesChildren =
@@ -300,8 +318,15 @@ function canHold(parent: PageNode, blocks: CopiedNode[], caretNode: PageNode): b
   );
 }
 
-/** A list gives its items. A titled one keeps its title, as an item before them. */
-function convertToItems(blocks: CopiedNode[], type: string): CopiedNode[] {
+/**
+ * A list gives its items, which take over those of its conditions that are not `inherited`.
+ * A titled one keeps its title, as an item before them.
+ */
+function convertToItems(
+  blocks: CopiedNode[],
+  type: string,
+  inherited: Attributes = {},
+): CopiedNode[] {
   return blocks.flatMap((block) => {
     const role = getCopiedRole(block);
     if (role !== "steps" && role !== "list")
@@ -309,7 +334,15 @@ function convertToItems(blocks: CopiedNode[], type: string): CopiedNode[] {
     const items = block.children!.map((child) =>
       getCopiedRole(child) === "item" ? { ...child, type } : child,
     );
-    return block.label ? [{ type, text: block.label }, ...items] : items;
+    const conditions = Object.fromEntries(
+      Object.entries(block.conditions ?? {}).filter(([name, value]) => inherited[name] !== value),
+    );
+    if (block.label) items.unshift({ type, text: block.label });
+    return items.map((item) => ({
+      ...item,
+      conditions,
+      attributes: { ...conditions, ...item.attributes },
+    }));
   });
 }
 

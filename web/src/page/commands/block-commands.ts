@@ -76,6 +76,13 @@ export function moveBlocks(draft: Draft, direction: -1 | 1): void {
   const edge = blocks.at(direction < 0 ? 0 : -1);
   const neighbour = edge && getSibling(draft.model, edge, direction);
   if (!neighbour || neighbour.isSection || ["rows", "hidden"].includes(getRole(neighbour))) return;
+  // The heading row of a DITA table is a sibling of the other rows, with its own type.
+  if (
+    getRole(edge) === "row" &&
+    blocks.some(({ type }) => type !== neighbour.type) &&
+    getRole(neighbour) === "row"
+  )
+    return;
   const table = listPath(draft.model, edge.id).find((node) => getRole(node) === "table");
   const grid = table && getRole(edge) === "row" ? readGrid(draft.model, table) : undefined;
   if (

@@ -1,8 +1,16 @@
-import type { Mark, NewNode, NodeId } from "../../api/types";
+import type { Attributes, Mark, NewNode, NodeId } from "../../api/types";
 import type { Deletion, DeletionSize } from "../../deletion-size";
 import { clampOffset, createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import type { Field, Position } from "../model/anchors";
-import { isInside, isPlaceholder, listChildren, OBJECT_CHARACTER } from "../model/page-model";
+import {
+  addReuseId,
+  getReuseId,
+  isInside,
+  isPlaceholder,
+  listChildren,
+  getSibling,
+  OBJECT_CHARACTER,
+} from "../model/page-model";
 import type { PageModel, PageNode } from "../model/page-model";
 import { findRanges, sliceRuns } from "../model/runs";
 import { SelectionExtent, type FieldRange } from "../model/selection";
@@ -148,8 +156,20 @@ export class Draft {
     for (const node of nodes.toReversed()) this.moveNodes([node], parent, after);
   }
 
+  addMissingAttributes(node: PageNode, attributes: Attributes = {}): void {
+    for (const [name, value] of Object.entries(attributes)) {
+      if (!(name in node.attributes))
+        this.applyOperation({ op: "setAttribute", node: node.id, name, value });
+    }
+  }
+
+  /** A node between two parts of a reused text is reused too. */
   insertNode(parent: NodeId, after: NodeId | null | undefined, node: NewNode): LocalNode {
-    const content = assignLocalIds(node);
+    const previous = this.model.nodes.get(after ?? "");
+    const reuseId = getReuseId(previous);
+    const isPart =
+      previous && reuseId && reuseId === getReuseId(getSibling(this.model, previous, 1));
+    const content = assignLocalIds(isPart ? addReuseId(node, reuseId) : node);
     this.addChange({ kind: "insert", parent, after, content });
     return content;
   }

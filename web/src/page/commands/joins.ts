@@ -1,6 +1,7 @@
 /** Joining the text of two neighbouring nodes. */
 import { createAnchor, type Field } from "../model/anchors";
 import { getSiblingId, omitIds, type PageNode } from "../model/page-model";
+import { isListCell } from "../model/selection";
 import { getRole } from "../model/vocabulary";
 import type { Draft } from "./draft";
 
@@ -10,6 +11,7 @@ export function canJoin(draft: Draft, first: Field, second: Field): boolean {
   const [target, source] = [draft.getNode(first.node), draft.getNode(second.node)];
   const role = getRole(source);
   if (source.label !== "" || ["entry", "section", "picture"].includes(role)) return false;
+  if (isListCell(draft.model, source)) return false;
   const previousId = getSiblingId(draft.model, source, -1);
   if (previousId === null) return source.parent === target.id && role === "paragraph";
   return previousId === target.id && getRole(target) === role && target.children.length === 0;

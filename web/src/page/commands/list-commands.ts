@@ -1,5 +1,6 @@
 /** Changing the level of steps and list items. Neither direction changes the order of any text. */
 import type { NodeId } from "../../api/types";
+import { readConditions } from "../model/attributes";
 import {
   getParent,
   getSibling,
@@ -47,6 +48,8 @@ export function outdentItems(draft: Draft): void {
   }
   const afterList = parent === owner ? [] : listLaterSiblings(draft.model, parent);
   const later = listLaterSiblings(draft.model, last);
+  const conditions = parent === owner ? undefined : readConditions([parent]);
+  for (const item of [...items, ...later]) draft.addMissingAttributes(item, conditions);
   // Each single move keeps the document order, so the peer lists any concurrent insert that it passes.
   if (later.length > 0) appendItems(draft, last, later);
   draft.moveNodes(afterList, last.id);

@@ -2,6 +2,7 @@
 import type { NodeId } from "../../api/types";
 import {
   getDepth,
+  getReuseId,
   getSiblingId,
   listChildren,
   listChildrenAfter,
@@ -16,12 +17,28 @@ import { isList } from "./list-commands";
 
 /** Starts a subsection after the caret's block. */
 export const insertHeading: Command = (draft) => {
-  insertSections(draft, { parent: draft.node.id, after: null }, Infinity, (gap, type) => {
+  insertSections(draft, findHeadingGap(draft), Infinity, (gap, type) => {
     const { id } = draft.insertNode(gap.parent, gap.after, { type });
     draft.setCaret({ node: id, field: "label", offset: 0 });
     return id;
   });
 };
+
+/** A heading inside a block that DITA can reuse would shorten its reuses, so it follows the block. */
+function findHeadingGap({ model, node }: Draft): Gap {
+  const path = listPath(model, node.id);
+  const parentIndex = path.findIndex(canHoldSections);
+  const block = path[parentIndex - 1];
+  const reuseId = block && /^(p|ol|ul|sl)$/.test(block.type) && getReuseId(block);
+  if (!reuseId) return { parent: node.id, after: null };
+  const parent = path[parentIndex]!;
+  const last = listChildren(model, parent).findLast((child) => getReuseId(child) === reuseId)!;
+  return { parent: parent.id, after: last.id };
+}
+
+function canHoldSections({ isSection, type }: PageNode): boolean {
+  return isSection || SECTION_PARENT_TYPES.has(type);
+}
 
 /**
  * Inserts sections as near to `gap` as they can be. The blocks that follow move into the last one.
@@ -68,8 +85,7 @@ export function insertSections(
 /** Returns the position after the blocks around `gap`. An outermost list is split there. */
 function leaveBlocks(draft: Draft, gap: Gap): { parent: PageNode; after: NodeId | null } {
   const path = listPath(draft.model, gap.parent);
-  const parent =
-    path.find(({ isSection, type }) => isSection || SECTION_PARENT_TYPES.has(type)) ?? path.at(-1)!;
+  const parent = path.find(canHoldSections) ?? path.at(-1)!;
   const [block, item] = path.slice(0, path.indexOf(parent)).reverse();
   if (!block) return { parent, after: gap.after };
   const lastKept = item?.id ?? gap.after;

@@ -11,7 +11,7 @@ import {
   omitIds,
   type PageNode,
 } from "../model/page-model";
-import { isGridPart } from "../model/selection";
+import { isGridPart, isListCell } from "../model/selection";
 import { getRole, isAdmonition } from "../model/vocabulary";
 import { findBlock, insertBlock, PARAGRAPH } from "./block-commands";
 import { deleteSelection } from "./delete-selection";
@@ -70,6 +70,8 @@ export const deleteForward: Command = (draft) => {
 /** Enter. */
 export const splitBlock: Command = (draft) => {
   if (isCellValue(draft)) return moveToCellBelow(draft);
+  if (isListCell(draft.model, draft.node))
+    return draft.setCaret(draft.getEnd(draft.fields[draft.indexOf(draft.from) + 1] ?? draft.from));
   if (!draft.isCollapsed && !deleteSelection(draft, "replace")) return;
   const { node, from, model } = draft;
   const role = getRole(node);
@@ -126,10 +128,7 @@ function insertLineAbove(draft: Draft): void {
   const line = findBlock(draft, draft.node.id);
   const block = line && isItem(line) ? line : draft.node;
   const type = isItem(block) || getRole(block) === "paragraph" ? block.type : "para";
-  // A line above a later part of a reused text is reused too.
-  const origin = block.attributes["keel-split-from"];
-  const attributes = origin ? { "keel-split-from": origin } : undefined;
-  draft.insertNode(block.parent!, getSiblingId(draft.model, block, -1), { type, attributes });
+  draft.insertNode(block.parent!, getSiblingId(draft.model, block, -1), { type });
   draft.setCaret(draft.from);
 }
 
@@ -150,7 +149,10 @@ function leaveLabel(draft: Draft): void {
 function findEmptyBlock(draft: Draft, node: PageNode): PageNode | undefined {
   let empty: PageNode | undefined;
   for (const ancestor of listPath(draft.model, node.id)) {
-    const isFixed = ancestor.id === draft.model.section || isGridPart(ancestor);
+    const isFixed =
+      ancestor.id === draft.model.section ||
+      isGridPart(ancestor) ||
+      isListCell(draft.model, ancestor);
     if (isFixed || !hasNoContent(draft, ancestor)) break;
     empty = ancestor;
     if (ancestor.isSection) break;

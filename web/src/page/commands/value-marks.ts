@@ -1,4 +1,4 @@
-/** Keeps a value under the markup that gives it a unit, a sign or an id while it is retyped. */
+/** Keeps a value under the markup that gives it a unit, a sign, a condition or an id while it is retyped. */
 import type { Mark, NodeId } from "../../api/types";
 import type { Position } from "../model/anchors";
 import { hasXmlId, type PageNode } from "../model/page-model";
@@ -13,15 +13,20 @@ export interface EditedValue {
   /** The text of `node`, and the caret in it. */
   text: string;
   offset: number;
-  /** The outermost first. */
+  /** The outermost first. They end before `offset` while a `NUMBER_TAIL` is incomplete. */
   marks: Mark[];
   /** All of the value before `offset` was typed in front of an existing value. */
   isPrefix: boolean;
+  /** All of a phrase, or several of its words, were removed, so that a space does not end it. */
+  isRewritten: boolean;
   /** The state before `excludePrefix`, which is restored if the text typed since is deleted. */
   beforeExclusion?: EditedValue;
 }
 
 const NUMBER_PART = /^[-+−0-9.,/]+$/;
+/** What follows the first digits of "2.5", "20–25", "1 500" or "1 1/2". */
+const NUMBER_TAIL = /^([.,/–-]\d+|\s\d{3}|\s\d+\/\d+)$/;
+const INCOMPLETE_NUMBER_TAIL = /^([.,/–-]|\s(\d{1,2}\/?)?)?$/;
 
 /**
  * As `Draft.replaceText`. If that changes the edge of a value, such as the 40 of "40 kg" or a phrase
@@ -57,16 +62,31 @@ export function replaceWithinValue(
     };
     return end;
   }
-  const marks = listKeptMarks(listValueMarks(draft, range, text), insertedMarks, text);
+  const node = draft.getNode(range.node);
+  const number = findPrecedingNumber(node, edited, range, text);
+  const marks = listKeptMarks(
+    listValueMarks(node, edited, number, range, text),
+    insertedMarks,
+    text,
+  );
   const end = draft.replaceText(range, text);
-  const shift = text.length - (range.to - range.from);
-  const shifted = marks.map((mark) => ({ ...mark, to: mark.to + shift }));
+  const shiftEnd = (mark: Mark) => ({
+    ...mark,
+    to: mark.to + text.length - (range.to - range.from),
+  });
+  const shifted = marks.map(shiftEnd);
+  const isIncomplete = marks.length === 0 && number && INCOMPLETE_NUMBER_TAIL.test(number.tail);
+  const removesWords = (mark: Mark) =>
+    containsRange(range, mark) || /\s/.test(node.text.slice(range.from, range.to));
   draft.editedValue = {
     node: end.node,
     text: draft.getText(end),
     offset: end.offset,
-    marks: shifted,
+    marks: isIncomplete
+      ? number.marks.map((mark) => (mark.to > range.to ? shiftEnd(mark) : mark))
+      : shifted,
     isPrefix: edited?.isPrefix ?? (isInsertion && marks.at(-1)?.from === range.from),
+    isRewritten: !marks.some(isQuantity) && (!!edited?.isRewritten || marks.some(removesWords)),
     beforeExclusion,
   };
   if (text !== "" && marks.some(({ from, to }) => range.from <= from || to <= range.to)) {
@@ -105,8 +125,16 @@ function excludePrefix(draft: Draft, { node, offset, marks }: EditedValue): void
 
 /** `added` has the outermost mark first, because that order decides how equal ranges nest. */
 function replaceMarks(draft: Draft, node: NodeId, removed: Mark[], added: Mark[]): void {
+  // A removal goes by type, so it also takes a `ph` that is nested in the value's `ph`.
+  const nested = draft
+    .getNode(node)
+    .marks.filter(
+      (mark) =>
+        removed.some((outer) => outer.type === mark.type && containsRange(outer, mark)) &&
+        !removed.some((other) => hasMarkupOf(other, mark) && hasMarkupOf(mark, other)),
+    );
   for (const { from, to, type } of removed) draft.removeMarks(node, from, to, type);
-  for (const mark of added) draft.addMark(node, mark.from, mark.to, mark);
+  for (const mark of [...added, ...nested]) draft.addMark(node, mark.from, mark.to, mark);
 }
 
 /** A pasted value with other markup, such as another unit, takes over only the ids of `valueMarks`. */
@@ -121,37 +149,97 @@ function listKeptMarks(valueMarks: Mark[], insertedMarks: readonly Mark[], text:
 /** Whether `mark` covers all of `text`, and one of `valueMarks` has its type and its attributes. */
 function isRedundantMark(mark: Mark, valueMarks: Mark[], text: string): boolean {
   return (
-    mark.to - mark.from === text.length &&
-    valueMarks.some(
-      ({ type, attributes }) =>
-        type === mark.type &&
-        Object.entries(mark.attributes).every(([name, value]) => attributes[name] === value),
-    )
+    mark.to - mark.from === text.length && valueMarks.some((other) => hasMarkupOf(other, mark))
   );
 }
 
+function hasMarkupOf(mark: Mark, { type, attributes }: Mark): boolean {
+  return (
+    type === mark.type &&
+    Object.entries(attributes).every(([name, value]) => mark.attributes[name] === value)
+  );
+}
+
+/** A value that ends with a digit at `end`, and the text from there through the new input. */
+interface PrecedingNumber {
+  marks: Mark[];
+  end: number;
+  tail: string;
+}
+
+/** A space can continue only a number that the user has just changed. */
+function findPrecedingNumber(
+  node: PageNode,
+  edited: EditedValue | undefined,
+  range: TextRange,
+  text: string,
+): PrecedingNumber | undefined {
+  const phrase = node.marks.findLast((mark) => isPhrase(mark) && mark.to === range.to);
+  const marks = edited?.marks ?? (/\s/.test(text) ? [] : listEnclosingMarks(node, phrase));
+  const end = Math.min(...marks.map(({ to }) => to));
+  if (end > range.from || !/\d/.test(node.text.charAt(end - 1))) return undefined;
+  return { marks, end, tail: node.text.slice(end, range.from) + text };
+}
+
 /** Returns the mark of the value that `text` changes at `range`, and the marks around it. */
-function listValueMarks(draft: Draft, range: FieldRange, text: string): Mark[] {
-  const node = draft.getNode(range.node);
-  const edited = findEditedValue(draft, range);
-  const isNumeric = text === "" || NUMBER_PART.test(text);
+function listValueMarks(
+  node: PageNode,
+  edited: EditedValue | undefined,
+  preceding: PrecedingNumber | undefined,
+  range: TextRange,
+  text: string,
+): Mark[] {
+  if (preceding && NUMBER_TAIL.test(preceding.tail))
+    return preceding.marks.map((mark) => ({ ...mark, to: Math.max(mark.to, range.to) }));
+  if (preceding && preceding.end < range.to) return [];
+  const isNumeric =
+    text === "" || NUMBER_PART.test(text) || (range.from < range.to && isNumber(text));
   const isInsertion = range.from === range.to;
   if (isInsertion && edited) {
-    const isPhrase = edited.marks.some(hasXmlId) && !/\s/.test(text);
-    if (isNumeric || isPhrase) return edited.marks;
+    const continuesPhrase = edited.marks.some(isPhrase) && (edited.isRewritten || !/\s/.test(text));
+    if (isNumeric || continuesPhrase) return edited.marks;
   }
-  const around = node.marks.filter(
-    (mark) => containsRange(mark, range) && !("keel-object" in mark.attributes),
-  );
-  const listEnclosing = (inner?: Mark) =>
-    around.filter((mark) => inner && containsRange(mark, inner));
+  const around = listEnclosingMarks(node, range);
   // At a boundary the left number wins.
-  const number = listEnclosing(around.find((mark) => isNumeric && isInnermostNumber(node, mark)));
+  const number = listEnclosingMarks(
+    node,
+    around.find((mark) => isNumeric && isInnermostNumber(node, mark)),
+  );
   const hasWords = node.marks.some(
     (mark) => number.some((outer) => containsRange(outer, mark)) && hasGeneratedWords(mark),
   );
   if (hasWords || (number.some(hasXmlId) && /\d/.test(text))) return number;
-  return isInsertion ? [] : listEnclosing(around.findLast(hasXmlId));
+  const takesText = ({ from, to }: Mark) =>
+    !isInsertion ||
+    (/^\d+$/.test(text) &&
+      ((to === range.to && /[\dA-Za-z]/.test(node.text.charAt(to - 1))) ||
+        (from === range.from && /\d/.test(node.text.charAt(from)))));
+  return listEnclosingMarks(
+    node,
+    around.findLast((mark) => isPhrase(mark) && takesText(mark)),
+  );
+}
+
+function listEnclosingMarks({ marks }: PageNode, range: TextRange | undefined): Mark[] {
+  return marks.filter((mark) => range && containsRange(mark, range) && !isObject(mark));
+}
+
+function isObject({ attributes }: Mark): boolean {
+  return "keel-object" in attributes;
+}
+
+/** S1000D's markup of a number, its tolerance and its unit. */
+function isQuantity({ type }: Mark): boolean {
+  return type.startsWith("quantity");
+}
+
+/** Whether `mark` can hold any words, and reuses them or qualifies them, as a condition does. */
+function isPhrase(mark: Mark): boolean {
+  return !isObject(mark) && (hasXmlId(mark) || (hasGeneratedWords(mark) && !isQuantity(mark)));
+}
+
+function isNumber(text: string): boolean {
+  return NUMBER_PART.test(text.replace(/(?<=\d)\s(?=\d{3}|\d+\/)/g, ""));
 }
 
 function containsRange(outer: TextRange, inner: TextRange): boolean {
@@ -160,7 +248,7 @@ function containsRange(outer: TextRange, inner: TextRange): boolean {
 
 function isInnermostNumber({ text, marks }: PageNode, mark: Mark): boolean {
   return (
-    NUMBER_PART.test(text.slice(mark.from, mark.to)) &&
+    isNumber(text.slice(mark.from, mark.to).trimEnd()) &&
     !marks.some((inner) => containsRange(mark, inner) && !containsRange(inner, mark))
   );
 }

@@ -126,6 +126,19 @@ export function hasXmlId({ attributes }: { attributes: Attributes }): boolean {
   return "id" in attributes || "xml:id" in attributes;
 }
 
+/** Returns the id by which a DITA content reference shows `node`, as its target or a part of that. */
+export function getReuseId(node: PageNode | undefined): string | undefined {
+  return node?.attributes.id ?? node?.attributes["keel-split-from"];
+}
+
+/** Returns `node` as a further part of the element with the id `reuseId`. */
+export function addReuseId<Node extends { attributes?: Attributes }>(
+  node: Node,
+  reuseId: string,
+): Node {
+  return { ...node, attributes: { ...node.attributes, "keel-split-from": reuseId } };
+}
+
 /** A placeholder stands for a table cell without an entry. The first edit in it creates one. */
 export function isPlaceholder(id: NodeId): boolean {
   return id.includes(PLACEHOLDER_SEPARATOR);

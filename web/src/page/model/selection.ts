@@ -86,7 +86,8 @@ export class SelectionExtent {
     const isFixed =
       isInside(this.model, this.titleNode, node.id) ||
       WRAPPER_TYPES.has(node.type) ||
-      isGridPart(node);
+      isGridPart(node) ||
+      isListCell(this.model, node);
     return !isFixed && this.coversNode(node.id);
   }
 
@@ -153,6 +154,12 @@ export function isSelectionAltered(chosen: readonly Field[], { ranges }: Selecti
 
 export function isGridPart(node: PageNode): boolean {
   return ["rows", "row", "entry"].includes(getRole(node));
+}
+
+/** Whether the index of `node` among its siblings gives its column in a DocBook list. */
+export function isListCell(model: PageModel, { type, parent }: PageNode): boolean {
+  const columnCount = Number(model.nodes.get(parent ?? "")?.attributes.columns);
+  return type === "seg" || (type === "member" && columnCount > 1);
 }
 
 /** Returns the children in the order of the page, which for a row is that of its columns. */

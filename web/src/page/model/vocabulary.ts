@@ -38,6 +38,8 @@ export function getRole(node: PageNode): Role {
   // A picture that was added in Keel has a caption. DITA's `image` has none, and names a file.
   const { blob, href } = node.attributes;
   if (node.type === "image" && blob && !href) return "picture";
+  // An emptied value of a segmented list must stay on the page, under its heading.
+  if (node.type === "seg") return "paragraph";
   return (
     node.presentation?.role ?? (node.isSection ? "section" : (ROLES.get(node.type) ?? "other"))
   );

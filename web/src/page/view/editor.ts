@@ -433,6 +433,7 @@ export class Editor {
 
   private startTypingRun(): void {
     const { selection } = this;
+    this.editedValue &&= { ...this.editedValue, isRewritten: false };
     this.caretRun = selection && { selection, run: startRun(this.session, selection.head) };
   }
 
@@ -460,12 +461,12 @@ export class Editor {
   }
 
   private finishDraft(draft: Draft, base?: Transaction): void {
-    this.editedValue = draft.editedValue;
     if (draft.caret) {
       this.setCaret(draft.from);
       if (!draft.isCollapsed) this.extendSelection(draft.caret);
       if (this.caretRun) this.caretRun.run = draft.findContinuedRun() ?? this.caretRun.run;
     }
+    this.editedValue = draft.editedValue;
     if (draft.hasChanges) {
       this.changeCount++;
       void this.session.commitIntents();

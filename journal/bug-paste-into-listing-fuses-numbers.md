@@ -1,0 +1,7 @@
+# A paste into a listing fused numbers
+
+- **Found by:** an independent tester of the clients (a model).
+- **Symptom:** A struck-out 45 before 50 became 4550, and 10³ became 103.
+- **Cause:** A listing took the clipboard's plain text.
+- **Fix:** If the HTML has removed text or scripts, the listing takes the text of the parsed HTML.
+- **Test:** `imported-blocks.spec.ts`.

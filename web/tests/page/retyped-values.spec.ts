@@ -1,0 +1,131 @@
+/** A value that is retyped or pasted over stays under the markup that reuses or qualifies it. */
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { pressKeys } from "../support/shell";
+import {
+  createDita,
+  createModule,
+  expectPrinted,
+  formatQuantity,
+  formatTable,
+  pasteAt,
+  test,
+} from "./open-import";
+import type { OpenSection } from "./open-section";
+
+/** `selection` has one or two `|`. The keys go to a paragraph that is saved, and to one that is not. */
+async function retypeSelection(section: OpenSection, selection: string, keys: string[]) {
+  const [before, selected, after] = selection.split("|");
+  for (const label of ["Saved", "Unsaved"]) {
+    const from = `${label} ${before}|${selected}${after ?? ""} end`;
+    await section.selectText(
+      from,
+      after === undefined ? from : `${label} ${before}${selected}|${after} end`,
+    );
+    for (const key of keys) {
+      await pressKeys(section.page, key);
+      if (label === "Saved") await waitUntilSaved(section.page);
+    }
+  }
+}
+
+const PHRASES: [selection: string, keys: string[], expected: string][] = [
+  ["|900|", [..."1 500"], "1 500"],
+  ["|Loctite 243|", [..."Loctite 270"], "Loctite 270"],
+  ["oil|", ["Backspace", "Backspace", "Backspace", ..."dry air"], "dry air"],
+  ["|50 Nm", ["6", "Delete"], "60 Nm"],
+  ["|50| Nm", [..."55"], "55 Nm"],
+  ["VG 32|", ["0"], "VG 320"],
+  ["VG 32|", [...".5"], "VG 32.5"],
+  ["VG |32|", [..."1 5", "Backspace", ..."500"], "VG 1 500"],
+  ["M12|", ["Backspace", "4"], "M14"],
+];
+
+for (const [selection, keys, expected] of PHRASES) {
+  test(`a reuse of "${selection}" becomes "${expected}"`, async ({ openImport }) => {
+    const text = selection.replaceAll("|", "");
+    const section = await openImport(
+      createDita(
+        `<p>Saved <ph id="x">${text}</ph> end</p><p>Unsaved <ph id="y">${text}</ph> end</p><p>Reuse <ph conref="#a/x"/>; <ph conref="#a/y"/>;</p>`,
+      ),
+    );
+    await retypeSelection(section, selection, keys);
+    await expectPrinted(section, `Reuse ${expected}; ${expected};`);
+  });
+
+  test(`a conditional "${selection}" becomes "${expected}"`, async ({ openImport }) => {
+    const phrase = `<ph product="tug">${selection.replaceAll("|", "")}</ph>`;
+    const section = await openImport(
+      createDita(`<p>Saved ${phrase} end</p><p>Unsaved ${phrase} end</p>`),
+    );
+    await retypeSelection(section, selection, keys);
+    await waitUntilSaved(section.page);
+    const xml = await section.peer.exportText("xml");
+    for (const label of ["Saved", "Unsaved"])
+      expect(xml).toContain(`${label} <ph product="tug">${expected}</ph> end`);
+  });
+}
+
+test("words after a corrected phrase stay out of it, as does typing after a caret move", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita('<p>Use <ph id="x">M12</ph></p><p>Reuse <ph conref="#a/x"/>;</p>'),
+  );
+  await section.selectText("Use |M12", "Use M12|");
+  await pressKeys(section.page, ..."M10");
+  await section.selectText("Top|");
+  await section.selectText("Use M10|");
+  await section.page.keyboard.type(" now");
+  await section.selectText("Use M10| now");
+  await pressKeys(section.page, "Backspace", ..."4 or M8");
+  await expectPrinted(section, "Use M14 or M8 now Reuse M14;");
+});
+
+test("a correction at the end of a phrase keeps the phrases inside it", async ({ openImport }) => {
+  const section = await openImport(
+    createDita(
+      '<p><ph id="x">Oil <ph product="tug">twice</ph> <ph keyref="name"/> 50</ph></p><p>Reuse <ph conref="#a/x"/>;</p>',
+    ),
+  );
+  await section.selectText("|Oil twice \uFFFC 50");
+  await pressKeys(section.page, "End", "Backspace", "5");
+  await expectPrinted(section, "Reuse Oil twice [product: tug] Aqua 55;");
+});
+
+for (const number of ["1 500", "1 1/2"]) {
+  test(`"${number}" replaces the value of a quantity, not its tolerance`, async ({
+    openImport,
+  }) => {
+    const quantity = formatQuantity(900, "N.m").replace(
+      "</quantityGroup>",
+      "<quantityTolerance>20</quantityTolerance>$&",
+    );
+    const section = await openImport(
+      createModule(`Saved ${quantity} end`, `Unsaved ${quantity} end`),
+    );
+    await retypeSelection(section, "|900|20", [...number]);
+    await expectPrinted(section, `Saved ${number} ±20 N.m end Unsaved ${number} ±20 N.m end`);
+  });
+}
+
+test("a number that is pasted into a cell keeps the cell's unit", async ({ openImport }) => {
+  const section = await openImport(
+    createModule(
+      formatTable(1, `<row><entry><para>${formatQuantity(50, "bar")}</para></entry></row>`),
+    ),
+  );
+  await pasteAt(section, "50|", { "text/plain": "60" });
+  await expectPrinted(section, "60 bar");
+});
+
+test("a pasted row keeps the conditions and reuses of its cells' values", async ({
+  openImport,
+}) => {
+  const row =
+    '<row><entry><ph product="tug">50</ph></entry><entry><ph id="x">40</ph></entry></row>';
+  const section = await openImport(
+    createDita(`${formatTable(2, row)}<p>Reuse <ph conref="#a/x"/></p>`),
+  );
+  await pasteAt(section, "50|", { "text/plain": "60\t45" });
+  await expectPrinted(section, "60 [product: tug] 45 Reuse 45");
+});
