@@ -27,10 +27,12 @@ import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeFinder;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ComparedState;
+import keel.core.history.EditReader;
 import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
 import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
+import keel.core.history.PastTree;
 import keel.core.history.ReadMark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -239,9 +241,13 @@ public final class DocumentSnapshot extends StateView {
                 .toList()));
   }
 
-  /** Starts a history of the changes that {@code ids} had up to this state. */
-  public ChangeHistory startChangeHistory(Collection<Id> ids) {
-    return new ChangeHistory(toComparedState(), ids);
+  /** Reads the changes that {@code ids} had up to this state. */
+  public ChangeHistory readChangeHistory(Collection<Id> ids, EditReader edits, boolean hasGaps) {
+    return new ChangeHistory(toComparedState(), ids, edits, hasGaps);
+  }
+
+  public PastTree createPastTree(ReadMark mark, String reader, EditReader edits) {
+    return new PastTree(toComparedState(), mark, reader, edits);
   }
 
   /** Starts to check whether a history with gaps suffices to replay {@code ids}. */

@@ -94,6 +94,9 @@ public final class ChangeFinder {
       } else if (node != null) {
         compareHidden(id, old, node);
       }
+      if (node != null && !before.isMember(id)) {
+        comparePredecessor(node);
+      }
       return;
     }
     Id origin = findSplitOrigin(id, node);
@@ -103,12 +106,7 @@ public final class ChangeFinder {
       comparePartPosition(id, old, node, origin);
     } else if (old == null || old.isUndonePart()) {
       addChange(id, Change.Kind.INSERTED, null);
-      // A part may have taken text that has been deleted or replaced since.
-      Id predecessor =
-          node.textFamily == node.id ? null : after.findSharedPredecessor(node, before);
-      if (predecessor != null) {
-        compareNode(predecessor);
-      }
+      comparePredecessor(node);
     } else {
       comparePosition(id, old, node);
       compareValues(id, old, node);
@@ -119,6 +117,14 @@ public final class ChangeFinder {
     after.listTextMembers(id).forEach(this::compareNode);
   }
 
+  /** A new part may have taken text that has been deleted or replaced since. */
+  private void comparePredecessor(Node node) {
+    Id predecessor = node.textFamily == node.id ? null : after.findSharedPredecessor(node, before);
+    if (predecessor != null) {
+      compareNode(predecessor);
+    }
+  }
+
   private void compareRemoved(Id id, Node old, @Nullable Node node) {
     Id host = after.findHost(id);
     if (!host.equals(id)) {
@@ -127,7 +133,10 @@ public final class ChangeFinder {
       }
       addChange(id, Change.Kind.JOINED, host);
       compareNode(host);
-    } else if (node == null || node.hasDeleteMarker() || isMoved(old, node)) {
+    } else if (node == null
+        || node.hasDeleteMarker()
+        || isMoved(old, node)
+        || hasRetainedParent(node)) {
       addChange(id, Change.Kind.DELETED, null);
     }
   }
@@ -206,20 +215,23 @@ public final class ChangeFinder {
   }
 
   /**
-   * A replay does not know that an ancestor had deleted the node, but that ancestor is retained
-   * now.
+   * The replay of one edit does not know that an ancestor had deleted the node, but that ancestor
+   * is retained now.
    */
   private boolean isRestored(Node old, Node node) {
     boolean hasNewPlacement =
         !before.getId(old.placement.id()).equals(after.getId(node.placement.id()));
     if (old.state == NodeState.LIVE) {
-      return hasNewPlacement
-          && !isMoved(old, node)
-          && after.tree().getOwner(node.placement).state == NodeState.RETAINED;
+      return hasNewPlacement && !isMoved(old, node) && hasRetainedParent(node);
     }
     return hasNewPlacement
         || hasUnsharedMarker(old, before, after)
-        || (node.state == NodeState.LIVE && old.hasDeleteMarker());
+        || (node.state == NodeState.LIVE && (old.hasDeleteMarker() || hasRetainedParent(node)));
+  }
+
+  /** Such a parent is shown with only some of its children, so it explains no change of them. */
+  private boolean hasRetainedParent(Node node) {
+    return after.tree().getOwner(node.placement).state == NodeState.RETAINED;
   }
 
   private boolean isMoved(Node old, Node node) {

@@ -1,29 +1,20 @@
 package keel.core.history;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import keel.core.Change;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.NodeState;
-import keel.core.codec.EditDecoder;
-import keel.core.state.Entry;
 import keel.core.state.Node;
-import keel.core.state.SiteTable;
-import keel.core.state.StepSink;
+import keel.core.tree.Candidates;
 import keel.core.tree.Deletions;
 import org.jspecify.annotations.Nullable;
 
@@ -33,32 +24,16 @@ import org.jspecify.annotations.Nullable;
  * Used by one thread at a time.
  */
 public final class ChangeHistory {
-  private record StoredStep(int sequence, Edit edit, Consumer<StepSink> action) {}
-
   private final ComparedState current;
-  private final SiteTable sites;
-  private final LongSet sourceIds;
-  private final Long2ObjectMap<List<StoredStep>> stepsByNode = new Long2ObjectOpenHashMap<>();
-  private int stepCount;
+  private final StoredSteps steps;
+  private final EditReader edits;
+  private @Nullable PastTree pastTree;
 
-  public ChangeHistory(ComparedState current, Collection<Id> nodes) {
+  public ChangeHistory(
+      ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {
     this.current = current;
-    sites = current.nodes().sites;
-    sourceIds =
-        ReplaySources.findSources(
-            current.nodes(), LongArrayList.toList(nodes.stream().mapToLong(sites::pack)));
-  }
-
-  /** Returns the nodes whose edits {@link #addEdit} needs. */
-  public List<Id> listSourceNodes() {
-    return sourceIds.longStream().mapToObj(sites::unpack).toList();
-  }
-
-  /** Adds the next edit in causal order. */
-  public void addEdit(Edit edit) {
-    if (current.version().contains(edit.getId())) {
-      EditDecoder.inspect(edit, sites, new Recorder(edit));
-    }
+    this.edits = edits;
+    steps = new StoredSteps(current, nodes, edits, hasGaps);
   }
 
   /**
@@ -66,14 +41,16 @@ public final class ChangeHistory {
    * too, up to the first unread one by another author.
    */
   public List<Change> listUnreadChanges(Id node, ReadMark mark, String reader) {
-    if (!hasSources(node)) {
+    LongSet component = steps.findComponent(node);
+    PastTree tree = getPastTree(mark, reader);
+    if (component == null || !component.longStream().allMatch(tree::hasCompletePath)) {
       return List.of(createUnknownChange(node));
     }
     boolean[] hasUnreadEdit = {false};
     ComparedState before =
         replayEdits(
-            node,
-            replayed -> findState(replayed, mark),
+            component,
+            replayed -> resolveInTree(replayed, tree),
             edit -> {
               boolean isRead = mark.version().contains(edit.getId());
               hasUnreadEdit[0] |= !isRead && !edit.getAuthor().equals(reader);
@@ -98,51 +75,55 @@ public final class ChangeHistory {
     return state.isVisible() ? Change.Kind.RESTORED : Change.Kind.DELETED;
   }
 
-  /** A replay lacks the ancestors that delete a node, and the descendants that retain it. */
-  private NodeState findState(Node replayed, ReadMark mark) {
-    if (mark.retainedNodes().contains(sites.unpack(replayed.id))) {
-      return NodeState.RETAINED;
+  private PastTree getPastTree(ReadMark mark, String reader) {
+    if (pastTree == null || !pastTree.mark.equals(mark) || !pastTree.reader.equals(reader)) {
+      pastTree = new PastTree(current, mark, reader, edits);
+      pastTree.loadEntries(
+          LongArrayList.toList(
+              LongStream.concat(steps.sourceIds.longStream(), steps.parentIds.longStream())));
     }
-    Node parent = current.nodes().getParent(replayed);
-    return parent != null
-            && Deletions.isReachedBy(
-                current.nodes(),
-                parent,
-                replayed,
-                marker -> mark.version().contains(sites.unpack(marker)))
-        ? NodeState.DELETED
-        : replayed.state;
+    return pastTree;
+  }
+
+  /**
+   * A replay lacks the ancestors that reject a move or delete a node, and the descendants that
+   * retain it.
+   */
+  private static void resolveInTree(Node replayed, PastTree tree) {
+    Node resolved = tree.resolvePath(replayed.id).getFirst();
+    if (Candidates.getFirst(resolved).id() == replayed.placement.id()) {
+      replayed.setPlacement(resolved.placement);
+    }
+    if (tree.mark.retainedNodes().contains(tree.sites.unpack(replayed.id))) {
+      replayed.state = NodeState.RETAINED;
+    } else {
+      replayed.state =
+          Deletions.isDeletedDirectly(replayed) || tree.isDeleted(replayed.id)
+              ? NodeState.DELETED
+              : NodeState.LIVE;
+    }
   }
 
   /** Returns what the consecutive edits of one site from {@code first} to {@code last} changed. */
   public List<Change> listChanges(Id node, Edit first, Edit last) {
-    if (!hasSources(node)) {
+    LongSet component = steps.findComponent(node);
+    if (component == null) {
       return List.of(createUnknownChange(node));
     }
     // Both states have what other sites changed between the two edits.
     Predicate<Edit> isEarlier = edit -> edit.timestamp() < last.timestamp();
     ComparedState before =
         replayEdits(
-            node,
-            replayed -> replayed.state,
+            component,
+            _ -> {},
             isEarlier.and(
                 edit -> edit.site() != first.site() || edit.lastCounter() < first.firstCounter()));
     ComparedState after =
-        replayEdits(
-            node,
-            replayed -> replayed.state,
-            isEarlier.or(edit -> edit.getId().equals(last.getId())));
+        replayEdits(component, _ -> {}, isEarlier.or(edit -> edit.getId().equals(last.getId())));
     Node present = Objects.requireNonNull(current.findNode(node));
     // Text that has been split off since was in an earlier member.
     Id owner = after.findNode(node) == null ? current.findSharedPredecessor(present, after) : node;
     return owner == null ? List.of() : ChangeFinder.listChanges(before, after, List.of(owner));
-  }
-
-  /** Returns whether the creation of each source of {@code node} has been added. */
-  private boolean hasSources(Id node) {
-    return stepsByNode
-        .keySet()
-        .containsAll(ReplaySources.findSources(current.nodes(), LongList.of(sites.pack(node))));
   }
 
   private static Change createUnknownChange(Id node) {
@@ -151,76 +132,18 @@ public final class ChangeHistory {
 
   /** {@code isIncluded} is asked in causal order. */
   private ComparedState replayEdits(
-      Id node, Function<Node, NodeState> states, Predicate<Edit> isIncluded) {
-    NodeReplay replay = new NodeReplay(current.nodes(), LongList.of(sites.pack(node)), true);
+      LongSet component, Consumer<Node> resolver, Predicate<Edit> isIncluded) {
+    NodeReplay replay = new NodeReplay(current.nodes().sites, component, true);
     FixedVersion.Builder version = new FixedVersion.Builder();
-    SortedMap<Integer, StoredStep> steps = new TreeMap<>();
-    replay
-        .getSourceIds()
-        .forEach(id -> stepsByNode.get(id).forEach(step -> steps.put(step.sequence, step)));
-    for (StoredStep step : steps.values()) {
-      if (isIncluded.test(step.edit)) {
-        step.action.accept(replay);
-        version.accept(step.edit.site(), step.edit.lastCounter());
+    for (StoredSteps.Step step : steps.listSteps(component)) {
+      if (isIncluded.test(step.edit())) {
+        step.action().accept(replay);
+        version.accept(step.edit().site(), step.edit().lastCounter());
       }
     }
     replay.resolveNodes();
-    replay.setStates(states);
+    replay.resolveInTree(resolver);
     replay.finishEdit();
     return new ComparedState(replay.getNodes(), version.build(), current.nodes());
-  }
-
-  /** Keeps the steps on the source nodes. The creation of a part is also a step on its family. */
-  private final class Recorder implements StepSink {
-    private final Edit edit;
-
-    Recorder(Edit edit) {
-      this.edit = edit;
-    }
-
-    @Override
-    public void createNode(
-        Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
-      long id = initial.id();
-      long family = childFamily == id ? textFamily : childFamily;
-      if (sourceIds.contains(id)) {
-        stepsByNode.put(id, new ArrayList<>());
-      }
-      Consumer<StepSink> action =
-          sink -> sink.createNode(initial, type, childFamily, textFamily, text);
-      StoredStep step = new StoredStep(stepCount++, edit, action);
-      for (long holder : new long[] {id, family}) {
-        if (stepsByNode.containsKey(holder)) {
-          stepsByNode.get(holder).add(step);
-        }
-      }
-    }
-
-    @Override
-    public void insertEntry(long node, Entry entry) {
-      addStep(node, sink -> sink.insertEntry(node, entry));
-    }
-
-    @Override
-    public void removeEntry(long node, long entryId) {
-      addStep(node, sink -> sink.removeEntry(node, entryId));
-    }
-
-    @Override
-    public void insertText(long family, int[] key, String characters, long copy) {
-      addStep(family, sink -> sink.insertText(family, key, characters, copy));
-    }
-
-    @Override
-    public void removeText(long family, int siteIndex, int offset, int length, long copy) {
-      addStep(family, sink -> sink.removeText(family, siteIndex, offset, length, copy));
-    }
-
-    private void addStep(long node, Consumer<StepSink> action) {
-      List<StoredStep> steps = stepsByNode.get(node);
-      if (steps != null) {
-        steps.add(new StoredStep(stepCount++, edit, action));
-      }
-    }
   }
 }

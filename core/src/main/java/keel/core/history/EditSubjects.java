@@ -99,9 +99,16 @@ public final class EditSubjects {
     return listSubjects(collectSteps(edit));
   }
 
-  /** As {@link #listSubjects(Edit)}, and adds the kinds of change that the edit can cause. */
-  public List<Id> listSubjects(Edit edit, Set<Change.Kind> kinds) {
+  /**
+   * As {@link #listSubjects(Edit)}, and adds the kinds of change that the edit can cause. Adds to
+   * {@code holders} each node from which it may have removed a boundary or an inheritable entry;
+   * see {@link PastTree#findAffectedParts}.
+   */
+  public List<Id> listSubjects(Edit edit, Set<Change.Kind> kinds, Collection<Id> holders) {
     Collector collector = collectSteps(edit);
+    if (!collector.replacesContentOnly()) {
+      holders.addAll(unpackIds(collector.removalIds));
+    }
     kinds.addAll(collector.kinds);
     return listSubjects(collector);
   }
@@ -219,7 +226,8 @@ public final class EditSubjects {
       return id; // Another node shows its content, or has shown it.
     }
     while (isDeleted && !node.hasDeleteMarker() && node.state != NodeState.LIVE) {
-      if (isNew.test(current.sites.unpack(node.placement.id()))
+      if (Stream.concat(Stream.of(node.placement), node.getEffectiveList(EntryKind.UNDO).stream())
+              .anyMatch(entry -> isNew.test(current.sites.unpack(entry.id())))
           && !isNew.test(current.sites.unpack(node.id))) {
         break; // The reader has not seen it in the deleted subtree.
       }
@@ -373,7 +381,17 @@ public final class EditSubjects {
     final LongSet namedIds = new LongLinkedOpenHashSet(2);
     final Set<Change.Kind> kinds = EnumSet.noneOf(Change.Kind.class);
     boolean isTyping = true;
+    final LongSet removalIds = new LongLinkedOpenHashSet(2);
     private final LongSet createdIds = new LongOpenHashSet(0);
+
+    /** The nodes that get a text head or a value, which replaces their earlier one. */
+    private final LongSet replacementIds = new LongOpenHashSet(2);
+
+    private boolean removesTextBoundary;
+
+    boolean replacesContentOnly() {
+      return !removesTextBoundary && replacementIds.containsAll(removalIds);
+    }
 
     @Override
     public void createNode(
@@ -393,7 +411,11 @@ public final class EditSubjects {
       namedIds.add(node);
       kinds.addAll(CHANGE_KINDS.getOrDefault(entry.kind(), List.of()));
       isTyping &= !OWN_KINDS.contains(entry.kind());
+      if (entry instanceof Entry.TextHead || entry instanceof Entry.Value) {
+        replacementIds.add(node);
+      }
       if (entry instanceof Entry.Tombstone tombstone) {
+        removesTextBoundary |= tombstone.characters().isEmpty();
         addOwners(subjects, node, tombstone.toRun());
       } else if (entry instanceof Entry.TextMerge merge) {
         merge.tombstones().forEach(tombstone -> addOwners(subjects, node, tombstone.toRun()));
@@ -410,6 +432,7 @@ public final class EditSubjects {
     @Override
     public void removeEntry(long node, long entryId) {
       namedIds.add(node);
+      removalIds.add(node);
     }
 
     @Override

@@ -79,7 +79,7 @@ public final class HistoryCheck {
         current.nodes(), LongArrayList.toList(nodes.stream().mapToLong(sites::pack)));
   }
 
-  private boolean hasAllSteps(long id) {
+  boolean hasAllSteps(long id) {
     if (!insertedByNode.containsKey(id)) {
       return false;
     }

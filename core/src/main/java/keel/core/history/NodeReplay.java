@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import keel.core.Id;
 import keel.core.NodeState;
@@ -22,6 +22,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeBacking;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
+import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.tree.Candidates;
@@ -53,10 +54,15 @@ public final class NodeReplay implements StepSink {
    * @param mergesText if false, text heads are left out, so a text shows all its stored characters
    */
   public NodeReplay(NodeSource current, LongCollection nodeIds, boolean mergesText) {
+    this(current.sites, ReplaySources.findSources(current, nodeIds), mergesText);
+  }
+
+  /** {@code sourceIds} must include the sources of each of them. */
+  NodeReplay(SiteTable sites, LongSet sourceIds, boolean mergesText) {
     this.mergesText = mergesText;
-    sourceIds = ReplaySources.findSources(current, nodeIds);
-    nodes = new NodeTable(current.sites, new HeapBacking());
-    order = new EntryOrder(current.sites);
+    this.sourceIds = sourceIds;
+    nodes = new NodeTable(sites, new HeapBacking());
+    order = new EntryOrder(sites);
     texts = new IndexedIntegrator(nodes, new TreeResolver(nodes, new TreeSummary()));
   }
 
@@ -98,9 +104,9 @@ public final class NodeReplay implements StepSink {
     unresolvedIds.clear();
   }
 
-  /** Gives each resolved node of the current edit the state that only a tree can tell. */
-  void setStates(Function<Node, NodeState> states) {
-    nodes.getTouchedNodes().forEach(node -> node.state = states.apply(node));
+  /** Gives each resolved node of the current edit what only a tree can tell. */
+  void resolveInTree(Consumer<Node> resolver) {
+    nodes.getTouchedNodes().forEach(resolver);
   }
 
   /** A member that is not replayed passes everything on. */

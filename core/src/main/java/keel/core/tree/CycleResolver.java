@@ -10,6 +10,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
 import keel.core.state.Node;
+import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The cost is their number times the depth.
  */
 @SuppressWarnings("ReferenceEquality")
-final class CycleResolver {
+public final class CycleResolver {
   private final NodeTable nodes;
   private final TreeSummary summary;
-  private final EntryOrder order;
   private final Consumer<Node> beforeRelocation;
   private final RejectionIndex rejections = new RejectionIndex();
 
@@ -36,7 +36,6 @@ final class CycleResolver {
   CycleResolver(NodeTable nodes, TreeSummary summary, Consumer<Node> beforeRelocation) {
     this.nodes = nodes;
     this.summary = summary;
-    this.order = new EntryOrder(nodes.sites);
     this.beforeRelocation = beforeRelocation;
   }
 
@@ -116,7 +115,7 @@ final class CycleResolver {
         node = Objects.requireNonNull(nodes.getParent(node))) {
       node.visitStamp = 0;
     }
-    Node loser = findLatest(member);
+    Node loser = findLatest(nodes, member);
     Node node = member;
     do {
       rejections.addMember(loser.id, node.id);
@@ -126,13 +125,14 @@ final class CycleResolver {
     return loser;
   }
 
-  private Node findLatest(Node member) {
+  /** Returns the node with the latest candidate on the cycle of {@code member}. */
+  public static Node findLatest(NodeSource nodes, Node member) {
     Node latest = null;
     Node node = member;
     do {
       Entry.Placement candidate = node.placement;
       if (candidate.kind() != EntryKind.INITIAL
-          && (latest == null || comparePriorities(candidate, latest.placement) > 0)) {
+          && (latest == null || comparePriorities(nodes, candidate, latest.placement) > 0)) {
         latest = node;
       }
       node = Objects.requireNonNull(nodes.getParent(node));
@@ -145,10 +145,12 @@ final class CycleResolver {
   }
 
   /** The parts of one node can share a target; the later part then counts as the later move. */
-  private int comparePriorities(Entry.Placement first, Entry.Placement second) {
+  private static int comparePriorities(
+      NodeSource nodes, Entry.Placement first, Entry.Placement second) {
     int result =
-        order.compareTimes(
-            first.moveTimestamp(), first.moveId(), second.moveTimestamp(), second.moveId());
+        new EntryOrder(nodes.sites)
+            .compareTimes(
+                first.moveTimestamp(), first.moveId(), second.moveTimestamp(), second.moveId());
     return result != 0 ? result : OrderKeys.compare(first.key(), second.key(), nodes.sites);
   }
 }

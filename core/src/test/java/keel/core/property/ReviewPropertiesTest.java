@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,18 +18,19 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Replacement;
+import keel.core.codec.EditedNodes;
 import keel.core.document.BulkEdit;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeHistory;
+import keel.core.history.EditReader;
 import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
 import keel.core.history.ReadMark;
 import keel.core.search.SearchText;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reverts and lists of changes on random concurrent histories. */
 class ReviewPropertiesTest {
@@ -120,17 +122,11 @@ class ReviewPropertiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replay lacks the undone deletion of an ancestor",
-      withExceptions = AssertionError.class)
   void earlierTextOmitsAParagraphThatWasRestoredAndThenJoined() {
     checkEarlierValues(new RandomHistory(1343, true));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the removal of a boundary names no part",
-      withExceptions = AssertionError.class)
   void unreadChangesCoverAPartThatAnotherSplitReplaces() {
     checkUnreadChanges(new RandomHistory(873, true));
   }
@@ -145,8 +141,7 @@ class ReviewPropertiesTest {
     Replica replica = history.replicas.getFirst();
     DocumentSnapshot after = replica.document.createSnapshot();
     List<Id> nodes = Dumps.listAllNodes(after).stream().map(NodeView::id).toList();
-    ChangeHistory changes = after.startChangeHistory(nodes);
-    listEdits(replica).forEach(changes::addEdit);
+    ChangeHistory changes = after.readChangeHistory(nodes, createReader(listEdits(replica)), false);
     Set<Id> visible =
         Dumps.exportSubtree(before, before.getRootId()).stream()
             .map(NodeView::id)
@@ -226,15 +221,16 @@ class ReviewPropertiesTest {
 
           List<Edit> stored = new ArrayList<>(all);
           stored.subList(Math.max(0, gapEnd - 10), gapEnd).clear();
-          List<Id> nodes = listReplayableNodes(snapshot, stored);
-          ChangeHistory expected = snapshot.startChangeHistory(nodes);
-          all.forEach(expected::addEdit);
-          ChangeHistory actual = snapshot.startChangeHistory(nodes);
-          stored.forEach(actual::addEdit);
+          List<Id> nodes = Dumps.listAllNodes(snapshot).stream().map(NodeView::id).toList();
+          ChangeHistory expected = snapshot.readChangeHistory(nodes, createReader(all), false);
+          ChangeHistory actual = snapshot.readChangeHistory(nodes, createReader(stored), true);
           for (Id node : nodes) {
             List<Change> changes = actual.listUnreadChanges(node, read, "reader");
-            assertThat(changes).isEqualTo(expected.listUnreadChanges(node, read, "reader"));
-            checkedCount[0] += changes.size();
+            List<Change> complete = expected.listUnreadChanges(node, read, "reader");
+            Change unknown = new Change(node, Change.Kind.UNKNOWN, null, "", "", null);
+            assertThat(complete).doesNotContain(unknown);
+            assertThat(changes).isIn(complete, List.of(unknown));
+            checkedCount[0] += changes.equals(complete) ? changes.size() : 0;
           }
         });
     assertThat(checkedCount[0]).isGreaterThan(100);
@@ -288,18 +284,21 @@ class ReviewPropertiesTest {
   private static Set<Id> listNamedNodes(
       ReadMark read, DocumentSnapshot snapshot, List<Edit> edits) {
     EditSubjects subjects = snapshot.createEditSubjects();
+    Set<Id> holders = new HashSet<>();
     List<Id> edited =
         edits.stream()
             .filter(edit -> !read.version().contains(edit.getId()))
-            .flatMap(edit -> subjects.listSubjects(edit).stream())
+            .flatMap(edit -> subjects.listSubjects(edit, new HashSet<>(), holders).stream())
             .toList();
     List<Id> reported =
         Stream.concat(edited.stream(), subjects.findMergedMembers(edited).keySet().stream())
             .map(node -> subjects.findReportedNode(node, id -> !read.version().contains(id)))
             .collect(Collectors.toCollection(ArrayList::new));
     reported.addAll(subjects.findIndirectChanges(edited, read, snapshot.createReadMark()).keySet());
-    ChangeHistory changes = snapshot.startChangeHistory(reported);
-    edits.forEach(changes::addEdit);
+    EditReader reader = createReader(edits);
+    reported.addAll(
+        snapshot.createPastTree(read, "reader", reader).findAffectedParts(holders).keySet());
+    ChangeHistory changes = snapshot.readChangeHistory(reported, reader, false);
     return reported.stream()
         .flatMap(node -> changes.listUnreadChanges(node, read, "reader").stream())
         .flatMap(
@@ -314,6 +313,14 @@ class ReviewPropertiesTest {
     return Dumps.exportSubtree(snapshot, snapshot.getRootId()).stream()
         .filter(node -> !(node.label() + node.text()).isEmpty())
         .collect(Collectors.toMap(NodeView::id, node -> node.label() + "|" + node.text()));
+  }
+
+  /** As the index of a peer's storage does, it omits the edits that name no requested node. */
+  private static EditReader createReader(List<Edit> edits) {
+    return (nodes, consumer) ->
+        edits.stream()
+            .filter(edit -> !Collections.disjoint(EditedNodes.list(edit), nodes))
+            .forEach(consumer);
   }
 
   private static List<Edit> listEdits(Replica replica) {

@@ -133,8 +133,8 @@ class ChangeFinderTest {
             .filter(edit -> !before.getVersion().contains(edit.getId()))
             .flatMap(edit -> after.createEditSubjects().listSubjects(edit).stream())
             .toList();
-    ChangeHistory history = after.startChangeHistory(subjects);
-    author.log.forEach(history::addEdit);
+    ChangeHistory history =
+        after.readChangeHistory(subjects, (_, consumer) -> author.log.forEach(consumer), false);
     assertThat(
             subjects.stream()
                 .flatMap(

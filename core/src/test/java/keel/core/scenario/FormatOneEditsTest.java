@@ -255,8 +255,10 @@ class FormatOneEditsTest {
     peer.receiveEdits(readEdits("delete and split"));
     Edit split = peer.log.getLast();
     Id half = Document.listCreatedNodes(split).getFirst();
-    ChangeHistory history = peer.document.createSnapshot().startChangeHistory(List.of(half));
-    peer.log.forEach(history::addEdit);
+    ChangeHistory history =
+        peer.document
+            .createSnapshot()
+            .readChangeHistory(List.of(half), (_, consumer) -> peer.log.forEach(consumer), false);
 
     assertThat(history.listChanges(half, split, split))
         .extracting(Change::kind)
