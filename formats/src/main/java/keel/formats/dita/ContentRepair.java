@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import keel.formats.schema.ContentState;
 import keel.formats.schema.ElementType;
+import keel.formats.xml.Conditions;
 import keel.formats.xml.Flattening;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
@@ -42,6 +43,18 @@ final class ContentRepair {
           List.of("p", "cmd", "shortdesc"),
           List.of("row", "strow"),
           List.of("entry", "stentry"));
+
+  /** The names that a heading row and its cells get after another row. */
+  private static final Map<String, String> BODY_NAMES =
+      Map.of(
+          "sthead", "strow",
+          "chhead", "chrow",
+          "choptionhd", "choption",
+          "chdeschd", "chdesc",
+          "prophead", "property",
+          "proptypehd", "proptype",
+          "propvaluehd", "propvalue",
+          "propdeschd", "propdesc");
 
   private static final Map<String, List<String>> GROUP_NAMES =
       Map.of(
@@ -214,16 +227,19 @@ final class ContentRepair {
     String requiredName = state.isFinal ? "" : state.findCompletion(FILLER_NAMES).getFirst();
     boolean holdsContent = state.acceptsName(XmlNode.TEXT) || state.acceptsName("p");
     XmlNode next = findNextSibling();
+    String bodyName = BODY_NAMES.get(child.name);
+    if (bodyName != null && state.acceptsName(bodyName)) {
+      newName = bodyName;
+    }
     if (newName != null) {
       Tags.renameElement(child, newName);
       acceptChild(child);
     } else if (openContainer != null
         && (openContainer.name.equals(child.name) || groupNames.contains(openContainer.name))) {
-      openContainer.insertChildren(
+      insertContent(
+          openContainer,
           Integer.MAX_VALUE,
-          groupNames.contains(openContainer.name)
-              ? List.of(child)
-              : Translator.wrapInlineRuns(child.getChildren(), "p"));
+          groupNames.contains(openContainer.name) ? List.of(child) : extractBlocks(child));
     } else if (METADATA_NAMES.contains(child.name)) {
       Tags.renameElement(child, "data");
       pending.push(child);
@@ -253,10 +269,20 @@ final class ContentRepair {
         && next != null
         && next.name.matches("(sub)?step")
         && state.acceptsName(next.name)) {
-      next.insertChildren(0, List.of(child)); // A warning precedes its step's command.
+      insertContent(next, 0, List.of(child)); // A warning precedes its step's command.
     } else {
       moveIntoContainer(child, next);
     }
+  }
+
+  private static void insertContent(XmlNode container, int index, List<XmlNode> content) {
+    Conditions.moveToChildren(container, container.name.matches("(sub)?step") ? "cmd" : "p");
+    container.insertChildren(index, content);
+  }
+
+  private static List<XmlNode> extractBlocks(XmlNode container) {
+    Conditions.moveToChildren(container, "p");
+    return Translator.wrapInlineRuns(container.getChildren(), "p");
   }
 
   private void moveIntoContainer(XmlNode child, @Nullable XmlNode next) {
@@ -275,14 +301,15 @@ final class ContentRepair {
       while (!next.equals(pending.peek())) {
         strays.add(pending.pop());
       }
-      next.insertChildren(
+      insertContent(
+          next,
           !ITEM_NAMES.contains(next.name)
                   && next.pinChildren().stream().anyMatch(node -> node.name.equals("title"))
               ? 1
               : 0,
           strays);
     } else if (openContainer != null) {
-      openContainer.insertChildren(Integer.MAX_VALUE, List.of(child));
+      insertContent(openContainer, Integer.MAX_VALUE, List.of(child));
     } else if (next != null) {
       postponeChild(child, next);
     } else {

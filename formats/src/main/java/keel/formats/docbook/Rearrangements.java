@@ -3,6 +3,7 @@ package keel.formats.docbook;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import keel.formats.xml.Conditions;
 import keel.formats.xml.Flattening;
 import keel.formats.xml.Translator;
 import keel.formats.xml.Vocabulary;
@@ -41,6 +42,7 @@ final class Rearrangements {
     for (XmlNode child : Translator.wrapInlineRuns(children, "para")) {
       if (child.name.equals(itemName)) {
         if (!strays.isEmpty()) {
+          Conditions.moveToChildren(child, "para");
           child.insertChildren(TagRepair.startsWithTitle(child) ? 1 : 0, strays);
           strays.clear();
         }
@@ -52,6 +54,7 @@ final class Rearrangements {
       }
     }
     if (lastItem != null && !strays.isEmpty()) {
+      Conditions.moveToChildren(lastItem, "para");
       lastItem.insertChildren(Integer.MAX_VALUE, strays);
     }
     return result;

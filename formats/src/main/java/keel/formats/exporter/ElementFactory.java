@@ -1,6 +1,7 @@
 package keel.formats.exporter;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -39,6 +40,8 @@ final class ElementFactory {
   private static final List<String> NOTICE_ATTRIBUTES =
       List.of("applicRefId", "cautionRefs", "warningRefs");
   private static final Set<String> TEXT_HOLDERS = Set.of("para", "programlisting", "title");
+  private static final Set<String> LIST_SEPARATORS =
+      Set.of("stepsection", "data", XmlNode.COMMENT, XmlNode.INSTRUCTION);
   private static final List<String> UNCHECKED_FLAGS =
       List.of(Reserved.UNCHECKED_TAG, Reserved.UNCHECKED_CONTENT);
 
@@ -76,6 +79,9 @@ final class ElementFactory {
   private final PresentedElements presented;
   private final ModuleReferences modules;
   private long remainingReusedCount;
+
+  /** The content references into which a repair can move a sibling; a resolver would discard it. */
+  private final Set<Id> expandedReferences = new HashSet<>();
 
   /** The exported section, or its topic, which repeats the conditions of its ancestors. */
   private @Nullable Id noticeHolder;
@@ -136,6 +142,10 @@ final class ElementFactory {
 
   private void appendElement(
       NodeView node, XmlNode element, XmlNode parent, Context context, List<XmlNode> siblings) {
+    if (expandedReferences.contains(node.id())) {
+      appendPresented(node, element, context, siblings);
+      return;
+    }
     boolean spellsOutNotices = !references.rewriteReferences(node, element);
     if (spellsOutNotices) {
       NOTICE_ATTRIBUTES.forEach(name -> element.setAttribute(name, null));
@@ -377,6 +387,7 @@ final class ElementFactory {
     if (isRow && index.isRetained(node.id()) && !element.name.equals("row")) {
       appendRetainedCells(node, element, context, children);
     } else {
+      selectExpandedReferences(childNodes);
       for (NodeView child : childNodes) {
         if (!notes.isEmpty()
             && (Role.fromType(child.type()) == Role.ITEM || tree.isSection(child))) {
@@ -407,6 +418,32 @@ final class ElementFactory {
       }
     }
     return children;
+  }
+
+  /** Content between items moves into the next item, or else into the last. */
+  private void selectExpandedReferences(List<NodeView> siblings) {
+    NodeView lastItem = null;
+    boolean hasMisplacedContent = false;
+    for (NodeView sibling : siblings) {
+      if (Role.fromType(sibling.type()) == Role.ITEM) {
+        if (hasMisplacedContent) {
+          expandIfReference(sibling);
+        }
+        lastItem = sibling;
+        hasMisplacedContent = false;
+      } else {
+        hasMisplacedContent |= !LIST_SEPARATORS.contains(sibling.type());
+      }
+    }
+    if (hasMisplacedContent && lastItem != null) {
+      expandIfReference(lastItem);
+    }
+  }
+
+  private void expandIfReference(NodeView item) {
+    if (presenter.findReusedNode(item) != null) {
+      expandedReferences.add(item.id());
+    }
   }
 
   /** Outside the CALS model, only a cell for each deleted one keeps the others in their columns. */

@@ -36,8 +36,6 @@ final class Profile {
 
   static final Set<String> TECHNICAL_ATTRIBUTES = readNames("technicalAttributes");
   static final Set<String> VALUE_ATTRIBUTES = readNames("valueAttributes");
-  static final Set<String> CONDITION_ATTRIBUTES = readNames("conditionAttributes");
-  static final Set<String> DELETION_FLAGS = readNames("deletionFlags");
 
   /** The word before the number of a titled block. */
   static final Map<String, String> CAPTION_WORDS = readGroup("captionWord.");

@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keel.formats.schema.ElementType;
 import keel.formats.schema.Schema;
+import keel.formats.xml.Conditions;
 import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Vocabulary;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,7 @@ final class Wording {
     boolean isDeleted =
         unused
             .entrySet()
-            .removeIf(
-                entry -> Profile.DELETION_FLAGS.contains(entry.getKey() + "." + entry.getValue()));
+            .removeIf(entry -> Conditions.isDeletionFlag(entry.getKey(), entry.getValue()));
     String template =
         Objects.requireNonNullElse(
             selectRule(Profile.TEMPLATES, Profile.getRuleName(element.type()), unused), "");
@@ -59,7 +59,7 @@ final class Wording {
               && (!isContainer || "line".equals(Profile.STYLES.get(element.type())))) {
             after.append(' ').append(Profile.UNITS.getOrDefault(value, value)).append(' ');
           } else if (!value.isBlank()
-              && (isCondition(name, value)
+              && (Conditions.isCondition(name, value)
                   || carriesValue(vocabulary, element.type(), declaration, name))) {
             values.add(formatWords(name) + ": " + value);
           }
@@ -90,9 +90,9 @@ final class Wording {
     new TreeMap<>(attributes)
         .forEach(
             (name, value) -> {
-              if (Profile.DELETION_FLAGS.contains(name + "." + value)) {
+              if (Conditions.isDeletionFlag(name, value)) {
                 text.append(" [deleted]");
-              } else if (isCondition(name, value) && !value.isBlank()) {
+              } else if (Conditions.isCondition(name, value) && !value.isBlank()) {
                 text.append(" [" + formatWords(name) + ": " + value + "]");
               }
             });
@@ -142,11 +142,6 @@ final class Wording {
 
   private static @Nullable ElementType findDeclaration(Vocabulary vocabulary, String type) {
     return Schema.hasSchema(vocabulary) ? Schema.getSchema(vocabulary).findType(type) : null;
-  }
-
-  private static boolean isCondition(String name, String value) {
-    return Profile.CONDITION_ATTRIBUTES.contains(name)
-        || Profile.CONDITION_ATTRIBUTES.contains(name + "." + value);
   }
 
   private static boolean carriesValue(

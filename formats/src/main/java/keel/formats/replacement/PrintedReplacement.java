@@ -32,6 +32,8 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     implements NodePlanner {
   private static final Set<String> SCRIPT_STYLES = Set.of("superscript", "subscript");
 
+  private static final String NAVIGATION_TITLE = "navtitle";
+
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   private static final Pattern EXPONENT_SIGN = Pattern.compile("(?<=[\\p{L}\\p{N}])[-+−–]\\d");
@@ -46,6 +48,7 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
 
   public int countMatches(NodeView node) {
     return listLabelMatches(node).size()
+        + listNavigationTitleMatches(node).size()
         + (isTitleNode(node) ? 0 : listTextMatches(node).size())
         + listObjectChanges(node).stream().mapToInt(ObjectChange::matchCount).sum();
   }
@@ -60,6 +63,7 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     List<Change> changes = new ArrayList<>();
     changes.add(
         new Change(node.id(), Change.Kind.RENAMED, null, node.label(), replaceInLabel(node), null));
+    changes.add(createNavigationTitleChange(node));
     if (!isTitleNode(node)) {
       changes.add(
           createTextChange(
@@ -80,6 +84,11 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     String label = replaceInLabel(node);
     if (!label.equals(node.label())) {
       operations.add(new Operation.Relabel(node.id(), label, node.label()));
+    }
+    Change navigationTitle = createNavigationTitleChange(node);
+    if (!navigationTitle.before().equals(navigationTitle.after())) {
+      operations.add(
+          new Operation.SetAttribute(node.id(), NAVIGATION_TITLE, navigationTitle.after()));
     }
     for (ObjectChange object : listObjectChanges(node)) {
       // A new character makes concurrent changes of one object a conflict of the text.
@@ -159,6 +168,33 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     boolean isAligned = title.source().startsWith(node.label());
     return listMatches(
         new InlineContent(node.label(), List.of()), isAligned ? title.spans() : List.of());
+  }
+
+  private Change createNavigationTitleChange(NodeView node) {
+    InlineContent title = getNavigationTitle(node);
+    return new Change(
+        node.id(),
+        Change.Kind.ATTRIBUTE,
+        NAVIGATION_TITLE,
+        title.text(),
+        applyMatches(title, listNavigationTitleMatches(node)).text(),
+        null);
+  }
+
+  /** The attribute is printed only if its DITA map entry has no other title. */
+  private List<Match> listNavigationTitleMatches(NodeView node) {
+    InlineContent title = getNavigationTitle(node);
+    return replacement.occursIn(title.text())
+            && presenter.findLabelNode(getPresentedNode(node)).label().isEmpty()
+            && Titles.computeLabel(
+                    presenter.presentNode(getPresentedNode(node), true).title().formatPrinted())
+                .equals(Titles.computeLabel(title.text()))
+        ? listMatches(title, List.of())
+        : List.of();
+  }
+
+  private static InlineContent getNavigationTitle(NodeView node) {
+    return new InlineContent(node.attributes().getOrDefault(NAVIGATION_TITLE, ""), List.of());
   }
 
   /** After a rename, the text of a title node is no longer printed. */

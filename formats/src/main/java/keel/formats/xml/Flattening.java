@@ -24,6 +24,9 @@ public final class Flattening {
         }
       }
     }
+    Conditions.selectAttributes(element)
+        .forEach(
+            (name, value) -> nodes.addFirst(XmlNode.createText("[" + name + ": " + value + "] ")));
     return nodes;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import keel.core.Mark;
 import keel.core.NodeView;
@@ -22,7 +23,14 @@ public record InlineContent(String text, List<Mark> marks) {
           .thenComparingInt(span -> -span.to)
           .thenComparingInt(Span::rank);
 
-  /** Returns the inline nodes; a mark that crosses the end of another is cut in two there. */
+  /** Two adjacent elements of such a type read as one. */
+  private static final Set<String> FORMAT_TYPES =
+      Resources.parseNames(
+          "b codeph emphasis i link literal sub subScript subscript sup superScript superscript u verbatimText");
+
+  /**
+   * Returns the inline nodes. Of two crossing marks, it divides a format, or else the later one.
+   */
   public List<XmlNode> createNodes() {
     if (marks.isEmpty()) {
       return text.isEmpty() ? List.of() : List.of(XmlNode.createText(text));
@@ -30,7 +38,7 @@ public record InlineContent(String text, List<Mark> marks) {
     PriorityQueue<Span> spans = new PriorityQueue<>(OUTER_FIRST);
     for (Mark mark : marks) {
       // An object is innermost, even if the text around it was marked later.
-      int rank = spans.size() + (isObject(mark) ? marks.size() : 0);
+      int rank = spans.size() + (isObject(mark) ? marks.size() + 1 : 0);
       spans.add(new Span(mark.from(), mark.to(), rank, mark));
     }
     List<XmlNode> roots = new ArrayList<>();
@@ -49,6 +57,12 @@ public record InlineContent(String text, List<Mark> marks) {
         continue;
       }
       spans.remove();
+      int cutOffset = findCutOffset(span);
+      if (cutOffset < span.to) {
+        spans.add(new Span(span.from, cutOffset, span.rank, span.mark));
+        spans.add(new Span(cutOffset, span.to, marks.size(), span.mark));
+        continue;
+      }
       if (span.to > parent.to) {
         spans.add(new Span(parent.to, span.to, span.rank, span.mark));
       }
@@ -67,6 +81,29 @@ public record InlineContent(String text, List<Mark> marks) {
       parent.children.add(element);
     }
     return roots;
+  }
+
+  /**
+   * Returns the first start of an indivisible mark that crosses the end of a format, or else that
+   * end.
+   */
+  private int findCutOffset(Span span) {
+    return !isFormat(span.mark)
+        ? span.to
+        : marks.stream()
+            .filter(
+                mark ->
+                    span.from < mark.from()
+                        && mark.from() < span.to
+                        && span.to < mark.to()
+                        && !isFormat(mark))
+            .mapToInt(Mark::from)
+            .min()
+            .orElse(span.to);
+  }
+
+  private static boolean isFormat(Mark mark) {
+    return FORMAT_TYPES.contains(mark.type()) && XmlNode.findXmlId(mark.attributes()) == null;
   }
 
   /**

@@ -70,6 +70,7 @@ public final class S1000dStructure {
       if (child.name.equals("proceduralStep")) {
         List<XmlNode> strays = result.subList(stepEnd < 0 ? result.size() : stepEnd, result.size());
         if (strays.stream().anyMatch(node -> node.name.matches("warning|caution|note"))) {
+          Conditions.moveToChildren(child, "para");
           List<XmlNode> content = child.pinChildren();
           child.insertChildren(
               !content.isEmpty() && content.getFirst().name.equals("title") ? 1 : 0, strays);
