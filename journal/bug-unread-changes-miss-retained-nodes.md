@@ -1,4 +1,4 @@
-# Unread changes miss that a deleted node is shown again, or no longer (open)
+# Unread changes miss that a deleted node is shown again, or no longer: a first attempt
 
 - **Found by:** `ReviewPropertiesTest`, without its exclusion of retained nodes.
 - **Symptom:** 31 of 300 random histories have a visible difference that no change names. In 28, a node became or ceased to be
@@ -10,4 +10,4 @@
   a descendant that has left since. The attempt was withdrawn.
 - **Untried:** Comparing with the whole state at the mark is exact. It costs a rebuild of that state for each reader and mark, and
   gives nothing across a history gap.
-- **Test:** `ReviewPropertiesTest.unreadChangesCoverRetainedNodes` is expected to fail.
+- **Fix and test:** See [the second attempt](bug-unread-retained-nodes.md).

@@ -7,4 +7,4 @@
   Rebuilding the whole state at each mark was rejected, as it replays the whole history.
 - **Test:** `ReviewPropertiesTest` without its exclusions, and `ChangeListingApiTest.retainedSectionThatLosesItsLastChildIsListedAsDeleted`.
 - **Cost:** A mark and a token grow with the retained nodes. A migrated mark assumes those of the moment of the upgrade.
-- **Open:** 5 of 6,000 further checks fail, with two causes that have expected-to-fail tests there. In both, the present text is listed correctly.
+- **Later:** [The present tree did not suffice](bug-unread-changes-lack-past-tree.md) after an undo.

@@ -11,8 +11,8 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Replacement;
 import keel.core.document.Document;
-import keel.formats.presentation.Presenter;
 import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.replacement.PrintedReplacement;
 import org.junit.jupiter.api.Test;
@@ -31,7 +31,8 @@ class PrintedReplacementTest {
             formatTopic("a", "<p>Stop P-40.</p>"));
     PrintedReplacement replacement =
         new PrintedReplacement(
-            new Presenter(new ManualTree(document.createSnapshot()), () -> TargetIndex.EMPTY), new Replacement("P-40", "P-60", true, false));
+            new Presenter(new ManualTree(document.createSnapshot()), () -> TargetIndex.EMPTY),
+            new Replacement("P-40", "P-60", true, false));
     List<NodeView> nodes = XmlFixture.listNodes(document);
     assertThat(nodes.stream().mapToInt(replacement::countMatches).sum()).isEqualTo(2);
 

@@ -237,6 +237,30 @@ class ChangeListingApiTest {
         .containsExactlyInAnyOrder(moved, fuel.getFirst());
   }
 
+  @Test
+  void paragraphThatAnEqualSplitReplacesIsListed() throws Exception {
+    String paragraph = peer.insertNode("root", "{'type':'para','text':'Open. Vent.'}").getFirst();
+    String split = "{'op':'splitText','node':'%s','offset':6}";
+    String edit = peer.applyEdit(split, paragraph).get("edit").asText();
+    peer.sendPost("/changes/read", "{'reader':'Ben'}").getJson();
+    peer.applyEdit("{'op':'undo','edit':'%s'}", edit);
+    peer.applyEdit(split, paragraph);
+    assertThat(listValues("/changes?reader=Ben", "kind")).contains("joined", "split");
+  }
+
+  @Test
+  void earlierTextOmitsAParagraphOfASectionThatWasDeleted() throws Exception {
+    String host = peer.insertNode("root", "{'type':'para','text':'Open. '}").getFirst();
+    String hidden = peer.insertNode(fuel.getFirst(), "{'type':'para','text':'Vent.'}").getFirst();
+    String edit =
+        peer.applyEdit("{'op':'delete','node':'%s'}", fuel.getFirst()).get("edit").asText();
+    peer.sendPost("/changes/read", "{'reader':'Ben'}").getJson();
+    peer.applyEdit("{'op':'undo','edit':'%s'}", edit);
+    moveNode(hidden, "root");
+    peer.applyEdit("{'op':'joinText','node':'%s','target':'%s'}", hidden, host);
+    assertThat(listValues("/changes?reader=Ben", "kind")).contains("text");
+  }
+
   private void restartPeer() throws Exception {
     peer.close();
     peer = PeerFixture.startPeer(directory, null);

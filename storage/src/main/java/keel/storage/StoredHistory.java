@@ -30,12 +30,7 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
 
   /** The changes of a node that a gap affects have the kind {@code UNKNOWN}. */
   public ChangeHistory readChanges(Collection<Id> nodes) {
-    Collection<Id> replayable = listReplayableNodes(nodes);
-    ChangeHistory changes = snapshot.startChangeHistory(replayable);
-    if (!replayable.isEmpty()) {
-      edits.forEachEditAcrossGaps(changes.listSourceNodes(), changes::addEdit);
-    }
-    return changes;
+    return snapshot.readChangeHistory(nodes, edits::forEachEditAcrossGaps, !isComplete());
   }
 
   /**

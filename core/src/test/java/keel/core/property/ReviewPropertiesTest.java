@@ -131,6 +131,13 @@ class ReviewPropertiesTest {
     checkUnreadChanges(new RandomHistory(873, true));
   }
 
+  @Test
+  void unreadChangesCoverIndirectEffectsOfUndos() {
+    Stream.of(4017, 7364, 10107).forEach(seed -> checkUnreadChanges(new RandomHistory(seed, true)));
+    Stream.of(1416, 1569, 2173, 8518)
+        .forEach(seed -> checkUnreadChanges(new RandomHistory(seed, false)));
+  }
+
   /** Returns the number of checked changes. */
   private static int checkEarlierValues(RandomHistory history) {
     int changeCount = 0;

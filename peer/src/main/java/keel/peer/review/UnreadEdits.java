@@ -53,6 +53,11 @@ final class UnreadEdits {
       kindsByAuthor.computeIfAbsent(author, _ -> EnumSet.noneOf(Change.Kind.class)).addAll(kinds);
       timeMillis = Math.max(timeMillis, editMillis);
     }
+
+    void addActivity(Activity other) {
+      other.kindsByAuthor.forEach(
+          (author, kinds) -> addEdit(author, kinds, other.timeMillis, other.position));
+    }
   }
 
   record Section(Id id, List<Id> nodes, boolean affectsReader) {}
@@ -70,6 +75,12 @@ final class UnreadEdits {
 
   private final int deviceId;
   private final Map<Id, Activity> activities = new HashMap<>();
+
+  /** The removals of entries in the current scan, by the node that had the entry. */
+  private final Map<Id, Activity> removalActivities = new HashMap<>();
+
+  /** The parts that a removal of an entry has undone, moved or restored. */
+  private final Map<Id, Activity> partActivities = new HashMap<>();
 
   /** For each node, the position of the reader's first edit of it. */
   private final Map<Id, Long> ownPositions = new HashMap<>();
@@ -117,6 +128,17 @@ final class UnreadEdits {
               return remainingCount[0] > 0 && editCount < maxCount;
             });
     isTruncated |= remainingCount[0] > 0;
+    history
+        .snapshot()
+        .createPastTree(mark, reader, history.edits()::forEachEditAcrossGaps)
+        .findAffectedParts(removalActivities.keySet())
+        .forEach(
+            (part, holders) ->
+                holders.stream()
+                    .map(removalActivities::get)
+                    .forEach(
+                        partActivities.computeIfAbsent(part, _ -> new Activity())::addActivity));
+    removalActivities.clear();
     end = history.snapshot().createReadMark();
     groupBySection(
         subjects, new Containers(history.snapshot(), presenter), new DocumentOrder(presenter.tree));
@@ -176,7 +198,8 @@ final class UnreadEdits {
 
   private void addEdit(Edit edit, EditSubjects subjects) {
     Set<Change.Kind> kinds = EnumSet.noneOf(Change.Kind.class);
-    List<Id> nodes = subjects.listSubjects(edit, kinds);
+    List<Id> holders = new ArrayList<>();
+    List<Id> nodes = subjects.listSubjects(edit, kinds, holders);
     if (nodes.isEmpty()) {
       return;
     }
@@ -192,6 +215,11 @@ final class UnreadEdits {
     }
     editCount++;
     authors.add(author);
+    for (Id holder : holders) {
+      removalActivities
+          .computeIfAbsent(holder, _ -> new Activity())
+          .addEdit(author, kinds, edit.wallClockMillis(), position);
+    }
     for (Id node : nodes) {
       activities
           .computeIfAbsent(node, _ -> new Activity())
@@ -211,9 +239,7 @@ final class UnreadEdits {
   private Activity mergeActivities(Collection<Id> editedNodes) {
     Activity merged = new Activity();
     for (Id edited : editedNodes) {
-      Activity cause = Objects.requireNonNull(activities.get(edited));
-      cause.kindsByAuthor.forEach(
-          (author, kinds) -> merged.addEdit(author, kinds, cause.timeMillis, cause.position));
+      merged.addActivity(Objects.requireNonNull(activities.get(edited)));
     }
     return merged;
   }
@@ -235,6 +261,7 @@ final class UnreadEdits {
                         : mergeActivities(
                             causes.stream().filter(activities::containsKey).toList())));
     changed.values().removeIf(activity -> activity.kindsByAuthor.isEmpty());
+    partActivities.forEach(changed::putIfAbsent);
     return changed;
   }
 
