@@ -11,6 +11,4 @@
   and another that removals by code unit divided a surrogate pair (`deletionOfFormatOneDividesNoSurrogatePair`).
 - **Test:** `FormatOneEditsTest.concurrentSplicesLoseNoWordAndShowOnlyAuthoredOnes`.
 - **Cost:** the 0.1.0 author's text is always the shown side. The other has `[…]`, as no state holds what 0.1.0 removed; the node's history has it whole.
-- **Remains:** a later edit that has seen a word change removes it, and with it the gap (`deletionOfFormatOneFusesNoWordAfterAnotherEdit`, expected to fail).
-  **Failed attempt:** that edit stored each gap. Both sides of a merge then had unknown text, so neither could be shown: the fuzzer found a blank range or a stray
-  space in 2,875 of 4,000 histories, against at most 10 failures without, and the test still failed. Format 1 does not record what an edit removed.
+- **Later:** [the next edit had removed the word changes](bug-upgrade-edit-forgets-word-changes.md), and with them the gaps.

@@ -6,5 +6,4 @@
   Test: `FormatOneEditsTest.wordOfFormatOneIsNotPiecedTogetherFromRemovedNeighbors`.
 - **One peer listed a conflict more than the others.** A merge with format 1 restored a word in a deleted paragraph, and the check for late edits
   trusted a flag that covers only stored text. Test: `wordThatAMergeRestoresInADeletedParagraphIsAConflictInEachOrder`.
-- **Open:** format 1 records no white space, so the spaces are inferred. A throwaway fuzzer that loads both releases still fuses two words, inside a listed conflict,
-  in 10 of 4,000 histories of 100 steps. An earlier run had two paragraphs in the wrong order; that has not recurred.
+- **Later:** [another rule infers the spaces](bug-first-release-upgrade-blanks-a-word.md). An earlier run had two paragraphs in the wrong order; that has not recurred.

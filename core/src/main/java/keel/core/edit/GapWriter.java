@@ -1,12 +1,16 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import keel.core.state.Entry;
 import keel.core.state.Entry.TextGap;
 import keel.core.state.Entry.Tombstone.Content;
@@ -18,6 +22,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.text.RangeIndex;
+import keel.core.text.Words;
 
 /**
  * Replaces tombstones by {@link TextGap gaps}. Those at one position of the text become one, so the
@@ -33,7 +38,11 @@ final class GapWriter {
   GapWriter(EditContext edit, Node family, List<Entry.Tombstone> pruned) {
     this.edit = edit;
     this.family = family;
-    pruned.forEach(each -> newGaps.merge(each.getContent(), createGap(each), this::uniteGaps));
+    Set<IntList> firstKeys = new HashSet<>();
+    Stream.concat(pruned.stream(), family.listTombstones().stream())
+        .forEach(each -> firstKeys.add(IntList.of(each.key())));
+    pruned.forEach(
+        each -> newGaps.merge(each.getContent(), createGap(each, firstKeys), this::uniteGaps));
     Map<Content, Entry.Tombstone> kept = new HashMap<>();
     family.listTombstones().forEach(each -> kept.put(each.getContent(), each));
     newGaps.keySet().forEach(kept::remove);
@@ -57,9 +66,15 @@ final class GapWriter {
     writeGaps(gaps.stream().filter(gap -> !edit.isOwnSite(gap.firstInsertion())).toList());
   }
 
-  /** A gap has no id until it is written. */
-  private static TextGap createGap(Entry.Tombstone tombstone) {
+  /** A gap has no id until it is written. The removed runs start at {@code firstKeys}. */
+  private static TextGap createGap(Entry.Tombstone tombstone, Set<IntList> firstKeys) {
     int lastIndex = Math.max(0, tombstone.characters().length() - 1);
+    int[] last = tombstone.toRun().getKey(lastIndex);
+    boolean endsWithSeparator =
+        !tombstone.characters().isEmpty()
+            && (Words.isSeparator(tombstone.characters().charAt(lastIndex))
+                || firstKeys.contains(
+                    IntList.of(OrderKeys.addOffset(last, OrderKeys.OFFSET_STEP))));
     long insertion = tombstone.getInsertionId();
     TextContext context = new TextContext();
     context.addId(tombstone.id());
@@ -67,7 +82,7 @@ final class GapWriter {
     return new TextGap(
         PackedIds.NONE,
         tombstone.key(),
-        tombstone.toRun().getKey(lastIndex),
+        endsWithSeparator ? OrderKeys.getBoundAfter(last) : last,
         PackedIds.getSiteIndex(insertion) == SiteTable.INITIAL_SITE
             ? PackedIds.NONE
             : insertion - (tombstone.copy() == Run.ORIGINAL ? lastIndex : 0),
@@ -115,15 +130,20 @@ final class GapWriter {
     TextContext context = new TextContext();
     context.addIds(first.context());
     context.addIds(second.context());
+    int[] last =
+        OrderKeys.compare(first.last(), second.last(), edit.sites) < 0
+            ? second.last()
+            : first.last();
+    if (first.endsWithSeparator() != second.endsWithSeparator() && OrderKeys.isBoundAfter(last)) {
+      last = Arrays.copyOf(last, last.length - OrderKeys.SEGMENT_LENGTH);
+    }
     boolean hasOneTypist =
         PackedIds.getSiteIndex(first.firstInsertion())
             == PackedIds.getSiteIndex(second.firstInsertion());
     return new TextGap(
         PackedIds.NONE,
         first.first(),
-        OrderKeys.compare(first.last(), second.last(), edit.sites) < 0
-            ? second.last()
-            : first.last(),
+        last,
         hasOneTypist ? Math.min(first.firstInsertion(), second.firstInsertion()) : PackedIds.NONE,
         context.toIds());
   }

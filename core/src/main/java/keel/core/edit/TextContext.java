@@ -19,7 +19,7 @@ final class TextContext {
     }
     for (Entry entry : family.getEntries()) {
       switch (entry.kind()) {
-        case TEXT_BOUNDARY, JOIN, JOIN_CONTEXT, MARK, MARK_TOMBSTONE, TEXT_SIDE ->
+        case TEXT_BOUNDARY, JOIN, JOIN_CONTEXT, MARK, MARK_TOMBSTONE, TEXT_SIDE, WORD_CHANGE ->
             addId(entry.id());
         case TOMBSTONE -> addTombstone((Entry.Tombstone) entry);
         case TEXT_MERGE -> {

@@ -22,6 +22,7 @@ import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
+import keel.core.tree.FormatOneHead;
 import keel.core.tree.JoinPeriods;
 import keel.core.tree.Joins;
 import keel.core.tree.TextDifference;
@@ -78,10 +79,10 @@ final class TextRecorder {
     for (Node resolved : resolution.listFamilies()) {
       Node family = edit.nodes.getNode(resolved.id);
 
-      if (family.hasKind(EntryKind.WORD_CHANGE)) {
+      if (family.hasKind(EntryKind.WORD_CHANGE)
+          && !FormatOneHead.areMerged(family.getList(EntryKind.WORD_CHANGE), List.of(family))) {
         uncoveredFamilies.add(family.id);
       }
-      edit.removeEntries(family, EntryKind.WORD_CHANGE);
       if (family.getList(EntryKind.TEXT_HEAD).size() > 1) {
         // The merge may remove the copy that makes another one redundant.
         new SideIndex(resolved)
@@ -98,6 +99,10 @@ final class TextRecorder {
     resolution.getPatches().forEach(this::storeMerge);
     for (Node resolved : resolution.listFamilies()) {
       Node family = edit.nodes.getNode(resolved.id);
+      if (family.hasKind(EntryKind.WORD_CHANGE) && !family.hasKind(EntryKind.TEXT_MERGE)) {
+        // Marks the word changes as merged while this edit is open and the text has no head.
+        storeMergedText(family, Patch.EMPTY);
+      }
       recordJoinChanges(family, resolution);
       formerMarks.put(
           family.id, new MarkSnapshot(edit, family.text, family.getList(EntryKind.MARK)));

@@ -410,7 +410,8 @@ public sealed interface Entry {
 
   /**
    * Records that an edit changed the word between two keys (inclusive) to {@code word}. An edit
-   * replaces the changes that it has seen there, so two on one word are concurrent.
+   * replaces the changes that it has seen there, so two on one word are concurrent. An edit of
+   * format 2 removes all that it has seen; a later one keeps them, and its head covers them.
    */
   record WordChange(long id, int[] first, int[] last, String word) implements Entry {
     @Override
@@ -523,13 +524,18 @@ public sealed interface Entry {
       return EntryKind.TEXT_GAP;
     }
 
+    /** Returns whether each pruned run ended with a separator; {@code last} is then a bound. */
+    public boolean endsWithSeparator() {
+      return OrderKeys.isBoundAfter(last);
+    }
+
     /** Returns whether the context may lack the sites that started first. */
     public boolean isTruncated() {
       return context.length >= MAX_SITE_COUNT;
     }
 
     /** Returns whether the gap shares a key with the range from {@code from} to {@code to}. */
-    private boolean overlaps(int[] from, int[] to, SiteTable sites) {
+    public boolean overlaps(int[] from, int[] to, SiteTable sites) {
       return OrderKeys.compare(from, last, sites) <= 0 && OrderKeys.compare(first, to, sites) <= 0;
     }
 

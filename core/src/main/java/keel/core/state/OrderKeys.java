@@ -102,6 +102,11 @@ public final class OrderKeys {
     return appendSegment(key, key.length, Integer.MIN_VALUE, SiteTable.INITIAL_SITE, 1);
   }
 
+  /** Returns whether {@code key} is a result of {@link #getBoundAfter}. */
+  public static boolean isBoundAfter(int[] key) {
+    return key.length > SEGMENT_LENGTH && key[key.length - SEGMENT_LENGTH] == Integer.MIN_VALUE;
+  }
+
   /** Returns a bound between {@code key} and every smaller key of a child or character. */
   public static int[] getBoundBefore(int[] key) {
     return appendSegment(

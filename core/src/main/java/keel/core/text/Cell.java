@@ -51,6 +51,9 @@ final class Cell {
   /** Set for a break across which a stored merge or a resolution may have moved characters. */
   boolean isInDisputedConflict;
 
+  /** Set for a gap that {@link Gap#endsWithSeparator}. */
+  boolean endsWithSeparator;
+
   // The result of the merge.
   boolean isShown;
   boolean needsSpaceBefore;

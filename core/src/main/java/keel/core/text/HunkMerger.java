@@ -88,6 +88,9 @@ final class HunkMerger {
     // A word is copied across a break only inside a listed conflict.
     boolean isWhole = distinct.size() > 1 ? !hasGap(hunk, first) : Cell.isIntact(hunk, first);
     hunk.forEach(cell -> cell.isShown = isWhole && cell.isIn(first));
+    if (rules != MergeRules.FORMAT_2 && hasGap(hunk, first)) {
+      UnchangedWord.findCells(hunk, distinct).forEach(cell -> cell.isShown = true);
+    }
     hunks.add(
         new Hunk(
             range.from(),

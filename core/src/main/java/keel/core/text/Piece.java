@@ -15,7 +15,9 @@ public record Piece(Kind kind, Run run, String characters, Lifetime lifetime) {
     TEXT,
     BOUNDARY,
     JOIN,
-    GAP
+    GAP,
+    /** A gap that {@link Gap#endsWithSeparator}. */
+    SEPARATED_GAP
   }
 
   public Piece(int[] key, String characters, Lifetime lifetime) {
@@ -31,6 +33,10 @@ public record Piece(Kind kind, Run run, String characters, Lifetime lifetime) {
     return to - from == run.length()
         ? this
         : new Piece(kind, run.slice(from, to), characters.substring(from, to), lifetime);
+  }
+
+  boolean isGap() {
+    return kind == Kind.GAP || kind == Kind.SEPARATED_GAP;
   }
 
   public int countKeysBelow(int[] bound, SiteTable sites) {

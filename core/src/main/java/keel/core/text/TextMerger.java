@@ -105,7 +105,8 @@ public final class TextMerger {
             range.containsKey(gap.first(), sites)
                 ? OrderKeys.getBoundAfter(gap.first())
                 : OrderKeys.getBoundAfter(range.lower());
-        queue.add(new Piece(Piece.Kind.GAP, key, gap.lifetime()));
+        Piece.Kind kind = gap.endsWithSeparator() ? Piece.Kind.SEPARATED_GAP : Piece.Kind.GAP;
+        queue.add(new Piece(kind, key, gap.lifetime()));
       }
     }
     int firstCell = cells.size();
@@ -189,14 +190,16 @@ public final class TextMerger {
           copies,
           gaps);
     } else {
-      Cell.Kind kind = first.kind() == Piece.Kind.GAP ? Cell.Kind.GAP : Cell.Kind.BREAK;
+      Cell.Kind kind = first.isGap() ? Cell.Kind.GAP : Cell.Kind.BREAK;
       addCell(kind, range, Text.EMPTY, false, copies, joins);
+      cells.getLast().endsWithSeparator =
+          group.stream().allMatch(piece -> piece.kind() == Piece.Kind.SEPARATED_GAP);
     }
     return isStored ? length : 0;
   }
 
   private boolean skipsPair(Piece piece) {
-    return piece.kind() == Piece.Kind.GAP && rules != MergeRules.FORMAT_2;
+    return piece.isGap() && rules != MergeRules.FORMAT_2;
   }
 
   private void addCommonText(TextRange range, int from, int to, List<Gap> gaps) {

@@ -9,8 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiPredicate;
+import keel.core.MergeRules;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -61,8 +60,10 @@ final class FamilyVersions {
     List<Entry.TextGap> storedGaps = family.getList(EntryKind.TEXT_GAP);
     gapIndex = new RangeIndex<>(storedGaps, Entry.TextGap::first, Entry.TextGap::last, sites);
     storedGaps.forEach(this::addGap);
-    if (heads.hasFormatOneHead) {
-      addUnrecordedRemovals();
+    if (nodes.getRules() != MergeRules.FORMAT_2 && family.hasKind(EntryKind.WORD_CHANGE)) {
+      FormatOneRemovals removals = new FormatOneRemovals(family, heads, sites);
+      gaps.addAll(removals.listGaps());
+      removals.forEachSharedRemoval(this::addRemoval);
     }
 
     for (Run run : family.text.listRecentRuns(id -> heads.isSeenByAll(family, id))) {
@@ -95,57 +96,7 @@ final class FamilyVersions {
     removalsByGap.put(gap.id(), removal);
     if (!removal.isCommon()) {
       Lifetime lifetime = new Lifetime(gap.id(), getChange(gap.firstInsertion()), removal);
-      gaps.add(new Gap(gap.first(), gap.last(), lifetime));
-    }
-  }
-
-  /** An edit of format 1 may have removed any character between its keys. */
-  private void addUnrecordedRemovals() {
-    Map<Entry.WordChange, List<FormatOneHead.CodeUnit>> removals = new LinkedHashMap<>();
-    RangeIndex<Entry.Tombstone> tombstones =
-        new RangeIndex<>(
-            family.listTombstones(), Entry.Tombstone::key, Entry.Tombstone::getLastKey, sites);
-    for (Entry.WordChange change : family.<Entry.WordChange>getList(EntryKind.WORD_CHANGE)) {
-      Change removal = getChange(change.id());
-      if (!removal.isCommon()) {
-        List<Entry.Tombstone> overlapping =
-            tombstones.listOverlapping(
-                change.first(),
-                FormatOneHead.findLastKey(family, change, heads.upgradedSites, sites));
-        if (FormatOneHead.mayHaveUnknownText(family, change, overlapping, heads, sites)) {
-          gaps.add(
-              new Gap(
-                  change.first(),
-                  change.last(),
-                  new Lifetime(change.id(), Change.COMMON, removal)));
-        }
-        removals.put(
-            change,
-            FormatOneHead.findSharedRemovals(
-                family, change, overlapping, heads.upgradedSites, sites));
-      }
-    }
-    BiPredicate<Entry.WordChange, FormatOneHead.CodeUnit> isKept =
-        FormatOneHead.findKeptSeparators(family.text, removals.values(), tombstones, sites);
-    removals.forEach(
-        (change, units) ->
-            units.stream()
-                .filter(unit -> !isKept.test(change, unit))
-                .forEach(unit -> addCharacterRemoval(unit, getChange(change.id()))));
-  }
-
-  /**
-   * Removes the whole character that starts at {@code unit}, as half a surrogate pair cannot be
-   * stored.
-   */
-  private void addCharacterRemoval(FormatOneHead.CodeUnit unit, Change removal) {
-    Entry.Tombstone tombstone = Objects.requireNonNull(unit.tombstone());
-    if (!Character.isLowSurrogate(unit.value())) {
-      addRemoval(
-          tombstone,
-          unit.index(),
-          tombstone.characters().offsetByCodePoints(unit.index(), 1),
-          removal);
+      gaps.add(new Gap(gap.first(), gap.last(), lifetime, gap.endsWithSeparator()));
     }
   }
 
@@ -309,7 +260,7 @@ final class FamilyVersions {
     }
     if (mayHaveDroppedSite(gap, PackedIds.getSiteIndex(tombstone.getInsertionId()))) {
       Lifetime unknown = new Lifetime(gap.id(), Change.COMMON, getChange(tombstone.id()));
-      gaps.add(new Gap(run.key(), run.getKey(keyCount - 1), unknown));
+      gaps.add(new Gap(run.key(), run.getKey(keyCount - 1), unknown, false));
     }
   }
 

@@ -51,7 +51,7 @@ final class TextHeads implements Heads {
 
   final boolean hasFormatOneHead;
 
-  /** The sites that the {@link FormatOneHead} has not seen. */
+  /** The sites that no author of format 1 has seen. */
   final IntSet upgradedSites;
 
   private final List<Head> heads = new ArrayList<>();
@@ -97,10 +97,12 @@ final class TextHeads implements Heads {
         (a, b) ->
             order.compareTimes(
                 b.entry.timestamp(), b.entry.id(), a.entry.timestamp(), a.entry.id()));
-    hasFormatOneHead =
-        nodes.getRules() != MergeRules.FORMAT_2
-            && families.stream().anyMatch(FormatOneHead::isNeeded);
-    upgradedSites = hasFormatOneHead ? FormatOneHead.findUpgradedSites(families) : IntSet.of();
+    hasFormatOneHead = nodes.getRules() != MergeRules.FORMAT_2 && FormatOneHead.isNeeded(families);
+    upgradedSites =
+        (hasFormatOneHead || heads.size() > 1)
+                && families.stream().anyMatch(family -> family.hasKind(EntryKind.WORD_CHANGE))
+            ? FormatOneHead.findUnseenSites(families, nodes.sites)
+            : IntSet.of();
     if (hasFormatOneHead) {
       heads.add(
           new Head(families.getFirst().id, FormatOneHead.createHead(upgradedSites, nodes.sites)));

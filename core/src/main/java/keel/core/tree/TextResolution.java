@@ -45,7 +45,7 @@ public final class TextResolution {
       patch = mergeHeads(nodes, stored, heads);
     } else {
       patch =
-          family.hasDerivedText() || FormatOneHead.isNeeded(family)
+          family.hasDerivedText() || FormatOneHead.isNeeded(stored)
               ? mergeFamily(nodes, family)
               : Patch.EMPTY;
     }
@@ -53,7 +53,7 @@ public final class TextResolution {
     applyPatch(nodes, patch);
     for (Node each : stored) {
       if (each.hasKind(EntryKind.WORD_CHANGE)) {
-        applyPatch(nodes, WordChangeSides.createPatch(nodes, getFamily(each.id)));
+        applyPatch(nodes, WordChangeSides.createPatch(nodes, getFamily(each.id), stored));
       }
     }
   }

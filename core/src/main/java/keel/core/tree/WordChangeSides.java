@@ -1,6 +1,8 @@
 package keel.core.tree;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,14 +38,22 @@ final class WordChangeSides {
   private WordChangeSides() {}
 
   static boolean hasCollision(Node family, SiteTable sites) {
-    return FormatOneHead.isNeeded(family) || !findCollisions(family, sites).isEmpty();
+    return family.hasKind(EntryKind.TEXT_HEAD)
+        ? family.hasKind(EntryKind.WORD_CHANGE)
+        : !findCollisions(family, sites).isEmpty();
   }
 
   /** Returns what turns the conflicts in {@code family} that nobody has dismissed into sides. */
-  static Patch createPatch(NodeSource nodes, Node family) {
+  static Patch createPatch(NodeSource nodes, Node family, List<Node> connected) {
+    if (nodes.getRules() != MergeRules.FORMAT_2
+        && FormatOneHead.areMerged(family.getList(EntryKind.WORD_CHANGE), connected)) {
+      return Patch.EMPTY;
+    }
     Patch patch = Patch.createMutable();
     for (Collision collision : findCollisions(family, nodes.sites)) {
-      if ((nodes.getRules() == MergeRules.FORMAT_2 || isWithinFormatOne(family, collision))
+      if ((nodes.getRules() == MergeRules.FORMAT_2
+              || (isWithinFormatOne(family, collision)
+                  && !FormatOneHead.areMerged(collision.changes, connected)))
           && !isDismissed(nodes, collision.member, collision)
           && !isDismissed(nodes, Joins.findHost(nodes, collision.member), collision)) {
         if (nodes.getRules() == MergeRules.FORMAT_2) {
@@ -54,7 +64,6 @@ final class WordChangeSides {
       }
     }
     if (nodes.getRules() != MergeRules.FORMAT_2
-        && !family.hasKind(EntryKind.TEXT_HEAD)
         && hasSeveralSites(family.getList(EntryKind.WORD_CHANGE))) {
       groupChanges(family, nodes.sites)
           .forEach(word -> separateWord(family, word, nodes.sites, patch));
@@ -70,12 +79,29 @@ final class WordChangeSides {
     int to = merged.getRankAfter(change.last(), sites);
     if (word.changes.size() == 1 && from < to && merged.substring(from, to).equals(change.word())) {
       for (int offset : new int[] {from, to}) {
-        if (Words.isInsideWord(merged.getCharacters(), offset)) {
+        if (Words.isInsideWord(merged.getCharacters(), offset)
+            && areAdjacentInFormatOne(
+                family, merged.getKey(offset - 1), merged.getKey(offset), sites)) {
           patch.insertRun(
               family.id, Patch.createProvisionalKey(merged.getKey(offset - 1), " "), " ");
         }
       }
     }
+  }
+
+  /** Returns false if a later format typed one of two keys, or removed something between them. */
+  private static boolean areAdjacentInFormatOne(
+      Node family, int[] left, int[] right, SiteTable sites) {
+    IntSet unseenSites = FormatOneHead.findUnseenSites(List.of(family), sites);
+    return !unseenSites.contains(OrderKeys.getSiteIndex(left))
+        && !unseenSites.contains(OrderKeys.getSiteIndex(right))
+        && family.listTombstones().stream()
+            .noneMatch(
+                each ->
+                    OrderKeys.compare(left, each.getLastKey(), sites) < 0
+                        && OrderKeys.compare(each.key(), right, sites) < 0)
+        && family.<Entry.TextGap>getList(EntryKind.TEXT_GAP).stream()
+            .noneMatch(gap -> gap.overlaps(left, right, sites));
   }
 
   private static boolean hasSeveralSites(List<Entry.WordChange> changes) {
@@ -276,7 +302,14 @@ final class WordChangeSides {
   }
 
   private static boolean isOneRun(Text text, int from, int to) {
-    return from >= 0 && to <= text.length() && text.slice(from, to).getRuns().length == 1;
+    return from >= 0
+        && to <= text.length()
+        && IntStream.range(from + 1, to)
+            .allMatch(
+                index ->
+                    Arrays.equals(
+                        text.getKey(index),
+                        OrderKeys.addOffset(text.getKey(index - 1), OrderKeys.OFFSET_STEP)));
   }
 
   private static Text trimSeparators(Text text) {

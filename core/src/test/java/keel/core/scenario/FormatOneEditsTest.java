@@ -17,6 +17,7 @@ import keel.core.Id;
 import keel.core.MemoryNodeStore;
 import keel.core.MergeRules;
 import keel.core.NodeRecord;
+import keel.core.Operation;
 import keel.core.codec.Composer;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
@@ -25,7 +26,6 @@ import keel.core.text.Words;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges and reverts edits that release 0.1.0 made; see testkit/fixtures/WriteEdits.java. */
 class FormatOneEditsTest {
@@ -58,6 +58,89 @@ class FormatOneEditsTest {
       }
     }
     assertThat(violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentSplicesShowOnlyAuthoredWordsAfterEachAuthorHasEditedAgain(
+      boolean isSecondUpgraded) {
+    List<Branch> branches = readBranches("splice");
+    List<String> violations = new ArrayList<>();
+    for (Branch first : branches.subList(0, 50)) {
+      for (Branch second : branches.subList(50, 100)) {
+        Peer peer = createPeer(1);
+        peer.receiveEdits(first.edits);
+        peer.spliceText("p", 0, 0, "Stop. ");
+        Peer other = createPeer(2);
+        if (isSecondUpgraded) {
+          retypeText(other, second.text);
+        } else {
+          other.receiveEdits(second.edits);
+        }
+        other.spliceText("p", second.text.length(), 0, " Done.");
+        peer.receiveEdits(other.log);
+        String violation = findViolation(peer, "Stop. " + first.text, second.text + " Done.");
+        if (violation != null) {
+          violations.add("%s | %s: %s".formatted(first.text, second.text, violation));
+        }
+      }
+    }
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void wordThatBothFormatsReplaceLeavesNoSpace() {
+    List<Edit> edits = readEdits("replaced second word");
+    Peer peer = createPeer(1);
+    peer.receiveEdits(edits.subList(0, 2));
+    peer.replaceText("p", "A1 B2 ", "D4 ");
+    peer.receiveEdits(edits);
+
+    assertThat(peer.getText("p")).isEqualTo("A1 C3 " + TEXT);
+  }
+
+  @Test
+  void unchangedWordStaysWhenNeitherFormatKnowsTheTextBeforeIt() {
+    List<Edit> edits = readEdits("replaced second word");
+    Peer peer = createPeer(1);
+    peer.receiveEdits(edits.subList(0, 2));
+    peer.spliceText("p", 3, 0, "D4 ");
+    peer.replaceText("p", "A1 ", "");
+    for (int count = 0; count < 120; count++) { // Prunes that tombstone.
+      peer.restart();
+      peer.undoEdit(peer.replaceText("p", "now", ""));
+    }
+    peer.receiveEdits(edits);
+
+    assertThat(peer.getText("p")).endsWith(TEXT);
+    assertThat(listSides(peer).toString()).contains("C3", "D4");
+  }
+
+  @Test
+  void typingOfASiteWithoutAHeadDoesNotFuseWithAWordOfFormatOne() {
+    Peer peer = createPeer(1);
+    peer.spliceText("p", 15, 0, "e");
+    peer.restart();
+    peer.spliceText("p", 0, 0, "Stop. ");
+    peer.receiveEdits(readEdits("retyped number").subList(0, 1));
+
+    assertThat(peer.getText("p")).isEqualTo("Stop. Set 10 to 345 46 now");
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_text:p");
+  }
+
+  @Test
+  void secondSpliceOfAnEditReadsTheTextThatTheFirstLeft() {
+    List<Branch> branches = readBranches("splice");
+    for (int index = 1; index < branches.size(); index++) {
+      Peer peer = createPeer(1);
+      branches.subList(index - 1, index + 1).forEach(branch -> peer.receiveEdits(branch.edits));
+      String merged = peer.getText("p");
+      peer.apply(
+          new Operation.Splice(peer.getId("p"), 0, 0, "Stop. ", null),
+          new Operation.Splice(peer.getId("p"), merged.length() + 6, 0, " Done.", null));
+
+      assertThat(peer.getText("p")).isEqualTo("Stop. " + merged + " Done.");
+    }
   }
 
   @Test
@@ -132,9 +215,6 @@ class FormatOneEditsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the next edit removes the only record of the deletion",
-      withExceptions = AssertionError.class)
   void deletionOfFormatOneFusesNoWordAfterAnotherEdit() {
     List<Peer> peers = List.of(createPeer(1), createPeer(2));
     peers.getFirst().receiveEdits(readEdits("deletion"));

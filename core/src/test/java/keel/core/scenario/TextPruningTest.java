@@ -90,6 +90,21 @@ class TextPruningTest {
   }
 
   @Test
+  void unchangedWordAfterPrunedWordsOfTwoAuthorsIsShown() {
+    List<Peer> peers = createPeers("A1 open it. Set it and wait");
+    peers.getLast().spliceText("p", 3, 0, "B2 ");
+    Peer.synchronize(peers);
+    peers.getFirst().replaceText("p", "A1 ", "C3 ");
+    peers.getLast().replaceText("p", "B2 ", "D4 ");
+    pruneTombstones(peers.getFirst());
+    pruneTombstones(peers.getLast(), "wait");
+    Peer.synchronize(peers);
+
+    assertThat(peers.getFirst().getText("p")).isEqualTo("open it. Set it and wait");
+    assertThat(listSides(peers.getFirst()).toString()).contains("C3", "D4");
+  }
+
+  @Test
   void prunedRemovalStillHoldsAgainstAnotherAuthorsTombstone() {
     List<Peer> peers = createPeers("Set it to 150 Nm");
     peers.getLast().replaceText("p", "150", "90");
