@@ -938,6 +938,7 @@ components:
         insert: { type: string }
         revision: { type: string }
         cursor: { type: string, description: Names one run of typing. }
+        marks: { type: array, description: The marks that the client showed on the text of `revision`., items: { $ref: "#/components/schemas/Mark" } }
     SetAttributeOperation:
       type: object
       required: [op, node, name, value]

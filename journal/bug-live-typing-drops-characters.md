@@ -10,10 +10,11 @@
   building it, as it shows words that nobody wrote. Continuing the own version only during a conflict was built first, and left 10 of 6,000
   histories with a conflict between two typists.
 - **Test.** `LiveTypingTest`, the `live_typing` workload, which now types as the editor does, and `text-conflicts.spec.ts`.
-- **Cost.** A typist's word can be hidden for a few keys. With three typists at one point, about 1 history in 200 ends in a conflict whose
-  sides have the whole sentences.
+- **Cost.** A typist's word can be hidden for a few keys.
 - **Regression.** An independent tester of the editor (a model) found that typing at an idle caret reverted a correction which the page had long shown. The first
   key now ignores only an insertion at the caret of the last second, and a run ends after a pause of 3 s, [except within a word](bug-pause-divides-disputed-word.md). `text-conflicts.spec.ts` has both cases.
 - **Third typist.** `live_typing` 6007618 divided a sentence, because a third typist's key stored the conflict of two unfinished words. A key in a burst now stores no
-  conflict. That took the conflicts of 10,000 histories only from 69 to 63, so the workload still accepts them: in the five that were read, a first key extended
-  a word that was already in conflict.
+  conflict. That took the conflicts of 10,000 histories only from 69 to 63. A first key still stored it. That key now extends the version of the head whose text
+  its page shows (`RevisionCache.findShownHead`), which took the conflicts of 6,000 histories from 49 to none. The workload no longer accepts any.
+- **Open.** If that page is outdated, and shows a merge that no head has, the first key still stores the conflict (`live_typing` 10014456, one of 15,000 histories, with four typists).
+  The sentences are then divided between its sides.

@@ -11,7 +11,9 @@
   that of a head which has not changed it. The mark of a stored side returned in a version that had removed it (8419158, 9020281); the recorded changes now decide.
 - **Test.** `TextMarkTest`, `KnownTextFaultsTest` and the `exponents` workload.
 - **Cost.** Such a mark conflicts with a concurrent change of the adjacent word. An inverse of a splice has one to five more bytes.
+- **Queued typing.** A splice that waited in the browser gave 20⁶ too, because a revision names only characters. A splice can now name the `marks` that its author saw,
+  and the editor's do. `UnseenMarks` gives the number those marks, and lists the others as a side. `seen-state.spec.ts` shows it.
 - **Open.**
-  - A splice that names a `revision` still gives 20⁶ if the exponent arrived after its client read the text. A client that saw the exponent sends the
-    same request, so no rule on the peer can tell them apart; the request would have to name its marks. `TextMarkTest` has the expected failure.
+  - An API client that omits `marks` still gets 20⁶. One that saw the exponent sends the same request, so no rule on the peer can tell them apart. A revision that includes the
+    marks would break the released protocol, in which `setMarks` brings no new revision. `TextMarkTest` has the expected failure.
   - An undo of 0.2.0 removes a mark without a tombstone, so a concurrently shown side lacks it (the tester's reading). The merged state no longer has that mark. It has no test.

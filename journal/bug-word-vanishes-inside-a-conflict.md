@@ -9,4 +9,4 @@
 - **Fix.** It looks for a side that has the number before it changes any.
 - **Tests.** `TextMarkTest.markedNumberBetweenTwoConflictsKeepsBothHiddenSides` and `ContendedTextPropertiesTest`.
 - **Evidence.** The run's data was gone, so the cause is from a simulation of its workload that gives the same history. Without marks, none of 7,500 histories
-  lost a word. With marks, 13 of 1,858 did, and none of 2,548 after the fix.
+  lost a word. With marks, 13 of 1,858 did, and none of 2,548 after the fix. The replay of another failed run lost its word at one edit without the fix, and kept it there with it.

@@ -39,4 +39,3 @@ Each was shown by a minimized history from the authors of the merge rules, and j
 | --- | --- | --- |
 | `History.separatedWords` | 9 of 8,000 histories fail | The checker records no view between the keys of one action. The exempted word is one that its author saw whole between two keys. |
 | Text that a resolution typed again may show twice. | 2 of 16,000 fail | Not examined. |
-| Three live typists may end in a conflict. | 10 of 2,000 fail | [A first key inside a disputed word](bug-live-typing-drops-characters.md). |

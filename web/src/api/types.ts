@@ -62,6 +62,7 @@ export type Operation =
       insert?: string;
       revision?: string;
       cursor?: string;
+      marks?: Mark[];
     }
   | { op: "setAttribute"; node: NodeId; name: string; value: string | null; previous?: string }
   | ({ op: "addMark"; attributes?: Attributes } & TextRange)

@@ -34,6 +34,18 @@ test("a queued correction of a number conflicts with a colleague's", async ({ op
   expect(conflicts!.flatMap(({ values }) => values)).toEqual(["55", "60"]);
 });
 
+test("a queued digit conflicts with a colleague's exponent", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Limit 106 Pa"));
+  const node = await section.peer.findNodeId("Limit 106 Pa");
+  await section.selectText("Limit 1|06 Pa");
+  const operation = { op: "addMark", node, from: 8, to: 9, type: "superscript" } as const;
+  await raceQueue(section, () => pressKeys(section.page, "Backspace", "2"), operation);
+  const exported = (await section.peer.exportNodes()).find(({ id }) => id === node)!;
+  expect(exported.text).toBe("Limit 206 Pa");
+  expect(exported.marks ?? []).toEqual([]);
+  expect(exported.conflicts!.flatMap(({ values }) => values)).toEqual(["206", "106"]);
+});
+
 test("a queued step keeps its position after its sibling is indented", async ({ openSection }) => {
   const steps = ["Stop", "Close", "Open"].map((text) => createLine("step", text));
   const section = await openSection(createLine("procedure", "", ...steps));

@@ -288,8 +288,8 @@ export class Draft {
   }
 
   private copyText(node: NodeId): SeenText {
-    const { text, runs } = this.getNode(node);
-    return { text, runs: sliceRuns(runs, 0) };
+    const { text, runs, marks } = this.getNode(node);
+    return { text, runs: sliceRuns(runs, 0), marks: structuredClone(marks) };
   }
 
   private getLastUnsentIntent() {

@@ -78,7 +78,7 @@ export function createBatch(
       // The peer takes a split's revision as all that its author saw, without this edit's splices.
       if (hasOtherText(intent.kind === "splice" ? preview : model, intent)) {
         const revision = (intent.kind === "splice" && intent.revision) || `seen-${index}`;
-        texts[revision] = intent.seen;
+        texts[revision] = { text: intent.seen.text, runs: intent.seen.runs };
         operations.push(createSeenOperation(intent, revision, createdIds));
       } else {
         operations.push(...createOperations(model, intent, createdIds));
@@ -161,6 +161,7 @@ function createSeenOperation(
     insert: intent.text,
     revision,
     cursor: intent.cursor,
+    marks: intent.seen.marks,
   };
 }
 
@@ -180,6 +181,7 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
         insert: index === 0 ? intent.text : "",
         revision: node.revision,
         cursor: intent.cursor,
+        marks: node.text === intent.seen?.text ? intent.seen.marks : undefined,
       }));
     }
     case "splitText": {

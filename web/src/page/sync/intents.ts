@@ -3,7 +3,7 @@
  * by identity, so the same intent applies to any later state. They are plain JSON.
  */
 import { createRandomKey } from "../../api/client";
-import type { Attributes, NewNode, NodeId, Operation } from "../../api/types";
+import type { Attributes, Mark, NewNode, NodeId, Operation } from "../../api/types";
 import type { Anchor } from "../model/anchors";
 import type { PageNode } from "../model/page-model";
 import type { Run } from "../model/runs";
@@ -28,6 +28,8 @@ export interface TableCommand {
 export interface SeenText {
   text: string;
   runs: Run[];
+  /** Absent in a queue that an earlier release stored. */
+  marks?: Mark[];
 }
 
 export type Change =

@@ -6,7 +6,7 @@ import type { Intent, SeenText } from "./intents";
 
 type Difference = [prefixLength: number, middle: string, suffixLength: number];
 
-const FIELDS = ["text", "runs", "baseVersion"] as const;
+const FIELDS = ["text", "runs", "marks", "baseVersion"] as const;
 
 type Values<Value> = Partial<Record<(typeof FIELDS)[number], Value>>;
 
@@ -17,7 +17,12 @@ export function encodeIntents(intents: readonly Intent[]): StoredIntent[] {
   return intents.map((intent) => {
     const seen = "seen" in intent ? intent.seen : undefined;
     const { baseVersion } = intent;
-    const values = { text: seen?.text, runs: seen && JSON.stringify(seen.runs), baseVersion };
+    const values = {
+      text: seen?.text,
+      runs: seen && JSON.stringify(seen.runs),
+      marks: seen?.marks && JSON.stringify(seen.marks),
+      baseVersion,
+    };
     const differences: Values<Difference> = {};
     for (const field of FIELDS) {
       const value = values[field];
@@ -39,6 +44,7 @@ export function decodeIntents(stored: readonly StoredIntent[]): Intent[] {
     const seen = differences.text && {
       text: values.text!,
       runs: JSON.parse(values.runs!) as SeenText["runs"],
+      marks: differences.marks && (JSON.parse(values.marks!) as SeenText["marks"]),
     };
     return { ...intent, seen, baseVersion: differences.baseVersion && values.baseVersion };
   });

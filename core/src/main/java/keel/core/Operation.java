@@ -73,6 +73,7 @@ public sealed interface Operation {
    *
    * @param cursor names one run of typing, in which each splice's range ends where the previous
    *     insertion did. It counts only if the edit has no other operation
+   * @param marks those that the author saw on the text of {@code revision}; null if unknown
    */
   record Splice(
       Id node,
@@ -80,8 +81,19 @@ public sealed interface Operation {
       int deleteCount,
       String insert,
       @Nullable String revision,
-      @Nullable String cursor)
+      @Nullable String cursor,
+      @Nullable List<Mark> marks)
       implements Operation {
+    public Splice(
+        Id node,
+        int offset,
+        int deleteCount,
+        String insert,
+        @Nullable String revision,
+        @Nullable String cursor) {
+      this(node, offset, deleteCount, insert, revision, cursor, null);
+    }
+
     public Splice(Id node, int offset, int deleteCount, String insert, @Nullable String revision) {
       this(node, offset, deleteCount, insert, revision, null);
     }

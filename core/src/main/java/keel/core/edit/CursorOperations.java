@@ -85,7 +85,7 @@ record CursorOperations(
     if (!(isUnseen && !own.equals(shown.getSurroundings()))
         && !(isInBurst && !own.hasEdgeWordsOf(shown.getSurroundings()))
         && (isFirst || !isInConflict(shown))
-        && !(isInBurst && hasUnstoredConflict(node))) {
+        && !((isInBurst || (isFirst && isRecent(state))) && hasUnstoredConflict(node))) {
       return false;
     }
     cache.cursors.setState(

@@ -282,6 +282,7 @@ public final class EditBuilder {
     KeepMarkers keeps = new KeepMarkers(edit);
     boolean isFirstText =
         splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
+    new UnseenMarks(edit, revisions, marks).hideChanges(node, splice);
     marks.divideMarksAtBreak(node, splice);
     if (cursor == null) {
       texts.spliceText(

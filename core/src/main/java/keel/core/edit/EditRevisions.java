@@ -55,6 +55,21 @@ final class EditRevisions {
     return outdatedNames.contains(name);
   }
 
+  /** Returns the characters of {@link #openRevision}, without storing a merge. */
+  CharSequence readCharacters(Node node, @Nullable String name) {
+    if (revisionsByName.containsKey(name)) {
+      return openRevision(node, name);
+    }
+    NodeText text = NodeText.of(edit.nodes, node);
+    if (name == null
+        || name.equals(text.getRevision(edit.sites))
+        || name.equals(text.hashIdentities(edit.sites))) {
+      return text.getCharacters();
+    }
+    SeenText seen = seenTexts.get(name);
+    return seen == null ? cache.getRevision(node.id, name) : seen.characters();
+  }
+
   private Revision getEarlierRevision(Node node, String name) {
     SeenText seen = seenTexts.get(name);
     if (seen == null) {

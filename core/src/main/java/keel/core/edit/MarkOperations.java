@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
@@ -12,6 +13,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Text;
+import keel.core.text.Marks;
 import keel.core.text.Markups;
 import keel.core.text.TextRange;
 import keel.core.tree.NodeText;
@@ -57,6 +59,37 @@ final class MarkOperations {
     if (!tryHideStaleChange(node, new Mark(from, to, type, Map.of()), false, revision)) {
       spans.forEach(span -> removeMarks(span, type));
     }
+  }
+
+  /**
+   * Gives the offsets {@code from} to {@code to} of {@code host} exactly the marks {@code
+   * expected}.
+   */
+  void writeMarks(Node host, int from, int to, List<Mark> expected) {
+    Map<Marks.Format, BitSet> coverage = Marks.computeCoverage(expected);
+    for (Mark mark :
+        Marks.sliceMarks(NodeText.of(edit.nodes, host).getMarks(edit.sites), from, to, from)) {
+      if (coverage
+              .getOrDefault(new Marks.Format(mark.type(), mark.attributes()), new BitSet())
+              .nextClearBit(mark.from())
+          < mark.to()) {
+        removeMark(host, mark.from(), mark.to(), mark.type(), null);
+      }
+    }
+    List<Mark> present = new ArrayList<>(NodeText.of(edit.nodes, host).getMarks(edit.sites));
+    for (Mark mark : expected) {
+      if (present.stream().noneMatch(outer -> covers(outer, mark))) {
+        addMark(host, mark, null);
+        present.add(mark);
+      }
+    }
+  }
+
+  private static boolean covers(Mark outer, Mark inner) {
+    return outer.from() <= inner.from()
+        && inner.to() <= outer.to()
+        && outer.type().equals(inner.type())
+        && outer.attributes().equals(inner.attributes());
   }
 
   private boolean tryHideStaleChange(

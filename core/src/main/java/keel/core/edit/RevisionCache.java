@@ -1,9 +1,11 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import keel.core.InvalidOperationException;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -84,7 +86,9 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
 
   private static Entry.@Nullable TextHead findOnlyHead(Node family) {
     if (family.hasDerivedText()) {
-      return null;
+      return family.hasKind(EntryKind.JOIN) || !family.hasKind(EntryKind.TEXT_SIDE)
+          ? null
+          : findShownHead(family);
     }
     if (family.hasKind(EntryKind.TEXT_HEAD)) {
       return family.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).getFirst();
@@ -92,6 +96,31 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
     return family.text.isInitial() && !family.hasKind(EntryKind.TEXT_BOUNDARY)
         ? INITIAL_HEAD
         : null;
+  }
+
+  /** Returns the head whose version the {@code merged} family shows exactly, if any. */
+  private static Entry.@Nullable TextHead findShownHead(Node merged) {
+    TextContext shown = new TextContext();
+    merged.text.listRecentRuns(_ -> true).forEach(run -> run.forEachId(shown::addId));
+    Stream.of(
+            EntryKind.TOMBSTONE,
+            EntryKind.TEXT_MERGE,
+            EntryKind.TEXT_GAP,
+            EntryKind.TEXT_BOUNDARY,
+            EntryKind.MARK_TOMBSTONE)
+        .flatMap(kind -> merged.getList(kind).stream())
+        .forEach(entry -> shown.addId(entry.id()));
+    long[] ids = shown.toIds();
+    return merged.<Entry.TextHead>getList(EntryKind.TEXT_HEAD).stream()
+        .filter(head -> Arrays.stream(ids).allMatch(head::covers))
+        .filter(
+            head ->
+                merged.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+                    .filter(entry -> entry.id() == entry.winner() && !entry.isClosed())
+                    .flatMap(entry -> entry.sides().stream())
+                    .noneMatch(side -> head.covers(side.author())))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Adds the estimated size of {@code revision} if {@code sign} is 1, and subtracts it if -1. */

@@ -1,11 +1,13 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Node;
+import keel.core.state.Run;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
@@ -19,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the hidden sides at a splice alternatives for exactly their range, so that choosing one
  * erases no undisputed word. Words added beside the range stay outside it. If the splice takes
- * other words into the range, the sides get them too.
+ * other words into the range, or changes the quantity at the edge of a side, the sides get those
+ * words too.
  */
 final class SideRanges {
   private record Located(Patch.Item<TextSides> item, Span span) {}
 
   /** Bounds the work of a keystroke in a paragraph whose conflicts nobody resolves. */
   private static final int MAX_ENTRY_COUNT = 8;
+
+  private static final long MAX_TYPING_PAUSE_MICROS = 10_000_000;
 
   private final EditContext edit;
   private final Node host;
@@ -43,12 +48,15 @@ final class SideRanges {
     this.to = to;
     host = edit.nodes.getNode(text.node());
     List<Patch.Item<TextSides>> items = new ArrayList<>(0);
+    Surroundings words = Surroundings.of(text, from, to);
+    int start = from - words.before().length();
+    int end = to + words.after().length();
     for (Revision.Part part : text.parts()) {
       Node family = edit.nodes.getNode(part.family());
       if (family.hasKind(EntryKind.TEXT_SIDE)
-          && part.offset() <= to
-          && from <= part.getEndOffset()) {
-        TextRange keys = part.getKeyRange(family, from, to);
+          && part.offset() <= end
+          && start <= part.getEndOffset()) {
+        TextRange keys = part.getKeyRange(family, start, end);
         family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .map(entry -> new Patch.Item<>(family.id, entry))
             .filter(
@@ -62,11 +70,25 @@ final class SideRanges {
     }
     for (Patch.Item<TextSides> item : items) {
       Span span = items.size() > MAX_ENTRY_COUNT ? null : findSpan(item);
-      if (span != null && span.from() <= to && from <= span.to()) {
+      if (span != null && span.from() <= end && start <= span.to()) {
         sides.add(new Located(item, span));
       }
     }
     before = sides.isEmpty() ? null : SideReader.of(NodeText.of(edit.nodes, host), edit.sites);
+  }
+
+  /** Returns null unless the current text has the same words at the offsets of {@code revision}. */
+  static @Nullable SideRanges ofEarlierRevision(
+      EditContext edit, Revision revision, int from, int to) {
+    TextLocation start = TextLocation.ofOffset(edit.nodes, revision, from);
+    Revision text = start.text();
+    int end = start.offset() + to - from;
+    return end <= text.length()
+            && text.subSequence(start.offset(), end).equals(revision.subSequence(from, to))
+            && Surroundings.of(text, start.offset(), end)
+                .equals(Surroundings.of(revision, from, to))
+        ? new SideRanges(edit, text, start.offset(), end)
+        : null;
   }
 
   /** Call it after the splice. */
@@ -90,6 +112,15 @@ final class SideRanges {
     Span span = side.span;
     int growth = after.length() - old.text().length();
     int shift = from < span.to() ? growth : 0;
+    if (to < span.from() || span.to() < from) {
+      if (changesQuantity(entry, span, old.text(), after)) {
+        extendSides(side, entry, old, after);
+      }
+      return;
+    }
+    if (tryExcludeTypedWord(side, entry, old.text(), after)) {
+      return;
+    }
     // A range with fewer words than a side may be in the middle of being typed again.
     int wordCount = Words.split(old.text().subSequence(span.from(), span.to())).size();
     if ((span.to() <= from || to <= span.from())
@@ -103,6 +134,113 @@ final class SideRanges {
       }
       return;
     }
+    extendSides(side, entry, old, after);
+  }
+
+  /**
+   * Returns whether the splice, which lies outside {@code span}, changes a word that forms a
+   * quantity with a side of {@code entry}.
+   */
+  private boolean changesQuantity(TextSides entry, Span span, Revision old, Revision after) {
+    int start = Words.findStart(old, from);
+    int end = Words.findEnd(old, to);
+    String oldText = old.subSequence(start, end);
+    String finishedText =
+        isBeingTyped(old, start, end) ? readForeignText(old, start, end) : oldText;
+    String newText = after.subSequence(start, end + after.length() - old.length());
+    boolean isAfter = span.to() < from;
+    String middle = isAfter ? old.subSequence(span.to(), start) : old.subSequence(end, span.from());
+    return entry.sides().stream()
+            .anyMatch(
+                side ->
+                    Words.changesQuantity(side.text(), middle, oldText, newText, isAfter)
+                        && (finishedText.equals(oldText)
+                            || Words.changesQuantity(
+                                side.text(), middle, finishedText, "", isAfter)))
+        && !(isSeparatedTail(old, start) && isBeingTyped(old, start - 1, start));
+  }
+
+  /** Returns the offsets {@code start} to {@code end} without the characters of this site. */
+  private String readForeignText(Revision text, int start, int end) {
+    StringBuilder foreign = new StringBuilder();
+    for (Revision.Part part : text.parts()) {
+      part.familyText()
+          .slice(part.getIndex(start), part.getIndex(end))
+          .forEachRun(
+              (run, characters) ->
+                  foreign.append(edit.isOwnSite(run.getNewestId()) ? "" : characters));
+    }
+    return foreign.toString();
+  }
+
+  /** Returns whether the space before {@code offset} was inserted into a word. */
+  private static boolean isSeparatedTail(Revision text, int offset) {
+    Revision.Part part = text.findPartEndingAt(offset + 1);
+    int index = part.getIndex(offset);
+    return index >= part.start() + 2
+        && !Words.isSeparator(text.charAt(offset - 2))
+        && new Run(part.familyText().getKey(index - 2), 1, Run.ORIGINAL_ONLY)
+            .isContinuedBy(new Run(part.familyText().getKey(index), 1, Run.ORIGINAL_ONLY));
+  }
+
+  /**
+   * Returns whether this site may still be typing within the offsets {@code start} to {@code end}.
+   */
+  private boolean isBeingTyped(Revision text, int start, int end) {
+    Revision.Part part = text.findPartEndingAt(end);
+    if (edit.texts.listFormerHeads(part.family()).stream()
+        .anyMatch(
+            head ->
+                !edit.isOwnSite(head.id())
+                    && edit.textTimestamp - head.timestamp() > MAX_TYPING_PAUSE_MICROS)) {
+      return false;
+    }
+    return part.familyText().listRecentRuns(_ -> true).stream()
+        .filter(run -> edit.isOwnSite(run.getNewestId()))
+        .max(Comparator.comparingLong(Run::getNewestId))
+        .map(run -> part.familyText().getRank(run.getKey(run.length() - 1), edit.sites))
+        .filter(index -> part.getIndex(start) <= index && index < part.getIndex(end))
+        .isPresent();
+  }
+
+  /**
+   * A word that is typed in front of another is a part of that one until its space. If the splice
+   * is that space, and all sides have the other word at their edge, the new word leaves the range.
+   */
+  private boolean tryExcludeTypedWord(Located side, TextSides entry, Revision old, Revision after) {
+    if (from < to
+        || after.length() != old.length() + 1
+        || !Words.isSeparator(after.charAt(from))
+        || !Words.isInsideWord(old, from)
+        || !isBeingTyped(old, from - 1, from)) {
+      return false;
+    }
+    Span span = side.span;
+    int start = Words.findStart(old, from);
+    String word = old.subSequence(from, Words.findEnd(old, from));
+    List<HiddenSide> hidden = entry.sides();
+    if (start == span.from()
+        && hidden.stream().allMatch(each -> each.text().startsWith(word + " "))) {
+      replaceEntry(side, after, from + 1, span.to() + 1, hidden);
+      return true;
+    }
+    if (start > span.from()
+        && from + word.length() == span.to()
+        && hidden.stream().allMatch(each -> each.text().endsWith(" " + word))) {
+      replaceEntry(
+          side,
+          after,
+          span.from(),
+          start - 1,
+          hidden.stream().map(each -> each.removeSuffix(word.length() + 1)).toList());
+      return true;
+    }
+    return false;
+  }
+
+  private void extendSides(Located side, TextSides entry, SideReader old, Revision after) {
+    Span span = side.span;
+    int growth = after.length() - old.text().length();
     int start = Words.findStart(old.text(), Math.min(from, span.from()));
     int end = Words.findEnd(old.text(), Math.max(to, span.to()));
     if (start < span.from() || span.to() < end) {
@@ -110,7 +248,7 @@ final class SideRanges {
           entry.sides().stream()
               .map(
                   each ->
-                      SideReader.concatenateSides(
+                      HiddenSide.concatenateSides(
                           List.of(
                               old.readSide(each.author(), start, span.from()),
                               each,

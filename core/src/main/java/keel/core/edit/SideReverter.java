@@ -67,7 +67,7 @@ record SideReverter(
    */
   static boolean hasBaseOfSide(Text text, SplicedRange range) {
     SiteTable sites = range.sites();
-    return listSides(range.family(), open -> open.touchesRange(range)).stream()
+    return listSides(range.family(), sites, open -> open.touchesRange(range)).stream()
         .anyMatch(open -> open.side.hasBase(open.getRange().slice(text, sites), sites));
   }
 
@@ -81,7 +81,7 @@ record SideReverter(
       List<Inverse.RevertMark> markRemovals,
       boolean keepsSides) {
     List<RevertSplice> applied = new ArrayList<>();
-    for (OpenSide open : listSides(family, _ -> true)) {
+    for (OpenSide open : listSides(family, edit.sites, _ -> true)) {
       List<RevertSplice> splices =
           skipped.stream().filter(splice -> open.containsRange(getRange(family, splice))).toList();
       if (splices.isEmpty() || !open.isOpen()) {
@@ -111,7 +111,8 @@ record SideReverter(
   void promoteSide(Node family, RevertSplice reverted) {
     SplicedRange range = getRange(family, reverted);
     for (OpenSide open :
-        listSides(family, each -> each.containsRange(range) && !isMarkChange(reverted))) {
+        listSides(
+            family, edit.sites, each -> each.containsRange(range) && !isMarkChange(reverted))) {
       Text shown = open.getRange().slice(family.text, edit.sites);
       if (!open.side.hasBase(shown, edit.sites)
           || !isPartOfWinner(reverted, open)
@@ -372,10 +373,13 @@ record SideReverter(
   }
 
   /** Returns the open sides whose base is known; first those that a redo has hidden again. */
-  private static List<OpenSide> listSides(Node family, Predicate<OpenSide> filter) {
+  private static List<OpenSide> listSides(
+      Node family, SiteTable sites, Predicate<OpenSide> filter) {
     List<OpenSide> found =
         family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .filter(entry -> !entry.isClosed() && entry.upperFamily() == family.id)
+            // Its bounds are reversed if its paragraphs were joined in the other order.
+            .filter(entry -> OrderKeys.compare(entry.lower(), entry.upper(), sites) < 0)
             .flatMap(entry -> entry.sides().stream().map(side -> new OpenSide(family, entry, side)))
             .filter(open -> open.side.baseDelta() != 0 && filter.test(open))
             .filter(

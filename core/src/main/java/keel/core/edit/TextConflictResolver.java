@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.InvalidOperationException;
-import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -221,7 +218,7 @@ record TextConflictResolver(
             .map(index -> span.from() + index)
             .toArray();
     Arrays.stream(breaks).forEach(offset -> texts.spliceText(host, offset, 0, " ", null));
-    writeMarks(
+    marks.writeMarks(
         host,
         span.from(),
         span.from() + text.length(),
@@ -264,26 +261,6 @@ record TextConflictResolver(
     return null;
   }
 
-  private void writeMarks(Node host, int from, int to, List<Mark> expected) {
-    Map<Marks.Format, BitSet> coverage = Marks.computeCoverage(expected);
-    for (Mark mark :
-        Marks.sliceMarks(NodeText.of(edit.nodes, host).getMarks(edit.sites), from, to, from)) {
-      if (coverage
-              .getOrDefault(new Marks.Format(mark.type(), mark.attributes()), new BitSet())
-              .nextClearBit(mark.from())
-          < mark.to()) {
-        marks.removeMark(host, mark.from(), mark.to(), mark.type(), null);
-      }
-    }
-    List<Mark> present = new ArrayList<>(NodeText.of(edit.nodes, host).getMarks(edit.sites));
-    for (Mark mark : expected) {
-      if (present.stream().noneMatch(outer -> covers(outer, mark))) {
-        marks.addMark(host, mark, null);
-        present.add(mark);
-      }
-    }
-  }
-
   /** Gives {@code span} the characters {@code text}, and keeps those at its ends that match. */
   private void typeDifference(Node host, Span span, String text) {
     String shown = readSpan(span);
@@ -300,12 +277,5 @@ record TextConflictResolver(
     }
     texts.spliceText(
         host, span.from() + start, end - growth - start, text.substring(start, end), null);
-  }
-
-  private static boolean covers(Mark outer, Mark inner) {
-    return outer.from() <= inner.from()
-        && inner.to() <= outer.to()
-        && outer.type().equals(inner.type())
-        && outer.attributes().equals(inner.attributes());
   }
 }

@@ -12,6 +12,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
+import keel.core.text.Patch;
 import keel.core.text.Words;
 import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,10 @@ final class TextOperations {
       isStale |= seenTexts.get(part.family()) != storedTexts.get(part.family());
     }
     int end = offset + deleteCount;
-    SideRanges ranges = isStale ? null : new SideRanges(edit, revision, offset, end);
+    SideRanges ranges =
+        isStale
+            ? SideRanges.ofEarlierRevision(edit, revision, offset, end)
+            : new SideRanges(edit, revision, offset, end);
     Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0);
     Bound bound = splicePart(first, offset, end, insert, revisionName, isStale);
     for (Revision.Part part : revision.parts()) {
@@ -109,8 +113,9 @@ final class TextOperations {
         merger.addPart(
             part, new RevisionMerger.Versions(seen, client, storedTexts.get(part.family())));
       }
-
-      edit.texts.storeMerge(merger.merge());
+      Patch patch = merger.merge();
+      ranges = patch.isEmpty() ? ranges : null;
+      edit.texts.storeMerge(patch);
       storedTexts.forEach((family, text) -> finishChange(edit.nodes.getNode(family), text));
     }
     if (ranges != null) {

@@ -36,6 +36,51 @@ public record HiddenSide(
     return new HiddenSide(author, text.getCharacters(), marks, sources);
   }
 
+  public static HiddenSide concatenateSides(List<HiddenSide> parts) {
+    StringBuilder text = new StringBuilder();
+    List<Mark> marks = new ArrayList<>();
+    List<Source> sources = new ArrayList<>();
+    for (HiddenSide part : parts) {
+      part.marks().forEach(mark -> marks.add(mark.shift(text.length())));
+      part.sources()
+          .forEach(
+              source ->
+                  sources.add(
+                      new Source(text.length() + source.offset(), source.family(), source.run())));
+      text.append(part.text());
+    }
+    return new HiddenSide(
+        parts.getFirst().author(),
+        text.toString(),
+        marks,
+        sources,
+        parts.stream().mapToLong(HiddenSide::baseDelta).sum());
+  }
+
+  /** Returns this side without its last {@code count} code units, which its base has too. */
+  public HiddenSide removeSuffix(int count) {
+    int end = text.length() - count;
+    return new HiddenSide(
+        author,
+        text.substring(0, end),
+        marks.stream()
+            .filter(mark -> mark.from() < end)
+            .map(
+                mark ->
+                    new Mark(mark.from(), Math.min(mark.to(), end), mark.type(), mark.attributes()))
+            .toList(),
+        sources.stream()
+            .filter(each -> each.offset < end)
+            .map(
+                each ->
+                    new Source(
+                        each.offset,
+                        each.family,
+                        each.run.slice(0, Math.min(each.run.length(), end - each.offset))))
+            .toList(),
+        baseDelta);
+  }
+
   public HiddenSide withBaseDelta(long newBaseDelta) {
     return new HiddenSide(author, text, marks, sources, newBaseDelta);
   }

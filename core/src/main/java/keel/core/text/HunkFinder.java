@@ -2,7 +2,12 @@ package keel.core.text;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import keel.core.MergeRules;
 
 /**
@@ -128,10 +133,43 @@ final class HunkFinder {
             && (followsNumber
                 || (continuesSentence && firstWords.stream().anyMatch(Words::hasDigit)))
             && mayChangeQuantity(firstWords);
+    extendsHunk |= repeatsChangeOfLastHunk(from, to);
     hunks.add(new Range(extendsHunk ? hunks.removeLast().from() : from, to));
     followsHunk = mayChangeQuantity(lastWords);
     followsLeadingGroup = false;
     addLastWords(lastWords);
+  }
+
+  /**
+   * Returns whether two versions have the same text, or the same new word, on different sides of
+   * the space between the last hunk and the block {@code from} to {@code to}.
+   */
+  private boolean repeatsChangeOfLastHunk(int from, int to) {
+    if (rules == MergeRules.FORMAT_2
+        || hunks.isEmpty()
+        || hunks.getLast().to() != from - 1
+        || cells.get(from - 1).kind != Cell.Kind.SPACE) {
+      return false;
+    }
+    int start = hunks.getLast().from();
+    Map<String, String> leftsByText = new HashMap<>();
+    Set<String> leftWords = new HashSet<>();
+    Set<String> rightWords = new HashSet<>();
+    for (Branch branch : Cell.listDistinctViews(cells.subList(start, to), heads)) {
+      String left = Cell.renderView(cells.subList(start, from - 1), branch);
+      String right = Cell.renderView(cells.subList(from, to), branch);
+      if (!left.equals(leftsByText.computeIfAbsent(left + " " + right, _ -> left))) {
+        return true;
+      }
+      String leftWord = left.substring(Words.findStart(left, left.length()));
+      String rightWord = right.substring(0, Words.findEnd(right, 0));
+      if (!leftWord.equals(rightWord)) {
+        leftWords.add(leftWord);
+        rightWords.add(rightWord);
+      }
+    }
+    leftWords.remove("");
+    return !Collections.disjoint(leftWords, rightWords);
   }
 
   /** Returns the last word of {@code branch} before {@code index} in its paragraph, if any. */

@@ -25,6 +25,9 @@ final class InsertionMerger {
   /** Up to this many equal characters are the starts of two texts, not one change made twice. */
   private static final int MAX_FIRST_KEYSTROKE_COUNT = 3;
 
+  /** More words of a live typist are the start of a sentence. */
+  private static final int MAX_LIVE_VALUE_WORD_COUNT = 3;
+
   private final List<Cell> cells;
   private final HunkFinder.Range range;
   private final List<Cell> hunk;
@@ -60,7 +63,10 @@ final class InsertionMerger {
 
   /** Shows all changes and returns true, or changes nothing. */
   boolean tryMerge() {
-    if (hasCompetingNumbers() || hasCompetingRemoval() || hasWordHiddenByMerge()) {
+    if (hasCompetingNumbers()
+        || hasCompetingValues()
+        || hasCompetingRemoval()
+        || hasWordHiddenByMerge()) {
       return false;
     }
     Set<Cell> kept =
@@ -197,6 +203,51 @@ final class InsertionMerger {
     return false;
   }
 
+  /**
+   * Returns whether two authors each added a number without ending a sentence, and only spaces lie
+   * between their insertions.
+   */
+  private boolean hasCompetingValues() {
+    for (int start = range.from(); start < range.to() && rules != MergeRules.FORMAT_2; start++) {
+      int end = start;
+      while (end < range.to()
+          && (cells.get(end).kind == Cell.Kind.SPACE || !isCommon(cells.get(end)))) {
+        end++;
+      }
+      List<Cell> inserted = cells.subList(start, end).stream().filter(this::isKept).toList();
+      Set<Cell> numbers = new HashSet<>();
+      for (Branch branch : branches) {
+        if (isValue(Words.split(Cell.renderView(inserted, branch)))) {
+          inserted.stream()
+              .filter(cell -> cell.isIn(branch) && Words.hasDigit(cell.render()))
+              .findFirst()
+              .ifPresent(numbers::add);
+        }
+      }
+      Cell previous = numbers.size() > 1 ? findCommonCellBefore(start) : null;
+      boolean areSeparate =
+          previous != null
+              && (Words.endsSentence(previous.render(), rules)
+                  || (isLive
+                      && inserted.stream()
+                          .anyMatch(
+                              cell ->
+                                  !isCommon(cell)
+                                      && cell.text.length() > 0
+                                      && cell.getSiteIndex() == previous.getSiteIndex())));
+      if (numbers.size() > 1 && !areSeparate) {
+        return true;
+      }
+      start = end;
+    }
+    return false;
+  }
+
+  private boolean isValue(List<String> words) {
+    return (!isLive || words.size() <= MAX_LIVE_VALUE_WORD_COUNT)
+        && words.stream().noneMatch(word -> Words.endsSentence(word, rules));
+  }
+
   /** They are if they start a sentence, or follow a word that may have just been typed. */
   private boolean areSeparateTexts(@Nullable Cell previousWord) {
     return previousWord != null
@@ -267,7 +318,11 @@ final class InsertionMerger {
       List<Cell> left, Branch leftAuthor, List<Cell> right, Branch rightAuthor) {
     String leftWord = Cell.renderView(left, leftAuthor);
     boolean isLeftNumber = Words.hasDigit(leftWord);
-    boolean isRightNumber = Words.hasDigit(Cell.renderView(right, rightAuthor));
+    String rightWord = Cell.renderView(right, rightAuthor);
+    boolean isRightNumber = Words.hasDigit(rightWord);
+    if (rules != MergeRules.FORMAT_2 && !isLive && leftWord.equals(rightWord)) {
+      return false;
+    }
     if (Words.endsSentence(leftWord, rules) || !(isLeftNumber || isRightNumber)) {
       return true;
     }

@@ -54,9 +54,10 @@ final class PatchBuilder {
     }
     hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites, rules).addSides(patch));
     if (rules != MergeRules.FORMAT_2) {
-      marksByFamily
-          .values()
-          .forEach(marks -> Confirmations.openOverridden(marks.family, cells, heads, sites, patch));
+      for (MarkMerger marks : marksByFamily.values()) {
+        Confirmations.openOverridden(marks.family, cells, heads, sites, patch);
+        new SideExtender(cells, heads, sites).extendSides(marks.family, hunks, patch);
+      }
     }
     return patch;
   }

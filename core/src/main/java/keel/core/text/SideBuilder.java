@@ -291,9 +291,13 @@ final class SideBuilder {
   }
 
   private HiddenSide createSide(Branch branch, long author) {
+    return createSide(listSideCells(branch), marks, branch, author);
+  }
+
+  /** {@code branch} has each of the cells {@code own}. */
+  static HiddenSide createSide(List<Cell> own, HunkMarks marks, Branch branch, long author) {
     StringBuilder text = new StringBuilder();
     List<HiddenSide.Source> sources = new ArrayList<>();
-    List<Cell> own = listSideCells(branch);
     for (Cell cell : own) {
       addSources(cell, text.length(), sources);
       text.append(cell.render());

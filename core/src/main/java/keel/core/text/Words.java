@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import keel.core.MergeRules;
 import keel.core.state.Text;
 
@@ -17,6 +18,10 @@ public final class Words {
   private static final int DIGIT_GROUP_LENGTH = 3;
 
   private static final Pattern LEADING_GROUP = Pattern.compile("[-+−±~<>≤≥(]*[0-9]{1,3}");
+
+  /** The space between two groups of one number. */
+  private static final Pattern GROUP_SEPARATOR =
+      Pattern.compile("(?<=(?<!\\S)[-+−±~<>≤≥(]{0,3}[0-9]{1,3}) (?=[0-9]{3}(?![0-9]))");
 
   /** Those that stand before a number. */
   private static final Pattern ABBREVIATION =
@@ -87,11 +92,56 @@ public final class Words {
     return false;
   }
 
+  /** Returns {@code text} with no-break spaces in numbers such as {@code 1 500}. */
+  public static String joinDigitGroups(String text) {
+    return GROUP_SEPARATOR.matcher(text).replaceAll("\u00a0");
+  }
+
+  /**
+   * Returns whether replacing {@code oldText} by {@code newText} changes a word that forms a
+   * quantity with {@code text}. They follow it if {@code isAfter}, with {@code middle} in between.
+   */
+  public static boolean changesQuantity(
+      String text, String middle, String oldText, String newText, boolean isAfter) {
+    List<String> words = split(oldText);
+    return !words.isEmpty()
+        && !split(newText).contains(isAfter ? words.getFirst() : words.getLast())
+        // Erasing a space can bring a number of oldText next to text.
+        && Stream.of(oldText, middle.isBlank() && hasDigit(oldText) ? newText : "")
+            .anyMatch(
+                other ->
+                    isAfter
+                        ? formsQuantity(text, middle, other)
+                        : formsQuantity(other, middle, text));
+  }
+
+  /**
+   * Returns whether the last word of {@code left}, {@code middle} and the first word of {@code
+   * right} are one number, or a number and the word beside it.
+   */
+  private static boolean formsQuantity(String left, String middle, String right) {
+    List<String> leftWords = split(left);
+    List<String> rightWords = split(right);
+    if (leftWords.isEmpty() || rightWords.isEmpty()) {
+      return false;
+    }
+    String text = leftWords.getLast() + middle + rightWords.getFirst();
+    List<String> words = split(joinDigitGroups(text));
+    return words.size() <= 2
+        && hasDigit(text)
+        && (words.size() == 1 || !endsSentence(words.getFirst(), MergeRules.FORMAT_3));
+  }
+
   static boolean endsSentence(String word, MergeRules rules) {
     return word.endsWith("!")
         || word.endsWith("?")
         || (word.endsWith(".")
             && (rules == MergeRules.FORMAT_2 || !ABBREVIATION.matcher(word).matches()));
+  }
+
+  /** Returns whether {@code word} can be any group of a number such as {@code 1 500}. */
+  public static boolean mayBeGroup(String word) {
+    return isLeadingGroup(word) || isDigitGroup(word, MergeRules.FORMAT_3);
   }
 
   /** Returns whether {@code word} can be the first group of a number such as {@code -1 500}. */

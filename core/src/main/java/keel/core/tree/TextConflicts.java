@@ -166,7 +166,7 @@ public final class TextConflicts {
     for (HiddenSide side : entry.sides()) {
       for (HiddenSide.Source source : side.sources()) {
         if (OrderKeys.compare(lower, source.run().key(), sites) < 0) {
-          break;
+          continue;
         }
         for (Text shown : listShownParts(family, side, source)) {
           if (OrderKeys.compare(shown.getKey(0), lower, sites) <= 0) {
@@ -174,10 +174,10 @@ public final class TextConflicts {
           }
         }
       }
-      for (HiddenSide.Source source : side.sources().reversed()) {
+      for (HiddenSide.Source source : side.sources()) {
         int[] last = source.run().getKey(source.run().length() - 1);
         if (OrderKeys.compare(last, upper, sites) < 0) {
-          break;
+          continue;
         }
         for (Text shown : listShownParts(family, side, source)) {
           int[] end = OrderKeys.getBoundAfter(shown.getKey(shown.length() - 1));

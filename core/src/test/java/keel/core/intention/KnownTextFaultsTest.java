@@ -47,7 +47,7 @@ class KnownTextFaultsTest {
 
   @Test
   void thirdTypistDividesNoSentence() {
-    assertHistoriesPass(WorkloadType.LIVE_TYPING, 6007618);
+    assertHistoriesPass(WorkloadType.LIVE_TYPING, 6007618, 10000697);
   }
 
   @Test
@@ -119,7 +119,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoneSplitRevivesNoWithdrawnWord() {
     assertHistoriesPass(WorkloadType.WORDS, 8117839);
   }
@@ -151,9 +150,8 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void contendedParagraphDoublesNoWord() {
-    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 9001592);
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 9001592, 10000938);
   }
 
   @Test
@@ -174,6 +172,18 @@ class KnownTextFaultsTest {
   @Test
   void undoOfARedoneAndChosenSideRestoresItsMarks() {
     assertHistoriesPass(WorkloadType.MARKS, 9104710);
+  }
+
+  @Test
+  void sideWithReversedBoundsRefusesNoSplice() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 10010827);
+  }
+
+  /** See journal/bug-live-typing-drops-characters.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void firstKeyAgainstAnOutdatedMergeDividesNoSentence() {
+    assertHistoriesPass(WorkloadType.LIVE_TYPING, 10014456);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {

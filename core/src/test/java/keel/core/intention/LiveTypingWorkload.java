@@ -124,24 +124,16 @@ final class LiveTypingWorkload extends Workload {
   @Override
   void checkResult(View view) {
     String text = " " + String.join(" ", view.words) + " ";
-    String sides = " " + String.join(" ", view.listSideWords()) + " ";
     String rest = text;
-    // Where unfinished words touch, a third typist can store a conflict between the other two.
-    boolean mayConflict =
-        !prefix.endsWith(".")
-            && typists.values().stream().filter(typist -> typist.sentence != null).count() > 2;
     for (Typist typist : typists.values()) {
       if (typist.sentence != null) {
         String sentence = " " + typist.sentence.strip() + " ";
-        if (!text.contains(sentence) && !(mayConflict && sides.contains(sentence))) {
+        if (!text.contains(sentence)) {
           throw new Violation("garbled sentence", sentence);
         }
         history.addCount("typed sentences", 1);
         rest = rest.replace(sentence, " ");
       }
-    }
-    if (mayConflict) {
-      return;
     }
     checkEqual("other text", (prefix + suffix).strip(), rest.strip());
     history.addCount(IntentionChecker.NEEDLESS_CONFLICTS, view.conflicts.size());

@@ -10,6 +10,8 @@ import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Marks are content. In the expected texts, {@code ^} precedes each marked character. */
@@ -371,6 +373,52 @@ class TextMarkTest {
     Peer.synchronize(peers);
     first.apply(new Operation.Splice(first.getId("t"), 6, 1, "2", revision));
     assertThat(mergeText()).isIn("Limit 206 Pa", "Limit 10^6 Pa");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1, 2, Limit 206 Pa", "10, 0, k, Limit 106 kPa", "9, 0, 0, Limit 1060 Pa"})
+  void spliceThatNamesItsMarksConflictsWithALaterExponent(
+      int offset, int deleteCount, String insert, String expected) {
+    for (boolean isUndone : List.of(false, true)) {
+      createPeers("Limit 106 Pa", "");
+      String revision = first.getRevision("t");
+      second.addMark("t", "6", "sup");
+      Peer.synchronize(peers);
+      Id edit =
+          first.apply(
+              new Operation.Splice(
+                  first.getId("t"), offset, deleteCount, insert, revision, "cursor", List.of()));
+      assertThat(mergeText()).isEqualTo(expected);
+      String conflict = first.document.listConflicts().getFirst().id();
+      first.apply(isUndone ? new Operation.Undo(edit) : new Operation.Resolve(conflict, 1));
+      assertThat(mergeText()).isEqualTo("Limit 10^6 Pa");
+      assertThat(first.describeConflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void spliceThatNamesAnExponentKeepsIt() {
+    for (boolean isRemoved : List.of(false, true)) {
+      createPeers("Limit 106 Pa", "");
+      second.addMark("t", "6", "sup");
+      Peer.synchronize(peers);
+      Operation splice =
+          new Operation.Splice(
+              first.getId("t"),
+              6,
+              1,
+              "2",
+              first.getRevision("t"),
+              null,
+              first.getNode("t").marks());
+      if (isRemoved) {
+        second.removeMark("t", "6", "sup");
+        Peer.synchronize(peers);
+      }
+      first.apply(splice);
+      assertThat(mergeText()).isEqualTo("Limit 20^6 Pa");
+      assertThat(first.describeConflicts()).hasSize(isRemoved ? 1 : 0);
+    }
   }
 
   @Test

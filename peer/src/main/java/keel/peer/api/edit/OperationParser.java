@@ -30,12 +30,13 @@ final class OperationParser {
           + " addMark, removeMark, undo, dismiss, resolve";
   private static final String FIELDS =
       "op, node, parent, after, at, target, label, offset, delete, insert, revision, name, value,"
-          + " from, to, type, attributes, edit, conflict, side, previous";
+          + " from, to, type, attributes, edit, conflict, side, previous, marks";
 
   private final JsonReader reader;
   private final Id rootId;
   private final Map<String, @Nullable Object> fields = new HashMap<>();
   private Map<String, String> attributes = Map.of();
+  private @Nullable List<Mark> seenMarks;
 
   private OperationParser(JsonReader reader, Id rootId) {
     this.reader = reader;
@@ -67,6 +68,10 @@ final class OperationParser {
             case "attributes" -> {
               attributes = NodeJson.readAttributes(reader);
               yield attributes;
+            }
+            case "marks" -> {
+              seenMarks = NodeJson.readMarks(reader);
+              yield seenMarks;
             }
             case "node" -> reader.isObject() ? readContent(1) : reader.readString();
             default -> throw reader.createUnknownFieldError(FIELDS);
@@ -118,13 +123,14 @@ final class OperationParser {
     int deleteCount = fields.containsKey("delete") ? takeInt("delete") : 0;
     String insert = takeNullableString("insert");
     int offset = takeInt("offset");
+    fields.remove("marks");
     return new Operation.Splice(
         takeId("node"),
         offset,
         deleteCount,
         insert == null ? "" : insert,
         takeRevision(),
-        takeNullableString("cursor"));
+        takeNullableString("cursor"), seenMarks);
   }
 
   private Operation createSetAttribute() throws IOException {

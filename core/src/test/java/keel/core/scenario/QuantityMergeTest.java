@@ -1,0 +1,154 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No merge, undo or resolution shows a quantity that nobody wrote. */
+class QuantityMergeTest {
+  private List<Peer> peers;
+  private Peer first;
+  private Peer second;
+
+  private void createPeers(String text) {
+    peers = Scenario.createPeers("R(t'" + text + "')", 2);
+    first = peers.getFirst();
+    second = peers.getLast();
+  }
+
+  private String mergeText() {
+    Peer.synchronize(peers);
+    assertThat(second.describeState()).isEqualTo(first.describeState());
+    return first.getText("t");
+  }
+
+  /** Shows 60 for the 50 of {@code text}, and hides 55. */
+  private void createConflict(String text) {
+    createPeers(text);
+    first.replaceText("t", "50", "55");
+    second.replaceText("t", "50", "60");
+  }
+
+  private String chooseOnlyHiddenSide() {
+    mergeText();
+    assertThat(first.document.listConflicts())
+        .singleElement()
+        .satisfies(conflict -> assertThat(conflict.sides()).hasSize(2));
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    return mergeText();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Set it to 50 Nm now., Nm, lbf",
+    "Set it to 1 500 kg now., 1, 2",
+    "Set it to 50 000 kg now., kg, lb",
+    "Set it to max. 50 bar now., max, min"
+  })
+  void chosenSideKeepsTheQuantityOfItsAuthor(String text, String target, String replacement) {
+    String expected = text.replace("50", "55");
+    createConflict(text);
+    mergeText();
+    second.replaceText("t", target, replacement);
+    assertThat(chooseOnlyHiddenSide()).as("after the merge").isEqualTo(expected);
+
+    createConflict(text);
+    mergeText();
+    String revision = second.getRevision("t");
+    first.replaceText("t", "Set", "Put");
+    mergeText();
+    second.apply(
+        new Operation.Splice(
+            second.getId("t"), text.indexOf(target), target.length(), replacement, revision));
+    expected = expected.replace("Set", "Put");
+    assertThat(chooseOnlyHiddenSide()).as("against a revision").isEqualTo(expected);
+
+    for (boolean hasSeenConflict : List.of(false, true)) {
+      createConflict(text);
+      first.receiveEdits(second.log);
+      second.receiveEdits(hasSeenConflict ? first.log : List.of());
+      first.replaceText("t", "Set", "Put");
+      second.replaceText("t", target, replacement);
+      assertThat(chooseOnlyHiddenSide())
+          .as("concurrent with a stored merge, hasSeenConflict=%s", hasSeenConflict)
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void sideKeepsAUnitThatIsRetypedKeyByKey() {
+    createConflict("to 50 Nm.");
+    mergeText();
+    for (int offset = 7; offset >= 3; offset--) {
+      second.spliceText("t", offset, 1, "");
+    }
+    second.typeText("t", 3, "44 lbf");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo("to 55 Nm.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"to 50, 5, ' bar or more'", "'to 50 ', 6, bar or more", "to 50, 2, ' about'"})
+  void choiceKeepsWordsThatAreTypedBesideItsRange(String text, int offset, String typed) {
+    createConflict(text);
+    mergeText();
+    second.typeText("t", offset, typed);
+    String expected = second.getText("t").replace("60", "55");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"It must, not, be open.", "Open it., Add 5 l oil., Close it."})
+  void equalInsertionsOnBothSidesOfASpaceShowOnce(String left, String typed, String right) {
+    createPeers(left + " " + right);
+    first.spliceText("t", left.length(), 0, " " + typed);
+    second.typeText("t", left.length() + 1, typed + " ");
+    assertThat(mergeText()).isEqualTo(left + " " + typed + " " + right);
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void deletionsOfEitherCopyOfADoubledWordLeaveOne() {
+    createPeers("It must not not be open.");
+    first.spliceText("t", 7, 4, "");
+    second.spliceText("t", 12, 4, "");
+    assertThat(mergeText()).isEqualTo("It must not be open.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Torque to Nm., 9, ' 120', 10, '150 '",
+    "'', 0, DN 120, 0, DN 150",
+    "'', 0, 150, 0, ± 120",
+    "'', 0, ± 120, 0, 150",
+    "Heat to C., 8, '150 ', 8, 'max 120 '",
+    "Heat to C., 8, 'max 120 ', 8, '150 '"
+  })
+  void valuesThatAreAddedAtOnePointConflict(
+      String text, int firstOffset, String firstValue, int secondOffset, String secondValue) {
+    createPeers(text);
+    first.spliceText("t", firstOffset, 0, firstValue);
+    second.spliceText("t", secondOffset, 0, secondValue);
+    String hidden = first.getText("t");
+    String shown = second.getText("t");
+    assertThat(mergeText()).isEqualTo(shown);
+    assertThat(chooseOnlyHiddenSide()).isEqualTo(hidden);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, kg, lb", "kg, lb, 1, 2", "max, min, 500, 800", "500, 800, max, min"})
+  void undoIsSkippedAfterAChangeAcrossDigitGroups(
+      String firstOld, String firstNew, String secondOld, String secondNew) {
+    createPeers("Load max 1 500 kg now");
+    Id edit = first.replaceText("t", firstOld, firstNew);
+    mergeText();
+    second.replaceText("t", secondOld, secondNew);
+    String expected = mergeText();
+    assertThat(first.document.listSkippedNodes(first.undoEdit(edit))).hasSize(1);
+    assertThat(mergeText()).isEqualTo(expected);
+  }
+}

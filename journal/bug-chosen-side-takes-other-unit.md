@@ -1,0 +1,10 @@
+# A chosen side got a unit that its author never saw
+
+- **Found by** an independent tester of the merge rules (a model).
+- **Symptom.** 50 Nm became the conflict 60 | 55. Someone converted the shown value to 44 lbf·ft, and a choice of the hidden side then gave "55 lbf·ft".
+- **Cause.** A side had only the words that differed. A later change of the word beside it did not extend its range.
+- **Fix.** A splice that changes a word which forms a quantity with a side extends that side over the word (`SideRanges`). If the splice's author had not seen the
+  stored side, the merge does (`SideExtender`). A word that is typed in front of that word leaves the range again with its space.
+- **Failed attempts.** Extending a side also when a typed digit turns its neighbour into a number put unfinished words into sides, in 12 of 15,000 histories of `characters`.
+- **Test.** `QuantityMergeTest`.
+- **Cost.** Such a conflict is a word wider, and a choice reverts the change of that word. Whole words that are added beside a range still stay outside it.
