@@ -6,12 +6,15 @@ import java.util.List;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
 import keel.core.text.Words;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.TextConflict;
 import keel.core.tree.TextConflict.Span;
@@ -282,8 +285,20 @@ final class SideRanges {
         new TextSides(edit.createId(), winner, lower, last.family(), upper, false, sides));
   }
 
+  private boolean isInDeletedParagraph(long family, int[] key) {
+    long member =
+        KeyRange.findOwner(edit.nodes.getNode(family), EntryKind.TEXT_BOUNDARY, key, edit.sites);
+    long other = Joins.findHost(edit.nodes, member);
+    Node visible = edit.nodes.findVisibleNode(other);
+    return other != host.id && (visible == null || !visible.state.isVisible());
+  }
+
   /** Returns null unless {@code item} is open, and lies in the paragraph alone. */
   private @Nullable Span findSpan(Patch.Item<TextSides> item) {
+    if (isInDeletedParagraph(item.family(), OrderKeys.getBoundAfter(item.content().lower()))
+        || isInDeletedParagraph(item.content().upperFamily(), item.content().upper())) {
+      return null;
+    }
     List<TextConflict> conflicts =
         TextConflicts.findAmong(
             edit.nodes, host, other -> other.content().id() == item.content().id());

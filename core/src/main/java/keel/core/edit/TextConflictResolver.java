@@ -53,6 +53,14 @@ record TextConflictResolver(
             sideIndex < 0 ? null : findVersion(conflict, listed.sides().get(sideIndex));
         if (version != null && conflict.isShown(version)) {
           confirmShownText(conflict.spans());
+          for (Span span : conflict.deletedSpans()) {
+            conflict.versions().stream()
+                .map(TextConflict.Version::hidden)
+                .filter(Objects::nonNull)
+                .filter(side -> !side.text().contains(readSpan(span).strip()))
+                .findFirst()
+                .ifPresent(side -> openRemovalConflict(span, side));
+          }
         } else if (version != null) {
           checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
           eraseDeletedSpans(conflict.deletedSpans(), version.hidden());
@@ -71,7 +79,8 @@ record TextConflictResolver(
 
   /**
    * The visible paragraphs get all of {@code side}, so a deleted one must not return with the text
-   * that it replaces. Text that only another version has stays, as no side lists it.
+   * that it replaces. Text that only another version has was in no listed side, and so becomes a
+   * new conflict.
    */
   private void eraseDeletedSpans(List<Span> spans, HiddenSide side) {
     LongSet hosts = new LongOpenHashSet();
@@ -87,8 +96,27 @@ record TextConflictResolver(
           .allMatch(source -> isReplacedBy(source, deleted.getCharacters(source), side))) {
         hosts.add(host.id);
         texts.spliceText(host, span.from(), span.to() - span.from(), "", null);
+      } else {
+        openRemovalConflict(span, side);
       }
     }
+  }
+
+  /**
+   * Opens a conflict between the text of {@code span} and its removal by the author of {@code
+   * side}.
+   */
+  private void openRemovalConflict(Span span, HiddenSide side) {
+    Revision text = Revision.of(NodeText.of(edit.nodes, edit.nodes.getNode(span.host())));
+    Patch.Item<Entry.TextSides> rest =
+        SideRanges.createEntry(
+            edit,
+            text,
+            span.from(),
+            span.to(),
+            edit.getLatestId(),
+            List.of(new HiddenSide(side.author(), "", List.of(), List.of())));
+    sides.setSideOpen(edit.nodes.getNode(rest.family()), rest.content(), true);
   }
 
   /**

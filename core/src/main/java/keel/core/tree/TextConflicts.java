@@ -232,7 +232,9 @@ public final class TextConflicts {
     while (spans.size() > 1 && spans.getLast().from() == spans.getLast().to()) {
       spans.removeLast();
     }
-    while (spans.size() > 1 && spans.getFirst().from() == spans.getFirst().to()) {
+    while (spans.size() > 1
+        && spans.getFirst().from() == spans.getFirst().to()
+        && !hasFirstSource(spans.getFirst(), side)) {
       spans.removeFirst();
     }
     return new Located(item, side.sides(), spans, deletedSpans, renderSpans(spans));
@@ -339,6 +341,14 @@ public final class TextConflicts {
         spans.removeIf(span -> span.host() != host);
       }
     }
+  }
+
+  private boolean hasFirstSource(Span span, TextSides entry) {
+    return nodes.getRules() != MergeRules.FORMAT_2
+        && entry.sides().stream()
+            .flatMap(side -> side.sources().stream().limit(1))
+            .anyMatch(
+                source -> findHost(findMember(source.family(), source.run().key())) == span.host());
   }
 
   private String renderSpans(List<Span> spans) {

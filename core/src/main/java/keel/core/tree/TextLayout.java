@@ -236,6 +236,10 @@ final class TextLayout {
         } else if (nodes.getRules() == MergeRules.FORMAT_2
             || precedesInParagraph(getTarget(join), member)) {
           lifetimes.addAll(restrictToJoinOf(previous, own));
+          if (nodes.getRules() != MergeRules.FORMAT_2) {
+            listEndedPeriods(versions, join)
+                .forEach(period -> lifetimes.addAll(restrictToJoinOf(previous, period)));
+          }
         }
       }
     }
@@ -266,7 +270,8 @@ final class TextLayout {
             .filter(period -> period.removal() == null)
             .map(
                 period ->
-                    new Lifetime(own.copy(), own.insertion().combineWith(period.insertion()), null))
+                    new Lifetime(
+                        own.copy(), own.insertion().combineWith(period.insertion()), own.removal()))
             .toList();
   }
 }

@@ -14,7 +14,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail
   void reorderedParagraphsOfAConflictReviveNoWord() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 24961, 61287, 109374);
   }
@@ -27,7 +26,7 @@ class KnownTextFaultsTest {
 
   @Test
   void competingJoinsFuseNoWords() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 124262, 84174, 5005105);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 124262, 84174, 5005105, 8208837);
   }
 
   @Test
@@ -84,7 +83,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void conflictListsItsWordsInADeletedParagraph() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 8402807, 8413975);
   }
@@ -92,7 +90,7 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void resumedJoinFusesNoWords() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8208837, 8303830, 8415335);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8303830, 8415335);
   }
 
   @Test
@@ -134,7 +132,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void choiceAndConcurrentUndoDoubleNoWord() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 9012448);
   }
