@@ -54,6 +54,12 @@ final class TextRecorder {
 
   private final Long2ObjectMap<MarkSnapshot> formerMarks = new Long2ObjectLinkedOpenHashMap<>(2);
 
+  /**
+   * By family, the merge that the author saw. A move of one part can bring back the join of another
+   * until the next step of the same edit.
+   */
+  private final Map<Long, @Nullable TextResolution> resolutionsBeforeMoves = new HashMap<>();
+
   private final Map<Long, Integer> nextGenerations = new HashMap<>();
   private long lastMergeId = PackedIds.NONE;
 
@@ -76,6 +82,7 @@ final class TextRecorder {
     if (resolution == null) {
       return;
     }
+    resolutionsBeforeMoves.clear();
     for (Node resolved : resolution.listFamilies()) {
       Node family = edit.nodes.getNode(resolved.id);
 
@@ -117,8 +124,10 @@ final class TextRecorder {
     for (long markerId : markerIds) {
       if (resolution.endsJoin(markerId)) {
         insertBreakTombstone(family, TextRange.MIN_KEY, markerId);
+        lastMergeId = edit.getLatestId();
       } else if (resolution.resumesJoin(markerId)) {
         startJoinPeriod(family, markerId, edit.getLatestId());
+        lastMergeId = edit.getLatestId();
       }
     }
   }
@@ -141,7 +150,17 @@ final class TextRecorder {
       changedMembers.add(nodeId);
       changesBreak = true;
     }
-    TextResolution resolution = changesBreak ? resolveUnopened(edit.nodes.getNode(nodeId)) : null;
+    TextResolution resolution = null;
+    if (changesBreak) {
+      Node node = edit.nodes.getNode(nodeId);
+      resolution = resolutionsBeforeMoves.get(node.textFamily);
+      resolution = resolution == null ? resolveUnopened(node) : resolution;
+    } else if (entry.kind() == EntryKind.TARGET) {
+      Node node = edit.nodes.getNode(nodeId);
+      if (Joins.hasJoinInFamily(edit.nodes, node)) {
+        resolutionsBeforeMoves.computeIfAbsent(node.textFamily, _ -> resolveUnopened(node));
+      }
+    }
     step.run();
     storeResolution(resolution);
   }

@@ -88,21 +88,19 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resumedJoinFusesNoWords() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8303830, 8415335);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8303830, 8415335, 9011066);
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void resumedJoinAddsNoSpace() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8010316, 8212907, 8216557);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8010316, 8212907, 8216557, 9013241);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfAMoveThatOverrodeAJoinCutsNoWord() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8129492);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8129492, 10005398);
   }
 
   @Test

@@ -130,7 +130,8 @@ final class OperationParser {
         deleteCount,
         insert == null ? "" : insert,
         takeRevision(),
-        takeNullableString("cursor"), seenMarks);
+        takeNullableString("cursor"),
+        seenMarks);
   }
 
   private Operation createSetAttribute() throws IOException {
