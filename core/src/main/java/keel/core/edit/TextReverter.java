@@ -214,12 +214,46 @@ final class TextReverter {
   void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
     Surroundings words = findSurroundingsOfStart(member);
     Surroundings earlier = new Surroundings(change.before(), change.after());
+    List<Reverted> earlierSteps = List.copyOf(reverted);
     if (words.keepsWordOf(earlier)
         && (member.state != NodeState.LIVE || words.keepsQuantityOf(earlier))) {
       reverted.clear(); // The break is safe between the present words, so those must stay.
       changeBreak(() -> change.steps().reversed().forEach(applier));
     } else {
       edit.reportSkipped(Joins.findHost(edit.nodes, member));
+    }
+    if (change.steps().stream().anyMatch(Inverse.SeparateText.class::isInstance)
+        && Joins.isJoined(edit.nodes, member)
+        && Words.isInsideWord(words.before() + words.after(), words.before().length())) {
+      repeatSeparator(member, earlierSteps);
+    }
+  }
+
+  /**
+   * A join that stays needs the text that was typed between its words, so it repeats those {@code
+   * steps}.
+   */
+  private void repeatSeparator(Node member, List<Reverted> steps) {
+    TextLocation join = TextLocation.ofStart(edit.nodes, member);
+    List<Reverted> repeated = new ArrayList<>();
+    for (Reverted step : steps.reversed()) {
+      TextLocation start = step.range.locateStart(edit.nodes);
+      if ((start.text().node() == join.text().node()
+              && start.offset() <= join.offset()
+              && join.offset() <= step.range.locateEnd(edit.nodes).offset())
+          || repeated.reversed().stream()
+              .anyMatch(
+                  other ->
+                      other.range.adjoins(step.range, edit.nodes)
+                          || other.range.sharesWord(step.range, edit.nodes))) {
+        repeated.add(step);
+      }
+    }
+    reverted.removeAll(repeated);
+    repeated.forEach(this::repeatSplice);
+    for (Reverted step : repeated) {
+      marks.restoreMarks(step.range.family(), step.replaced);
+      revertedSplices.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.splice);
     }
   }
 

@@ -175,6 +175,21 @@ class RevertTest {
   }
 
   @Test
+  void keepsTheSeparatorOfAJoinThatStays() {
+    author.insertNode("B", 0, "J(a'Pump 2' b'50 Nm')");
+    Id join = author.joinText("b", "a");
+    Id comma = author.spliceText("a", 6, 0, ",");
+    Id space = author.spliceText("a", 7, 0, " ");
+    List<Id> undos = List.of(author.undoEdit(space), author.undoEdit(comma), author.undoEdit(join));
+    undos.reversed().forEach(author::undoEdit);
+    Id unrelated = shareEdit(author.replaceText("q", "Check", "Test"));
+    Id revert = reverter.revertEdits(join, comma, space, unrelated);
+    assertThat(reverter.getText("a")).isEqualTo("Pump 2, 50 Nm");
+    assertThat(reverter.getText("q")).isEqualTo("Check it");
+    assertThat(reverter.document.listSkippedNodes(revert)).isNotEmpty();
+  }
+
+  @Test
   void doesNotRejoinAPartBehindTextThatWasJoinedSince() {
     Id split = author.splitText("p", "now", "r");
     Id move = shareEdit(author.moveNode("r", "B", 0));
