@@ -1,14 +1,13 @@
-# Open faults that were first suspected from the code or the docs
+# Faults that were first suspected from the code or the docs
 
-Developers (models) noted these while fixing others. Each is reproduced by a test that is expected to fail and names
-the cause. No fix was built.
+Developers (models) noted these while fixing others, and reproduced each with a test. The linked notes have their present state.
 
-| Tests | A fix needs |
+| Tests | Note |
 | --- | --- |
-| `TextPruningTest.numberThatTwo…` | More of a text's past than its record keeps |
-| `StorageFaultTest.interruptedDeletion…` | A table command as one edit |
-| `ChangeListingApiTest.pagesOfAComparison…`, `ReviewApiTest.groupCursorSkipsNoMember…` | Cursors that identify the listed items |
-| `ReviewPropertiesTest.historyGivesTheEarlierTextOfEachNode` | A diagnosis |
+| `TextPruningTest.numberThatTwo…` | [Unknown text](bug-unknown-text-is-typed.md) |
+| `StorageFaultTest.interruptedDeletion…` | Fixed: [a table command is one edit](bug-table-command-not-atomic.md) |
+| `ChangeListingApiTest.pagesOfAComparison…`, `ReviewApiTest.groupCursorSkipsNoMember…` | Fixed: [pages of listings](bug-pages-repeat-or-skip.md) |
+| `ReviewPropertiesTest.historyGivesTheEarlierTextOfEachNode` | Fixed: [the state at a read mark](bug-unread-retained-nodes.md) |
 
 Not reproduced: 17,658 resolutions after a split and a move doubled no character, and up to 20 undone moves of one node overrode
 no concurrent deletion.

@@ -9,7 +9,7 @@
   and which parts have lost a boundary or an inherited entry. `StoredSteps` replays all nodes that splits and joins have ever connected.
   `ChangeFinder` names a child that a retained parent has gained or lost, and the origin of a new part that is hidden again.
 - **Test.** `ReviewPropertiesTest`: `earlierTextOmits…`, `unreadChangesCoverAPartThat…`, `unreadChangesCoverIndirectEffectsOfUndos`.
-  `ChangeListingApiTest`: `paragraphThatAnEqualSplitReplacesIsListed`, `earlierTextOmitsAParagraphOfASectionThatWasDeleted`.
+  `ChangeListingApiTest`: `splitThatIsRevertedWithAnotherEditIsListed`, `earlierTextOmitsAParagraphOfASectionThatWasDeleted`.
 - **Cost.** A listing also reads the edits of the ancestors. With a history gap, a node is also `unknown` if the gap affects a later
   part, or an entry that an ancestor has lost since the mark. The test of gaps therefore now takes every node, and requires the exact
   changes or `unknown`.

@@ -62,6 +62,29 @@ class ConflictExportTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "To <ph id='v'>150</ph> Nm",
+        "<ph product='tug'>To <ph id='v'>150</ph></ph> Nm",
+        "To <ph id='v'>150</ph>Nm"
+      })
+  void reusedPhraseStatesTheConflictOfItsValue(String source) throws IOException {
+    importOnBothPeers(
+        SourceFixture.formatTopic("t", "<p>" + source + "</p><p>Use <ph conref='#t/v'/></p>"));
+    Id paragraph = SourceFixture.listIds(first, "p").getFirst();
+    XmlFixture.applyEdit(first, new Operation.Splice(paragraph, 4, 1, "6", null));
+    first.integrate(
+        List.of(XmlFixture.applyEdit(second, new Operation.Splice(paragraph, 4, 1, "7", null))));
+    Document reimported =
+        SourceFixture.importSources(
+            directory, "export.xml", XmlFixture.exportText(first, ExportFormat.XML));
+    for (Document document : List.of(first, reimported)) {
+      assertThat(SourceFixture.printText(document).replaceFirst(".*Use", ""))
+          .contains("CONFLICT", "160", "170");
+    }
+  }
+
   @Test
   void jsonLinesKeepTheTextExactAndListTheSides() throws IOException {
     createConflicts("<section><title>Bolts</title><para>Torque to 50 Nm.</para></section>");
@@ -188,11 +211,15 @@ class ConflictExportTest {
         .contains("[open conflict: concurrent move]", "[CONFLICT: os also");
   }
 
-  private void createConflicts(String xml) throws IOException {
+  private void importOnBothPeers(String xml) throws IOException {
     NodeContent root =
         Formats.importFile(Files.writeString(directory.resolve("source.xml"), xml)).root();
     second.integrate(
         List.of(XmlFixture.applyEdit(first, new Operation.Insert(null, Position.LAST, root))));
+  }
+
+  private void createConflicts(String xml) throws IOException {
+    importOnBothPeers(xml);
     Edit earlier = changeValues(first, "55", "Nuts", 1000);
     first.integrate(List.of(changeValues(second, "60", "Studs", 2000)));
     second.integrate(List.of(earlier));

@@ -238,14 +238,23 @@ class ChangeListingApiTest {
   }
 
   @Test
-  void paragraphThatAnEqualSplitReplacesIsListed() throws Exception {
-    String paragraph = peer.insertNode("root", "{'type':'para','text':'Open. Vent.'}").getFirst();
-    String split = "{'op':'splitText','node':'%s','offset':6}";
-    String edit = peer.applyEdit(split, paragraph).get("edit").asText();
+  void splitThatIsRevertedWithAnotherEditIsListed() throws Exception {
+    List<String> nodes =
+        peer.insertNode(
+            "root",
+            "{'type':'chapter','label':'Pumps','children':[{'type':'para','text':'A'},{'type':'para','text':'B'}]}");
+    String split =
+        peer.applyEdit("{'op':'split','node':'%s','at':'%s'}", nodes.getFirst(), nodes.getLast())
+            .get("edit")
+            .asText();
+    String relabel =
+        peer.applyEdit("{'op':'relabel','node':'%s','label':'Keel'}", hull.getFirst())
+            .get("edit")
+            .asText();
     peer.sendPost("/changes/read", "{'reader':'Ben'}").getJson();
-    peer.applyEdit("{'op':'undo','edit':'%s'}", edit);
-    peer.applyEdit(split, paragraph);
-    assertThat(listValues("/changes?reader=Ben", "kind")).contains("joined", "split");
+    peer.sendPost("/reverts", "{'edits':['%s','%s']}".formatted(split, relabel)).getJson();
+    assertThat(listValues("/changes?reader=Ben", "kind"))
+        .containsExactlyInAnyOrder("renamed", "joined");
   }
 
   @Test

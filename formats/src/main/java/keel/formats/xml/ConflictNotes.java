@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Mark;
 import org.jspecify.annotations.Nullable;
@@ -89,10 +90,36 @@ public final class ConflictNotes {
     for (Dispute dispute :
         disputes.stream().sorted(Comparator.comparingInt(Dispute::to).reversed()).toList()) {
       if (dispute.kind == Conflict.Kind.CONCURRENT_TEXT) {
-        result = insertNote(result, dispute.to, createNote(dispute));
+        result = annotateRange(result, dispute);
       } else if (dispute.kind == Conflict.Kind.CONCURRENT_ATTRIBUTE && !content.text().isEmpty()) {
-        result = insertNote(result, result.text().length(), createNote(dispute));
+        result = insertNote(result, result.text().length(), createNote(dispute), _ -> false);
       }
+    }
+    return result;
+  }
+
+  /**
+   * A phrase with an id can be reused, so one that ends in the disputed range gets the note inside
+   * it.
+   */
+  private static InlineContent annotateRange(InlineContent content, Dispute dispute) {
+    Map<Integer, Integer> phraseStartsByEnd = new TreeMap<>(Comparator.reverseOrder());
+    phraseStartsByEnd.put(dispute.to, -1);
+    for (Mark mark : content.marks()) {
+      if ((mark.to() == dispute.to || (dispute.from < mark.to() && mark.to() < dispute.to))
+          && XmlNode.findXmlId(mark.attributes()) != null
+          && !content.isObject(mark)) {
+        phraseStartsByEnd.merge(mark.to(), mark.from(), Math::max);
+      }
+    }
+    InlineContent result = content;
+    for (Map.Entry<Integer, Integer> phrase : phraseStartsByEnd.entrySet()) {
+      result =
+          insertNote(
+              result,
+              phrase.getKey(),
+              createNote(dispute),
+              mark -> mark.from() <= phrase.getValue() && !content.isObject(mark));
     }
     return result;
   }
@@ -130,7 +157,12 @@ public final class ConflictNotes {
     };
   }
 
-  private static InlineContent insertNote(InlineContent content, int offset, InlineContent note) {
+  /**
+   * {@code isExtended} selects, of the marks that end at {@code offset}, those that enclose the
+   * note.
+   */
+  private static InlineContent insertNote(
+      InlineContent content, int offset, InlineContent note, Predicate<Mark> isExtended) {
     String text = content.text();
     String lead = offset > 0 && !Character.isWhitespace(text.charAt(offset - 1)) ? " " : "";
     String insertion =
@@ -142,7 +174,10 @@ public final class ConflictNotes {
       marks.add(
           new Mark(
               mark.from() + (mark.from() >= offset ? insertion.length() : 0),
-              mark.to() + (mark.to() > offset ? insertion.length() : 0),
+              mark.to()
+                  + (mark.to() > offset || (mark.to() == offset && isExtended.test(mark))
+                      ? insertion.length()
+                      : 0),
               mark.type(),
               mark.attributes()));
     }
