@@ -244,7 +244,7 @@ final class StructureRules {
     for (Action move : moves) {
       for (Id node : listMoved(move)) {
         if (!view.contains(move)
-            && (isOnPath(node, word, view) || isRegroupedFrom(move, node, word))
+            && (isOnPath(node, word, view) || isRegroupedFrom(move, node, word, view))
             && !excludesWord(move, word)) {
           return true;
         }
@@ -268,12 +268,28 @@ final class StructureRules {
   }
 
   /** Returns whether someone has taken {@code word} out of {@code node} after its {@code move}. */
-  private boolean isRegroupedFrom(Action move, Id node, String word) {
+  private boolean isRegroupedFrom(Action move, Id node, String word, View view) {
     return regroups.stream()
         .anyMatch(
             regroup ->
                 regroup.before().contains(move)
-                    && lineages.containsRelative(regroup.before().getWordPath(word), node));
+                    && lineages.containsRelative(findPath(regroup.before(), word, view), node));
+  }
+
+  /**
+   * Returns the path of {@code word} in {@code other}. If that lacks the word, it is the path of
+   * the innermost known node that has the word both in {@code view} and in the merged view.
+   */
+  private List<Id> findPath(View other, String word, View view) {
+    if (!other.getWordPath(word).isEmpty()) {
+      return other.getWordPath(word);
+    }
+    return view.getWordPath(word).stream()
+        .filter(other.nodes::containsKey)
+        .findFirst()
+        .filter(node -> merged.getWordPath(word).contains(node) || isRegroupedSince(view, word))
+        .map(other::getPath)
+        .orElse(List.of());
   }
 
   private boolean isRegroupedSince(View view, String word) {
