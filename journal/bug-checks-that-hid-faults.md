@@ -25,4 +25,4 @@
 - **Cost:** The last audit takes up to 90 s longer if a peer keeps refusing a release.
 - **Review of changed tests** (by a model that had not written them): `RepairOnProcessTest` again compares the whole export,
   `queue.spec.ts` again checks the typed text, and `BaseStateTest` again covers a repeated run. The case that
-  `TableRules.isReplacedInOtherCopy` exempts has an expected-to-fail test in `MergedCellTest`.
+  `TableRules` exempted is [now a conflict](bug-undone-cell-value-stays-in-tree.md).

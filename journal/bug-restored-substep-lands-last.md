@@ -9,10 +9,9 @@
 - **Test:** `SubstepTest.restoredSubstepKeepsItsOrderAmongChildrenOfOtherSteps` and `concurrentlyRestoredSubstepsKeepTheirOrder`.
 - **Failed attempt:** listing the joined steps after the undo found none, as the restored child suspends the join.
 
-## Open
+## Further causes
 
-`KnownOrderFaultsTest` has both. Neither lists a conflict.
-
-- A split at the joined offset separates Q again and leaves e and g in P, so f returns after them. Moving f to the previous sibling, if Q
-  has a join entry and a later sibling there has the join's key prefix, did not change the result. Why was not examined.
-- After a join to the parent no key has the prefix, so adjacent substeps that two people restore concurrently can swap. No fix was tried.
+- A split after the join left the former siblings in another node than the host of Q. The node now goes beside its nearest former sibling in any
+  connected text (`RestoredChildPosition`; `SubstepTest.restoredSubstepKeepsItsOrderAfterAJoinAndASplit`).
+- After a join to the parent no key had the prefix, so two concurrent restores could swap. The prefix is now derived from the neighbours alone
+  (`concurrentlyRestoredSubstepsKeepTheirOrderAfterAJoinToTheParent`).

@@ -7,5 +7,6 @@
 - **Test:** `OverriddenEditTest.splitAtTheEndLeavesAppendedText`. `TextConflictTest.paragraphsThatTwoAuthorsAppendDoNotInterleave`
   now expects the two unbroken runs in the other order.
 - **Attempts:** Using that key always interleaved the paragraphs that two authors append.
-- **Limit:** A paragraph that the same process has both split off and typed to its end keeps the former key, which holds that author's run
-  of paragraphs together (`secondSplitAtTheEndLeavesAppendedText` has the other case). The editor is not affected, as it sends `insert` there.
+- **Later:** A paragraph that the same process had split off and typed to its end kept the former key, which held its run of paragraphs
+  together. Such a split now opens a block of keys. Others append inside it, and its device's next boundary follows them there
+  (`secondSplitAfterOwnTypingLeavesAppendedText`). Keys in a block have two more segments.

@@ -140,19 +140,22 @@ export function explainConflict(
       };
     }
     case "concurrent_split":
-      if (sides.every(({ action }) => action === "edit")) {
+      if (sides[0]!.action === "edit") {
         return {
           headline: "A merged cell has several values",
-          outcome: "Each person deleted its first row or column, and changed the value.",
-          sides: sides.map((side) => ({
-            deed: `has ${quoteTitle(side.target)}`,
-            resolution: {
-              label: "Keep only this",
-              operations: sides
-                .filter((other) => other !== side)
-                .map(({ target }) => ({ op: "delete", node: target! })),
-            },
-          })),
+          outcome: "Each person deleted its first row or column, and its value was changed.",
+          sides: sides.map((side) => {
+            if (side.action === "insert") {
+              return { deed: `had the outdated ${quoteTitle(side.target)}` };
+            }
+            const operations = sides
+              .filter((other) => other !== side)
+              .map(({ target }): Operation => ({ op: "delete", node: target! }));
+            return {
+              deed: `has ${quoteTitle(side.target)}`,
+              resolution: { label: "Keep only this", operations },
+            };
+          }),
           resolutions: [{ label: "Keep as it is", operations: [] }],
         };
       }

@@ -137,6 +137,11 @@ final class BaseVersion {
   /** Restates the destination of an insert or move in the current tree. */
   Operation transformOperation(Operation operation, MoveOperations moves) {
     siblingKey = null;
+    edit.requestVersion =
+        switch (operation) {
+          case Operation.Split _, Operation.SplitText _, Operation.JoinText _ -> this;
+          default -> edit.baseVersion;
+        };
     if (operation instanceof Operation.Insert insert && insert.parent() != null) {
       Destination destination = findDestination(insert.parent(), insert.position());
       return new Operation.Insert(destination.parent, destination.position, insert.content());
@@ -157,12 +162,23 @@ final class BaseVersion {
     return new Operation.Move(move.node(), destination.parent, destination.position);
   }
 
-  /** Returns the part of {@code gap} that follows a sibling which has left it. */
-  ChildGap narrowGap(ChildGap gap) {
+  /**
+   * Returns the part of {@code gap} in {@code parent} that lies between the siblings which the
+   * author saw. It extends across an unseen boundary, so that a new key follows its next sibling.
+   */
+  ChildGap narrowGap(Node parent, ChildGap gap, long excluded) {
     boolean holdsSibling =
         siblingKey != null
             && new KeyRange(gap.left(), gap.right()).contains(siblingKey, edit.sites);
-    return holdsSibling ? new ChildGap(siblingKey, gap.right()) : gap;
+    int[] left = holdsSibling ? siblingKey : gap.left();
+    int[] seenRight = edit.getSeenTree().findGap(parent, left, excluded).keys().right();
+    Entry.Boundary end = new BoundaryCopies(edit).findEnd(parent, EntryKind.CHILD_BOUNDARY);
+    boolean endsAtBoundary = end != null && Arrays.equals(end.key(), gap.right());
+    return new ChildGap(
+        left,
+        endsAtBoundary || (seenRight != null && edit.keys.isOrdered(seenRight, gap.right()))
+            ? seenRight
+            : gap.right());
   }
 
   private Destination findDestination(Id parentId, Position position) {
@@ -170,6 +186,7 @@ final class BaseVersion {
     Destination unchanged = new Destination(parentId, position);
     if (position instanceof Position.Last) {
       Node last = listParts(parent, EntryKind.CHILD_BOUNDARY).getLast();
+      siblingKey = edit.getSeenTree().findLastGap(last).keys().left();
       return new Destination(edit.sites.unpack(last.id), position);
     }
     if (!(position instanceof Position.After after) || parent.isUndonePart()) {
@@ -199,7 +216,7 @@ final class BaseVersion {
     return new Destination(edit.sites.unpack(owner.id), Position.FIRST);
   }
 
-  private Entry.Placement findSeenPlacement(Node node) {
+  Entry.Placement findSeenPlacement(Node node) {
     Entry.Placement placement = node.placement;
     while (containsId(node.id)
         && placement.kind() != EntryKind.INITIAL
@@ -227,7 +244,7 @@ final class BaseVersion {
   }
 
   /** Returns {@code node} and the parts that later edits have split off it, in order. */
-  private List<Node> listParts(Node node, EntryKind kind) {
+  List<Node> listParts(Node node, EntryKind kind) {
     BoundaryCopies boundaries = new BoundaryCopies(edit);
     List<Node> parts = new ArrayList<>(List.of(node));
     for (Entry.Boundary end = boundaries.findEnd(node, kind);

@@ -89,6 +89,16 @@ record BoundaryCopies(EditContext edit) {
     listAnchors(family, key).forEach(part -> copyStart(part, owner));
   }
 
+  /** As {@link #copyAnchors}, for the boundaries of which {@code owner} has no copy. */
+  void copyMissingAnchors(long family, int[] key, long owner) {
+    for (Node part : listAnchors(family, key)) {
+      if (listCopies(part.getFamily(part.getSplitKind()), part.getSplitKind(), owner).stream()
+          .noneMatch(copy -> copy.member() == part.id)) {
+        copyStart(part, owner);
+      }
+    }
+  }
+
   /** Reverts {@link #copyAnchors}. */
   void removeAnchorCopies(long family, int[] key, long owner) {
     listAnchors(family, key).forEach(part -> removeCopies(part, owner));
@@ -104,7 +114,7 @@ record BoundaryCopies(EditContext edit) {
       for (Entry.Boundary copy : listCopies(family, kind, owner)) {
         if (edit.nodes.getNode(family).<Entry.Boundary>getList(kind).stream()
             .noneMatch(other -> other.member() == copy.member() && other.id() != copy.id())) {
-          insertCopy(family, copy, copy.member());
+          insertCopy(family, copy, owner == copy.member() ? owner : edit.createId());
         }
         edit.removeEntry(family, copy.id());
       }

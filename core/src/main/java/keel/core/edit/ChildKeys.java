@@ -16,6 +16,7 @@ import keel.core.state.PartKeys;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
+import keel.core.tree.Regroupings;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the order keys of children. */
@@ -28,6 +29,30 @@ record ChildKeys(EditContext edit) {
 
   /** Returns the index in the child list of {@code parent} before which {@code position} lies. */
   int findIndex(Node parent, Position position) {
+    int index = findPresentIndex(parent, position);
+    // A node that an unseen indent or outdent has put here stays on the side from which it came.
+    while (index < parent.getChildCount() && hasUnseenRegrouping(parent, index, true)) {
+      index++;
+    }
+    while (index > 0 && hasUnseenRegrouping(parent, index - 1, false)) {
+      index--;
+    }
+    return index;
+  }
+
+  private boolean hasUnseenRegrouping(Node parent, int index, boolean isForward) {
+    return edit.baseVersion != null
+        && Regroupings.listCrossings(edit.nodes.getNode(parent.childFamily), parent.getChild(index))
+            .stream()
+            .anyMatch(
+                crossing ->
+                    crossing.isMove()
+                        && crossing.isForward() == isForward
+                        && !edit.hasSeen(crossing.id())
+                        && crossing.endsAt(ChildLists.getChildKey(edit.nodes, parent, index)));
+  }
+
+  private int findPresentIndex(Node parent, Position position) {
     NodeTable nodes = edit.nodes;
     return switch (position) {
       case Position.First _ -> 0;
@@ -76,7 +101,7 @@ record ChildKeys(EditContext edit) {
    * @param limit an upper bound, which applies if it lies in the gap
    */
   int[] createMoveKey(Node parent, int index, Node node, long keyId, int @Nullable [] limit) {
-    CrossedGaps path = CrossedGaps.find(edit.nodes, node, parent, index);
+    CrossedGaps path = findPath(node, parent, index);
     if (path == null) {
       return createKey(parent, index, node.id, keyId);
     }
@@ -124,28 +149,57 @@ record ChildKeys(EditContext edit) {
     };
   }
 
-  /** Returns whether {@code key} starts with a {@link #createJoinPrefix} of {@code joined}. */
-  private static boolean hasJoinPrefix(int[] key, Node joined) {
-    return key.length > OrderKeys.SEGMENT_LENGTH
-        && KeyFactory.getId(Arrays.copyOf(key, OrderKeys.SEGMENT_LENGTH)) == joined.id;
-  }
-
   /**
-   * Returns the prefix that the join of {@code joined} gave a neighbour of {@code position}, if it
-   * puts {@code child} there; or null. Concurrently restored children then keep their order.
+   * Returns a prefix that puts {@code child} of {@code joined} at {@code position}, or null. It is
+   * that of a neighbour from {@code joined}, or depends only on the neighbours, so concurrently
+   * restored children keep their order.
    */
   int @Nullable [] findJoinPrefix(Node joined, Node child, Node host, Position position) {
-    ChildGap gap = findGap(host, findIndex(host, position), child.id);
-    for (int[] neighbour : Arrays.asList(gap.left(), gap.right())) {
-      if (neighbour != null && hasJoinPrefix(neighbour, joined)) {
-        int[] prefix = Arrays.copyOf(neighbour, OrderKeys.SEGMENT_LENGTH);
-        int[] key = OrderKeys.concatenate(prefix, child.placement.key());
-        if (edit.keys.isOrdered(gap.left(), key) && edit.keys.isOrdered(key, gap.right())) {
-          return prefix;
-        }
+    ChildGap neighbours = findGap(host, findIndex(host, position), child.id);
+    PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
+    int[] suffix =
+        new KeyFactory(edit.sites, PackedIds.getSiteIndex(joined.id))
+            .createShortestKey(
+                gap.lower(), gap.upper(), OrderKeys.OFFSET_STEP * PackedIds.getCounter(joined.id));
+    for (int[] prefix :
+        Arrays.asList(
+            extractJoinPrefix(neighbours.left(), joined),
+            extractJoinPrefix(neighbours.right(), joined),
+            OrderKeys.concatenate(gap.prefix(), suffix))) {
+      int[] key = prefix == null ? null : OrderKeys.concatenate(prefix, child.placement.key());
+      if (key != null
+          && edit.keys.isOrdered(neighbours.left(), key)
+          && edit.keys.isOrdered(key, neighbours.right())) {
+        return prefix;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns {@code key} up to its last inner segment that has the id of {@code joined}, or null.
+   */
+  private static int @Nullable [] extractJoinPrefix(int @Nullable [] key, Node joined) {
+    int[] prefix = key;
+    while (prefix != null && prefix.length > OrderKeys.SEGMENT_LENGTH) {
+      prefix = Arrays.copyOf(prefix, prefix.length - OrderKeys.SEGMENT_LENGTH);
+      if (KeyFactory.getId(prefix) == joined.id) {
+        return prefix;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a key for {@code node} between {@code previous} and what others insert after that. */
+  int[] createAdjacentKey(Node previous, Node node) {
+    Node parent = edit.nodes.getOwner(previous.placement);
+    ChildGap neighbours =
+        findGap(parent, ChildLists.findChild(edit.nodes, parent, previous.id) + 1, node.id);
+    PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
+    return OrderKeys.concatenate(
+        gap.prefix(),
+        edit.keys.createTextBoundaryKey(
+            gap.lower(), gap.upper(), PackedIds.getCounter(edit.createId())));
   }
 
   /**
@@ -174,9 +228,24 @@ record ChildKeys(EditContext edit) {
     return false;
   }
 
+  /**
+   * Returns the gaps that a move of {@code node} to {@code index} passes, or null if it reorders
+   * content.
+   */
+  @Nullable CrossedGaps findPath(Node node, Node parent, int index) {
+    return CrossedGaps.find(
+        edit.getSeenTree(), node, parent, findSeenGap(parent, index, PackedIds.NONE).left());
+  }
+
   private ChildGap findSeenGap(Node parent, int index, long excluded) {
-    ChildGap gap = findGap(parent, index, excluded);
-    return edit.baseVersion == null ? gap : edit.baseVersion.narrowGap(gap);
+    ChildGap gap = ChildGap.before(edit.nodes, parent, index, excluded);
+    return skipJoinedNodes(
+        parent,
+        index,
+        excluded,
+        edit.baseVersion == null || !edit.getSeenTree().isVisible(parent)
+            ? gap
+            : edit.baseVersion.narrowGap(parent, gap, excluded));
   }
 
   private boolean isOwn(int @Nullable [] key) {
@@ -185,18 +254,22 @@ record ChildKeys(EditContext edit) {
 
   /** As {@link ChildGap#before}, but after the nodes that are joined to the left neighbour. */
   ChildGap findGap(Node parent, int index, long excluded) {
-    ChildGap gap = ChildGap.before(edit.nodes, parent, index, excluded);
+    return skipJoinedNodes(
+        parent, index, excluded, ChildGap.before(edit.nodes, parent, index, excluded));
+  }
+
+  private ChildGap skipJoinedNodes(Node parent, int index, long excluded, ChildGap gap) {
     int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
     Node left = leftIndex < 0 ? null : edit.nodes.findVisibleNode(parent.getChild(leftIndex));
     if (left == null || !Joins.hasJoinInFamily(edit.nodes, left)) {
       return gap;
     }
     NodeText text = NodeText.of(edit.nodes, left);
-    return new ChildGap(
+    int[] key =
         text.findLastAdjacentMember(text.segments().size(), gap.right(), edit.sites)
             .placement
-            .key(),
-        gap.right());
+            .key();
+    return edit.keys.isOrdered(gap.left(), key) ? new ChildGap(key, gap.right()) : gap;
   }
 
   /** Returns the visible node before the listed {@code node} in its parent, or null. */

@@ -112,9 +112,14 @@ record ConflictOperations(
     edit.inverses.add(new Inverse.RevertEntry(node.id, dismissal, isDismissed));
   }
 
-  private @Nullable Conflict findOpenConflict(String conflictId) {
+  /** Returns null for a malformed {@code conflictId}. */
+  static @Nullable Id parseNodeId(String conflictId) {
     int separator = conflictId.indexOf(ConflictFinder.ID_SEPARATOR);
-    Id nodeId = separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
+    return separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
+  }
+
+  private @Nullable Conflict findOpenConflict(String conflictId) {
+    Id nodeId = parseNodeId(conflictId);
     if (nodeId == null) {
       throw createUnknownConflict("'" + conflictId + "' is not the id of a conflict");
     }

@@ -1,12 +1,11 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import keel.core.NodeState;
+import keel.core.edit.SeenTree.Gap;
 import keel.core.state.Node;
-import keel.core.state.NodeTable;
-import keel.core.tree.ChildLists;
-import keel.core.tree.NodeViews;
+import keel.core.state.PackedIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,45 +15,45 @@ import org.jspecify.annotations.Nullable;
  * @param gaps from the old position to the new one
  */
 record CrossedGaps(boolean isForward, List<Gap> gaps) {
-  /** The position before the child at {@code index}. */
-  record Gap(Node parent, int index) {}
-
   /** Above the depth of a manual. It ends the search in a long list of empty nodes. */
   private static final int MAX_GAP_COUNT = 64;
 
-  /** Returns null if a move of {@code node} to {@code index} in {@code parent} reorders content. */
-  static @Nullable CrossedGaps find(NodeTable nodes, Node node, Node parent, int index) {
-    return node.state != NodeState.LIVE
-            || !parent.state.isVisible()
-            || nodes.getOwner(node.placement).id == parent.id
+  /**
+   * Returns null if a move of {@code node} into {@code parent}, after {@code key}, reorders
+   * content. A null key is the start.
+   */
+  static @Nullable CrossedGaps find(SeenTree tree, Node node, Node parent, int @Nullable [] key) {
+    CrossedGaps path =
+        tree.isLive(node) && tree.isVisible(parent)
+            ? findInEitherDirection(tree, node, tree.findGap(parent, key, PackedIds.NONE))
+            : null;
+    return path == null || path.gaps.getFirst().parent().id == path.gaps.getLast().parent().id
         ? null
-        : findInEitherDirection(nodes, node, parent, index);
+        : path;
   }
 
-  /** As {@link #find}, for a live {@code node} and any visible {@code parent}, also its own. */
-  static boolean passesContent(NodeTable nodes, Node node, Node parent, int index) {
-    return findInEitherDirection(nodes, node, parent, index) == null;
+  /**
+   * As {@link #find}, for a live {@code node} and a {@code target} in any visible parent, also its
+   * own.
+   */
+  static boolean passesContent(SeenTree tree, Node node, Gap target) {
+    return findInEitherDirection(tree, node, target) == null;
   }
 
-  private static @Nullable CrossedGaps findInEitherDirection(
-      NodeTable nodes, Node node, Node parent, int index) {
-    Node oldParent = nodes.getOwner(node.placement);
-    int oldIndex = ChildLists.findChild(nodes, oldParent, node.id);
-    Gap target = new Gap(parent, index);
-    CrossedGaps backward = findPath(nodes, new Gap(oldParent, oldIndex), target, false);
-    return backward != null
-        ? backward
-        : findPath(nodes, new Gap(oldParent, oldIndex + 1), target, true);
+  private static @Nullable CrossedGaps findInEitherDirection(SeenTree tree, Node node, Gap target) {
+    CrossedGaps backward = findPath(tree, node, target, false);
+    return backward != null ? backward : findPath(tree, node, target, true);
   }
 
   private static @Nullable CrossedGaps findPath(
-      NodeTable nodes, Gap start, Gap target, boolean isForward) {
+      SeenTree tree, Node node, Gap target, boolean isForward) {
     List<Gap> gaps = new ArrayList<>();
-    for (Gap gap = start;
+    for (Gap gap = tree.findGapBeside(node, isForward);
         gap != null && gaps.size() < MAX_GAP_COUNT;
-        gap = findAdjacentGap(nodes, gap, isForward)) {
+        gap = findAdjacentGap(tree, gap, isForward)) {
       gaps.add(gap);
-      if (gap.parent.id == target.parent.id && gap.index == target.index) {
+      if (gap.parent().id == target.parent().id
+          && Arrays.equals(gap.keys().left(), target.keys().left())) {
         return new CrossedGaps(isForward, gaps);
       }
     }
@@ -62,21 +61,16 @@ record CrossedGaps(boolean isForward, List<Gap> gaps) {
   }
 
   /** Returns null if a label or text, or the end of the manual, comes first. */
-  private static @Nullable Gap findAdjacentGap(NodeTable nodes, Gap gap, boolean isForward) {
-    int childIndex = isForward ? gap.index : gap.index - 1;
-    if (childIndex < 0 || childIndex == gap.parent.getChildCount()) {
-      Node outer = nodes.getParent(gap.parent);
-      return outer == null || (!isForward && NodeViews.hasOwnContent(nodes, gap.parent))
-          ? null
-          : new Gap(outer, ChildLists.findChild(nodes, outer, gap.parent.id) + (isForward ? 1 : 0));
-    }
-    Node child = nodes.findVisibleNode(gap.parent.getChild(childIndex));
+  private static @Nullable Gap findAdjacentGap(SeenTree tree, Gap gap, boolean isForward) {
+    Node child = isForward ? gap.next() : gap.previous();
     if (child == null) {
-      return new Gap(gap.parent, gap.index + (isForward ? 1 : -1));
+      return !isForward && tree.hasOwnContent(gap.parent())
+          ? null
+          : tree.findGapBeside(gap.parent(), isForward);
     }
     if (isForward) {
-      return NodeViews.hasOwnContent(nodes, child) ? null : new Gap(child, 0);
+      return tree.hasOwnContent(child) ? null : tree.findGap(child, null, PackedIds.NONE);
     }
-    return new Gap(child, child.getChildCount());
+    return tree.findLastGap(child);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -17,6 +18,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Displacement;
 import keel.core.tree.Joins;
+import keel.core.tree.Placements;
 import keel.core.tree.Regroupings;
 import keel.core.tree.TextEnds;
 import keel.core.tree.UndoneMoves;
@@ -32,18 +34,17 @@ record Crossings(EditContext edit) {
   void recordMove(Node node, long family, int[] key) {
     CrossedGaps path = findPath(node, family, key);
     if (path == null) {
-
+      edit.getSeenTree().recordDeparture(node);
       return;
     }
-    for (CrossedGaps.Gap gap : path.gaps()) {
-      ChildGap keys = ChildGap.before(edit.nodes, gap.parent(), gap.index(), PackedIds.NONE);
+    for (SeenTree.Gap gap : path.gaps()) {
+      ChildGap keys = gap.keys();
       boolean isLast = gap.equals(path.gaps().getLast());
       KeyRange range =
           new KeyRange(
               isLast && !path.isForward() ? key : keys.left(),
               isLast && path.isForward() ? key : keys.right());
-      boolean passesEnd =
-          gap.index() == gap.parent().getChildCount() && !(isLast && path.isForward());
+      boolean passesEnd = gap.next() == null && !(isLast && path.isForward());
       insertCrossings(
           gap.parent(),
           passesEnd,
@@ -80,6 +81,15 @@ record Crossings(EditContext edit) {
     }
     insertCrossings(
         host, false, member, isSeparated ? Cause.TEXT_SPLIT : Cause.TEXT_JOIN, List.of(range));
+  }
+
+  /**
+   * The text of the first {@code child} has passed all earlier keys into that of {@code parent}.
+   */
+  void recordJoinToParent(Node parent, Node child) {
+    int[] start = ChildGap.before(edit.nodes, parent, 0, PackedIds.NONE).left();
+    insertCrossings(
+        parent, false, child, Cause.TEXT_JOIN, List.of(new KeyRange(start, child.placement.key())));
   }
 
   /** Call it before an edit that ends the join of {@code node}, if it has one. */
@@ -188,7 +198,12 @@ record Crossings(EditContext edit) {
     }
     if (node.isPart()) {
       extendContext(
-          node, node.getBoundaryKey(), UnseenCrossings.listBoundaryCrossings(edit.nodes, node));
+          node,
+          node.getBoundaryKey(),
+          Stream.concat(
+                  UnseenCrossings.listBoundaryCrossings(edit.nodes, node).stream(),
+                  UnseenCrossings.listExitsFromPart(edit.nodes, node).stream())
+              .toList());
     }
     List<Entry.Crossing> seen = new ArrayList<>(UnseenCrossings.listAll(edit.nodes, node));
     seen.addAll(recordTextEnd(edit.nodes.getOwner(node.placement)));
@@ -201,7 +216,7 @@ record Crossings(EditContext edit) {
    * node} too.
    */
   @Nullable Displacement findInheritedDisplacement(Node node, Node parent, int index) {
-    CrossedGaps path = CrossedGaps.find(edit.nodes, node, parent, index);
+    CrossedGaps path = new ChildKeys(edit).findPath(node, parent, index);
     if (path == null || !path.isForward()) {
       return null;
     }
@@ -219,6 +234,29 @@ record Crossings(EditContext edit) {
     } catch (ArchiveUnavailableException e) {
       return null; // Such a conflict is not listed on this peer yet.
     }
+  }
+
+  /**
+   * Marks the crossings over {@code node} as seen that the author of its former {@code ancestor}
+   * saw.
+   */
+  void inheritContext(Node node, Node ancestor) {
+    extendContext(
+        node,
+        node.placement.key(),
+        UnseenCrossings.listAll(edit.nodes, node).stream()
+            .filter(crossing -> Regroupings.isSeen(ancestor, ancestor.placement.key(), crossing))
+            .toList());
+  }
+
+  /**
+   * Returns whether a deleted node has passed {@code node}, whose move to {@code index} chooses no
+   * order.
+   */
+  boolean keepsHiddenDisplacement(Node node, Node parent, int index) {
+    return Regroupings.selectUnreverted(UnseenCrossings.listAll(edit.nodes, node)).stream()
+            .anyMatch(crossing -> crossing.isMove() && !Joins.isShown(edit.nodes, crossing.node()))
+        && new ChildKeys(edit).findPath(node, parent, index) != null;
   }
 
   /**
@@ -262,6 +300,7 @@ record Crossings(EditContext edit) {
       ChildLists.getVisibleChildren(edit.nodes, host)
           .longStream()
           .mapToObj(edit.nodes::getNode)
+          .filter(child -> edit.isKnownToAuthor(child.placement.id()))
           .forEach(child -> extendContext(child, child.placement.key(), splits));
     }
   }
@@ -278,6 +317,17 @@ record Crossings(EditContext edit) {
             .toList());
   }
 
+  /**
+   * Records that the author who undoes a move of {@code holder} has seen the indents of {@code
+   * part}.
+   */
+  void confirmRegroupedPart(Node holder, Node part) {
+    extendContext(
+        holder,
+        Regroupings.WITHDRAWN_KEY,
+        listCrossings(edit.nodes.getOwner(part.placement), part));
+  }
+
   /** Call it when the withdrawal of {@code target} has moved {@code node}. */
   void recordUndoneMove(Node node, Entry.Placement target) {
     UndoneMoves.listRecords(node).forEach(undo -> edit.removeEntry(node.id, undo.id()));
@@ -288,11 +338,12 @@ record Crossings(EditContext edit) {
    * Returns whether the move of {@code node} to {@code target} kept the document order, and its
    * undo or redo to {@code destination} would not, as there is content in between now.
    */
-  boolean wouldReorder(Node node, Entry.Placement target, Entry.Placement destination) {
+  boolean wouldReorder(
+      Node node, int[] arrivalKey, Entry.Placement target, Entry.Placement destination) {
     return node.state == NodeState.LIVE
         && !node.placement.hasSamePosition(destination)
         && Regroupings.isRegrouping(edit.nodes, node, target)
-        && hasArrivedInOrder(node)
+        && hasArrivedInOrder(node, arrivalKey)
         && passesContent(node, destination);
   }
 
@@ -301,28 +352,24 @@ record Crossings(EditContext edit) {
     Node parent = edit.nodes.getOwner(destination);
     return parent.state.isVisible()
         ? CrossedGaps.passesContent(
-            edit.nodes,
+            edit.getSeenTree(),
             node,
-            parent,
-            ChildLists.getRank(edit.nodes, parent, destination.key(), PackedIds.NONE))
+            edit.getSeenTree().findGap(parent, destination.key(), PackedIds.NONE))
         : passesContent(node, parent.placement);
   }
 
-  /** Returns whether this author has taken {@code node} to its position without passing content. */
-  private boolean hasArrivedInOrder(Node node) {
+  /** Returns whether this author has taken {@code node} to {@code key} without passing content. */
+  private boolean hasArrivedInOrder(Node node, int[] key) {
     return Regroupings.listCrossings(edit.nodes.getNode(node.placement.family()), node.id).stream()
         .filter(crossing -> crossing.isMove() && edit.isByUndoingAuthor(crossing.id()))
         .reduce((_, later) -> later)
-        .filter(last -> last.endsAt(node.placement.key()))
+        .filter(last -> last.endsAt(key) || last.endsAt(node.placement.key()))
         .isPresent();
   }
 
   private @Nullable CrossedGaps findPath(Node node, long family, int[] key) {
     Node parent = edit.nodes.findVisibleNode(edit.findOwner(family, key));
-    return parent == null
-        ? null
-        : CrossedGaps.find(
-            edit.nodes, node, parent, ChildLists.getRank(edit.nodes, parent, key, PackedIds.NONE));
+    return parent == null ? null : CrossedGaps.find(edit.getSeenTree(), node, parent, key);
   }
 
   /**
@@ -354,6 +401,11 @@ record Crossings(EditContext edit) {
         member,
         Cause.KNOWN_CHILD,
         IntStream.range(0, host.getChildCount())
+            .filter(
+                index ->
+                    edit.requestVersion == null
+                        || edit.isKnownToAuthor(
+                            edit.nodes.getNode(host.getChild(index)).placement.id()))
             .mapToObj(index -> KeyRange.around(ChildLists.getChildKey(edit.nodes, host, index)))
             .toList());
   }
@@ -361,7 +413,7 @@ record Crossings(EditContext edit) {
   /** The contexts of withdrawn placements stay for a redo, until they are many. */
   private void extendContext(Node node, int[] key, List<Entry.Crossing> crossings) {
     LongArrayList ids =
-        LongArrayList.toList(crossings.stream().mapToLong(Entry::id).filter(edit::hasSeen));
+        LongArrayList.toList(crossings.stream().mapToLong(Entry::id).filter(edit::isKnownToAuthor));
     if (ids.isEmpty()) {
       return;
     }
@@ -382,11 +434,7 @@ record Crossings(EditContext edit) {
   private static boolean hasKey(Node node, int[] key) {
     return Arrays.equals(key, Regroupings.WITHDRAWN_KEY)
         || (node.isPart() && Arrays.equals(key, node.getBoundaryKey()))
-        || Arrays.stream(node.getEffectiveEntries())
-            .anyMatch(
-                entry ->
-                    entry instanceof Entry.Placement placement
-                        && Arrays.equals(placement.key(), key));
+        || Placements.hasKey(node, key);
   }
 
   private void insertCrossings(
@@ -408,7 +456,7 @@ record Crossings(EditContext edit) {
               edit.createId(),
               node.id,
               passesEnd ? parent.id : PackedIds.NONE,
-              passesEnd ? parent.placement.id() : PackedIds.NONE,
+              passesEnd ? edit.getSeenTree().getPlacement(parent).id() : PackedIds.NONE,
               generation,
               cause,
               range));

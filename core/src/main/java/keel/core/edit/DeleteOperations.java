@@ -139,13 +139,20 @@ final class DeleteOperations {
       entries.insertUndoMarker(node, node.id, marker.extent());
     }
     if (node.placement.id() == node.id && !node.isPart()) {
-      copies.removeAnchorCopies(node.placement.family(), node.placement.key(), node.id);
-      copies.copyAnchors(node.placement.family(), node.placement.key(), node.id);
+      copies.copyMissingAnchors(node.placement.family(), node.placement.key(), node.id);
     }
     tree.resolve();
     copies.removeChildAnchorCopies(node, marker.id());
     Node sibling = keeps.findNextSibling(node);
+    // Only revertInsert writes such a marker, after it has removed that of the insert.
+    boolean repeatsInsert =
+        sibling != null
+            && sibling.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
+                .anyMatch(keep -> keep.owner() == marker.id() && keep.joinCondition() == node.id);
     keeps.releaseNode(sibling, marker.id());
+    if (repeatsInsert) {
+      keeps.keepSuccessor(node);
+    }
     if (marker.isWeak() && node.state.isVisible()) {
       keeps.releaseNode(ChildLists.findListedSibling(edit.nodes, node, -1), marker.id());
     }

@@ -51,6 +51,9 @@ final class EditContext implements StepSink {
   /** What the author of the current operation saw; null if that is the current version. */
   @Nullable BaseVersion baseVersion;
 
+  /** As {@link #baseVersion}, but also set during a split or join. */
+  @Nullable BaseVersion requestVersion;
+
   private final LongSet skippedIds = new LongOpenHashSet(0);
   private final VersionVector version;
   private final IndexedIntegrator integrator;
@@ -116,6 +119,15 @@ final class EditContext implements StepSink {
 
   boolean isOwnSite(long id) {
     return PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(firstId);
+  }
+
+  /** As {@link #hasSeen}, also during a split or join, which applies to the present tree. */
+  boolean isKnownToAuthor(long id) {
+    return requestVersion == null || requestVersion.containsId(id);
+  }
+
+  SeenTree getSeenTree() {
+    return new SeenTree(this);
   }
 
   /** Returns whether the author of the current operation has seen the held {@code id}. */

@@ -51,10 +51,10 @@ final class InsertOperations {
     boolean isParentRetained = parent.state == NodeState.RETAINED;
     ChildKeys keys = new ChildKeys(edit);
     int index = keys.findIndex(parent, position);
-    int[] nextKey =
-        index == parent.getChildCount() ? null : ChildLists.getChildKey(edit.nodes, parent, index);
+
     long id = edit.createId();
     int[] key = keys.createKey(parent, index, PackedIds.NONE, id);
+    int[] nextKey = findNextKey(parent, index, key);
     createSubtree(new PendingNode(content, parent.childFamily, key), id);
     if (nextKey != null) {
       edit.insertEntry(id, new Entry.NextSibling(edit.createId(), nextKey));
@@ -65,11 +65,24 @@ final class InsertOperations {
       edit.runWithoutInverses(
           () -> moves.placeNode(edit.nodes.getNode(id), parent.childFamily, key));
     } else {
-      new KeepMarkers(edit).keepSuccessor(edit.nodes.getNode(id));
       new KeepMarkers(edit).keepParent(edit.nodes.getNode(id));
+      tree.resolve(); // The marker can override a join that the author has not seen.
+      new KeepMarkers(edit).keepSuccessor(edit.nodes.getNode(id));
+      tree.resolve();
     }
     new Crossings(edit).markSeen(edit.nodes.getNode(id));
     edit.inverses.add(new Inverse.DeleteNode(id));
+  }
+
+  /** Returns the key of the sibling that the author saw after {@code key}, or null. */
+  private int @Nullable [] findNextKey(Node parent, int index, int[] key) {
+    if (parent.state != NodeState.LIVE) {
+      return index == parent.getChildCount()
+          ? null
+          : ChildLists.getChildKey(edit.nodes, parent, index);
+    }
+    SeenTree.Gap gap = edit.getSeenTree().findGap(parent, key, PackedIds.NONE);
+    return gap.next() == null ? null : gap.keys().right();
   }
 
   private void createSubtree(PendingNode root, long rootId) {

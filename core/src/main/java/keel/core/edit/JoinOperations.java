@@ -49,7 +49,20 @@ final class JoinOperations {
               + edit.sites.unpack(node.id)
               + " nor the parent of which it is the first child");
     }
+    if (host.id == nodes.getOwner(node.placement).id && hasUnseenTail(host)) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_RANGE,
+          "target " + edit.sites.unpack(target.id) + " has been split since base.version");
+    }
     applyJoin(node, host);
+  }
+
+  private boolean hasUnseenTail(Node host) {
+    return edit.requestVersion != null
+        && edit.requestVersion
+                .listParts(Joins.listMembers(nodes, host).getLast(), EntryKind.TEXT_BOUNDARY)
+                .size()
+            > 1;
   }
 
   /**
@@ -72,8 +85,23 @@ final class JoinOperations {
                 .allMatch(child -> edit.isByUndoingAuthor(nodes.getNode(child).placement.id()));
     if (isAdjacent) {
       applyJoin(node, target);
+    } else {
+      returnMovedChildren(node);
     }
     return isAdjacent;
+  }
+
+  /** The redo of a join has moved the children of {@code node} before the join is skipped. */
+  private void returnMovedChildren(Node node) {
+    for (Inverse inverse : List.copyOf(edit.inverses)) {
+      if (inverse instanceof Inverse.RevertMove move
+          && move.previous().family() == node.childFamily) {
+        Node child = nodes.getNode(move.node());
+        if (!moves.isAncestorOrSelf(child, node)) {
+          moves.placeNode(child, node.childFamily, move.previous().key());
+        }
+      }
+    }
   }
 
   /** Returns whether the text before that of {@code part} has been indented into {@code target}. */
@@ -103,7 +131,7 @@ final class JoinOperations {
   /** Reverts a join. Does nothing if it is no longer in effect, or someone has deleted its text. */
   void separateText(Node node) {
     for (Entry.DeleteMarker marker : node.listOverriddenMarkers()) {
-      if (edit.isByUndoingAuthor(marker.id()) || Joins.isJoined(nodes, node)) {
+      if (edit.isByUndoingAuthor(marker.id())) {
         new BoundaryCopies(edit).removeEntry(node, marker);
       }
     }
@@ -131,8 +159,7 @@ final class JoinOperations {
         && nodes.getOwner(node.placement).id != host.id
         && nodes.getParent(host) != null
         && !moves.isAncestorOrSelf(node, host)) {
-      Position position = new Position.After(edit.sites.unpack(host.id));
-      edit.runWithoutInverses(() -> moves.moveNode(node, nodes.getOwner(host.placement), position));
+      edit.runWithoutInverses(() -> moves.moveDirectlyAfter(node, host));
     } else if (host.state.isVisible()) { // Others may have deleted its former parent.
       edit.runWithoutInverses(() -> moves.restoreNode(node));
     }
@@ -188,6 +215,8 @@ final class JoinOperations {
       edit.insertEntry(
           node.id, new Entry.JoinMarker(edit.createId(), node.placement.id(), node.id));
       new Crossings(edit).recordTextMove(target, node, false);
+    } else {
+      new Crossings(edit).recordJoinToParent(target, node);
     }
     moveChildren(node, target);
     new KeepMarkers(edit).removeNewMarkers(node);

@@ -115,7 +115,7 @@ record KeepMarkers(EditContext edit) {
   /** As above, but only against a joiner who saw the node {@code seenNode}. */
   void keepText(@Nullable Node node, long owner, long seenNode) {
     if (node != null
-        && node.state == NodeState.LIVE
+        && edit.getSeenTree().isLive(node)
         && !NodeText.of(edit.nodes, node).getCharacters().isEmpty()) {
       keepNode(node, owner, seenNode);
     }
@@ -128,11 +128,21 @@ record KeepMarkers(EditContext edit) {
   void keepSuccessor(Node inserted) {
     Node sibling = findNextSibling(inserted);
     if (sibling != null
-        && sibling.state == NodeState.LIVE
+        && edit.getSeenTree().isLive(sibling)
         && (!isEmpty(sibling) || hasPicture(sibling))) {
       keepNode(sibling, inserted.id, sibling.id);
     } else {
       keepText(findSuccessor(inserted), inserted.id);
+    }
+  }
+
+  /** Records that this author takes {@code node} away from the known inserts before it. */
+  void unlinkPrecedingInserts(Node node) {
+    for (Entry.KeepMarker keep : node.<Entry.KeepMarker>getList(EntryKind.KEEP)) {
+      Node inserted = edit.nodes.findVisibleNode(keep.owner());
+      if (inserted != null && SeparatedInserts.wasInsertedBefore(inserted, node.placement)) {
+        edit.removeEntries(inserted, EntryKind.NEXT_SIBLING);
+      }
     }
   }
 
@@ -167,14 +177,19 @@ record KeepMarkers(EditContext edit) {
 
   /** Returns the node directly after {@code node}, if both are visible. */
   @Nullable Node findNextSibling(Node node) {
-    return node.state.isVisible() ? ChildLists.findListedSibling(edit.nodes, node, 1) : null;
+    if (edit.baseVersion == null) {
+      return node.state.isVisible() ? ChildLists.findListedSibling(edit.nodes, node, 1) : null;
+    }
+    SeenTree.Gap gap =
+        edit.getSeenTree().isVisible(node) ? edit.getSeenTree().findGapAround(node) : null;
+    return gap == null ? null : gap.next();
   }
 
   /** Returns the node that follows the subtree of the visible {@code node} in document order. */
   @Nullable Node findSuccessor(Node node) {
     for (Node ancestor = node;
-        ancestor.state.isVisible() && ancestor.placement.family() != PackedIds.NONE;
-        ancestor = edit.nodes.getOwner(ancestor.placement)) {
+        edit.getSeenTree().isVisible(ancestor) && ancestor.placement.family() != PackedIds.NONE;
+        ancestor = edit.nodes.getOwner(edit.getSeenTree().getPlacement(ancestor))) {
       Node sibling = findNextSibling(ancestor);
       if (sibling != null) {
         return sibling;
@@ -195,7 +210,9 @@ record KeepMarkers(EditContext edit) {
   /** Returns whether {@code root} is an empty paragraph or cell, or wraps nothing but one. */
   boolean isEmpty(Node root) {
     Node node = root;
-    while (node.getChildCount() <= 1 && !NodeViews.hasOwnContent(edit.nodes, node)) {
+    while (node.getChildCount() <= 1
+        && !NodeViews.hasOwnContent(edit.nodes, node)
+        && !edit.getSeenTree().hasUnseenPart(node)) {
       if (node.getChildCount() == 0) {
         return true;
       }

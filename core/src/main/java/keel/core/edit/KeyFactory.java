@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
@@ -28,8 +29,8 @@ public final class KeyFactory {
 
   private static final int MAX_EXTRA_LENGTH = 3 * OrderKeys.SEGMENT_LENGTH;
 
-  /** Bounds what a new child pays for staying beside an old key, or one of an earlier site. */
-  private static final int MAX_INSERT_KEY_LENGTH = 8 * OrderKeys.SEGMENT_LENGTH;
+  /** Bounds the key of a new child that is nested under a neighbour of an earlier site. */
+  private static final int MAX_RESTART_KEY_LENGTH = 8 * OrderKeys.SEGMENT_LENGTH;
 
   /** Each change of author among those who append to a text takes one such step. */
   private static final int END_KEY_STEP_COUNT = 16;
@@ -39,6 +40,12 @@ public final class KeyFactory {
    * paragraph that was rewritten 350 times has a sixth of this depth.
    */
   private static final int MAX_DEPTH = 1500;
+
+  /** A longer key of a new child may leave an old block, so that it stays below the depth limit. */
+  private static final int MAX_INSERT_KEY_LENGTH = MAX_DEPTH / 3 * OrderKeys.SEGMENT_LENGTH;
+
+  /** Opens the block of the paragraphs that one device adds by splits at the end of a text. */
+  private static final int PARAGRAPH_BLOCK_DIGIT = (1 << 20) + 1;
 
   private static final int TEXT_BOUNDARY_DIGIT = -(1 << 13);
   private static final int[] NO_KEY = {};
@@ -85,7 +92,7 @@ public final class KeyFactory {
       KeyList list,
       int allowedLength) {
     int forward = OrderKeys.OFFSET_STEP * counter;
-    int[] shortest = createShortestKey(left, right, forward);
+    int[] shortest = createShortestKey(left, limitToParagraphBlock(left, right), forward);
     if (right != null
         && isOwn(getId(right))
         && (left == null || !isNewerOwn(getId(left), getId(right)))) {
@@ -132,7 +139,8 @@ public final class KeyFactory {
 
   /** The keys of a concurrent copy of this device can lie between those of two of its sites. */
   private boolean canExtend(int[] neighbour, int allowedLength) {
-    return OrderKeys.getSiteIndex(neighbour) == siteIndex || neighbour.length >= allowedLength;
+    return OrderKeys.getSiteIndex(neighbour) == siteIndex
+        || neighbour.length >= Math.min(allowedLength, MAX_RESTART_KEY_LENGTH);
   }
 
   /** Returns the id that the last segment of {@code key} spent. */
@@ -161,9 +169,50 @@ public final class KeyFactory {
     return isOrdered(key, right) ? key : shortest;
   }
 
-  /** As {@link #createTextBoundaryKey}, but what others append to {@code left} precedes the key. */
+  /**
+   * As {@link #createTextBoundaryKey}, but what others append to {@code left} precedes the key. The
+   * key is in a paragraph block of this device, so its consecutive paragraphs stay together.
+   */
   int[] createTextEndKey(int @Nullable [] left, int @Nullable [] right, int counter) {
     int offset = OrderKeys.OFFSET_STEP * counter;
+    int[] blockEnd = findParagraphBlockEnd(left, right);
+    if (blockEnd != null && isOwn(getId(blockEnd))) {
+      return createDistantKey(left, blockEnd, offset);
+    }
+    return OrderKeys.concatenate(
+        createDistantKey(findLastTypedKey(left, right, offset), right, offset),
+        new int[] {PARAGRAPH_BLOCK_DIGIT, siteIndex, offset, 0, siteIndex, offset});
+  }
+
+  private static int @Nullable [] limitToParagraphBlock(
+      int @Nullable [] left, int @Nullable [] right) {
+    int[] blockEnd = findParagraphBlockEnd(left, right);
+    return blockEnd == null ? right : blockEnd;
+  }
+
+  /**
+   * Returns the end of the innermost paragraph block of {@code left}, unless {@code right} is in
+   * it; or null.
+   */
+  private static int @Nullable [] findParagraphBlockEnd(
+      int @Nullable [] left, int @Nullable [] right) {
+    if (left == null) {
+      return null;
+    }
+    int commonLength = right == null ? 0 : OrderKeys.getCommonLength(left, right);
+    for (int index = left.length - 2 * OrderKeys.SEGMENT_LENGTH;
+        index >= commonLength;
+        index -= OrderKeys.SEGMENT_LENGTH) {
+      if (left[index] == PARAGRAPH_BLOCK_DIGIT) {
+        return OrderKeys.addOffset(Arrays.copyOf(left, index + OrderKeys.SEGMENT_LENGTH), 1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the greater of {@code left} and a key in the block directly before {@code right}. */
+  private int @Nullable [] findLastTypedKey(
+      int @Nullable [] left, int @Nullable [] right, int offset) {
     int[] key = left;
     if (right != null) {
       int[] last =
@@ -171,6 +220,12 @@ public final class KeyFactory {
               OrderKeys.addOffset(right, -1), right.length, 0, siteIndex, offset);
       key = isOrdered(left, last) ? last : left;
     }
+    return key;
+  }
+
+  /** Returns a key before {@code right} that follows the shortest keys after {@code left}. */
+  private int[] createDistantKey(int @Nullable [] left, int @Nullable [] right, int offset) {
+    int[] key = left;
     for (int step = 1; step < END_KEY_STEP_COUNT; step++) {
       key = createShortestKey(key, right, offset);
     }

@@ -20,6 +20,7 @@ record MergedCells(EditContext edit, DocumentView view) {
           case Operation.Delete delete -> delete.node();
           case Operation.Move move -> move.node();
           case Operation.SetAttribute set when !set.name().startsWith("keel-") -> set.node();
+          case Operation.Dismiss dismiss -> ConflictOperations.parseNodeId(dismiss.conflict());
           default -> null;
         };
     Node node = id == null ? null : edit.getNode(id);
@@ -36,11 +37,33 @@ record MergedCells(EditContext edit, DocumentView view) {
     return List.of();
   }
 
+  /** Returns whether {@code inverses} would leave a part of a merged cell without its one value. */
+  boolean wouldDropValue(List<Inverse> inverses) {
+    return wouldSeparateColumns(inverses) || wouldRestoreCopyBesideSource(inverses);
+  }
+
+  /**
+   * The redo of a deletion keeps a row in which others have written, and so the source of a copy.
+   */
+  private boolean wouldRestoreCopyBesideSource(List<Inverse> inverses) {
+    return inverses.stream()
+            .anyMatch(
+                inverse ->
+                    inverse instanceof Inverse.RevertDelete
+                        && RowCopies.isCopy(edit.nodes.getNode(inverse.node())))
+        && inverses.stream()
+            .anyMatch(
+                inverse ->
+                    inverse instanceof Inverse.RepeatDelete delete
+                        && new ForeignContent(edit, delete.prior().context())
+                            .isInSubtree(edit.nodes.getNode(delete.node())));
+  }
+
   /**
    * Returns whether {@code inverses} revert a column's deletion, and would leave the other columns
    * of a merged cell without its value. All copies of one deletion start in the same column.
    */
-  boolean wouldDropValue(List<Inverse> inverses) {
+  private boolean wouldSeparateColumns(List<Inverse> inverses) {
     if (inverses.isEmpty()
         || !(inverses.getFirst() instanceof Inverse.RevertValues change)
         || change.after().isEmpty()) {

@@ -35,7 +35,8 @@ record MoveConflictResolver(EditContext edit, MoveOperations moves) {
    */
   void restoreOrder(Node node) {
     Displacement displacement = Objects.requireNonNull(Displacement.find(edit.nodes, node));
-    if (displacement.neighbour().id == node.id) {
+    if (displacement.neighbour().id == node.id
+        || displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_JOIN) {
       moves.restoreNode(edit.nodes.getNode(displacement.crossing().node()));
       displacement = Displacement.find(edit.nodes, node);
       if (displacement == null || displacement.neighbour().id == node.id) {

@@ -26,6 +26,8 @@ import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.Placements;
 import keel.core.tree.Regroupings;
+import keel.core.tree.Restorations;
+import keel.core.tree.RestoredChildPosition;
 import keel.core.tree.TreeResolver;
 import org.jspecify.annotations.Nullable;
 
@@ -135,20 +137,24 @@ final class MoveOperations {
         parent == null || !Joins.isJoined(nodes, parent) || Joins.isJoined(nodes, node)
             ? null
             : nodes.findVisibleNode(Joins.findHost(nodes, parent));
-    // The restoration makes the parent retained, which suspends its join.
-    Node successor = host == null ? null : Placements.findFormerSuccessor(nodes, node, host);
-    restoration.run();
-    if (parent == null
-        || host == null
-        || node.state != NodeState.LIVE
-        || isAncestorOrSelf(node, host)) {
+    if (parent == null || host == null) {
+      restoration.run();
       return;
     }
-    Position position =
-        successor == null
-            ? Position.LAST
-            : Placements.findPosition(nodes, successor, successor.placement);
-    moveWithPrefix(node, host, position, keys.findJoinPrefix(parent, node, host, position));
+    // The restoration makes the parent retained, which suspends its join.
+    RestoredChildPosition destination = RestoredChildPosition.find(nodes, node, host);
+    restoration.run();
+    if (node.state == NodeState.LIVE && !isAncestorOrSelf(node, destination.parent())) {
+      int[] prefix =
+          keys.findJoinPrefix(parent, node, destination.parent(), destination.position());
+      moveWithPrefix(node, destination.parent(), destination.position(), prefix);
+    }
+  }
+
+  /** Moves {@code node} directly after {@code host}, and before what others insert there. */
+  void moveDirectlyAfter(Node node, Node host) {
+    moveToKey(node, nodes.getOwner(host.placement), keys.createAdjacentKey(host, node));
+    crossings.markSeen(node);
   }
 
   /** Unless {@code prefix} is null, the new key is that followed by the present one. */
@@ -162,15 +168,36 @@ final class MoveOperations {
   }
 
   void restoreNode(Node node) {
-    if (node.state != NodeState.LIVE) {
-      returnNode(node, node.placement);
+    if (node.state == NodeState.LIVE) {
+      return;
+    }
+    Entry.JoinMarker carried = Joins.findCarriedMarker(node);
+    Node host = nodes.findVisibleNode(Joins.findHost(nodes, node));
+    returnNode(node, node.placement);
+    if (nodes.getOwner(node.placement).state == NodeState.LIVE) {
+      Restorations.listRecords(node).forEach(earlier -> edit.removeEntry(node.id, earlier.id()));
+      edit.insertEntry(node.id, Restorations.createRecord(edit.createId(), node));
+    }
+    // The marker lists a conflict, as the separated text does not follow its moved host.
+    if (carried != null
+        && host != null
+        && host.id != node.id
+        && host.state.isVisible()
+        && CrossedGaps.passesContent(
+            edit.getSeenTree(), node, edit.getSeenTree().findLastGap(host))) {
+      edit.insertEntry(
+          node.id, Entry.JoinMarker.createCarried(edit.createId(), carried.placementId()));
     }
   }
 
   /** Supersedes all that this peer has seen of the node's moves and deletions by one target. */
   void placeNode(Node node, long family, int[] key) {
     entries.skipRejectedCandidates(node);
-    Entry.Placement previous = node.placement;
+    applyTarget(node, family, key);
+  }
+
+  private void applyTarget(Node node, long family, int[] key) {
+    Entry.Placement previous = edit.getSeenTree().getPlacement(node);
     Inverse.PriorState prior = deletes.capturePriorState(node);
     Entry.Join join = Joins.findJoin(nodes, node);
     Node oldSuccessor = keeps.findNextSibling(node);
@@ -180,6 +207,9 @@ final class MoveOperations {
     entries.insertTarget(node, family, key, text.listMembers());
     tree.resolve();
     for (NodeText.Segment segment : text.listJoinedSegments()) {
+      if (edit.getSeenTree().hasUnseenJoin(segment.member())) {
+        continue;
+      }
       // A new marker survives the concurrent separation that removes the earlier one.
       Entry.JoinMarker earlier = Joins.findCarriedMarker(segment.member());
       if (earlier != null) {
@@ -190,6 +220,8 @@ final class MoveOperations {
           Entry.JoinMarker.createCarried(edit.createId(), node.placement.id()));
     }
     keeps.keepText(oldSuccessor, node.placement.id());
+    Joins.listOverriddenTails(nodes, node)
+        .forEach(tail -> keeps.keepText(tail, node.placement.id()));
     keeps.keepText(keeps.findSuccessor(node), node.placement.id());
     if (previous.family() != family) {
       keeps.keepParent(node);
@@ -212,7 +244,8 @@ final class MoveOperations {
     if (node.state != NodeState.LIVE
         || !canReturn(node, move.key(), move.previous())
         || isJoinedSince(nodes.getOwner(move.previous()), node.placement.timestamp())
-        || crossings.wouldReorder(node, node.placement, move.previous())
+        || wouldRevealMoveIntoJoinedNode(node)
+        || crossings.wouldReorder(node, move.key(), node.placement, move.previous())
         || hasContentBetweenRegroupedParts(node)) {
       return false;
     }
@@ -229,7 +262,7 @@ final class MoveOperations {
                 target ->
                     target.id() != node.placement.id()
                         && !PackedIds.isCovered(target.id(), move.prior().context()));
-    entries.skipRejectedCandidates(node);
+    entries.skipEarlierRejections(node);
     crossings.recordReturn(node, node.placement, move.previous());
     if (canWithdraw(node, move.previous()) && (hides || move.prior().state() == NodeState.LIVE)) {
 
@@ -278,27 +311,52 @@ final class MoveOperations {
 
   /** Returns false in the same cases as {@link #revertMove}. */
   boolean repeatMove(Node node, Inverse.RepeatMove move) {
-    // The redo of an earlier split may have renewed the key.
-    int[] key = edit.isByUndoingAuthor(node.placement.id()) ? node.placement.key() : move.key();
+    int[] key = hasRenewedKey(node, move.key()) ? node.placement.key() : move.key();
     boolean isRepeatable =
         !node.isUndonePart()
             && (node.state == NodeState.LIVE || move.state() != NodeState.LIVE)
             && canReturn(node, key, move.target())
             && !Joins.isJoined(nodes, nodes.getOwner(move.target()))
-            && !crossings.wouldReorder(node, move.target(), move.target());
+            && !crossings.wouldReorder(node, move.key(), move.target(), move.target());
     if (isRepeatable) {
       crossings.recordReturn(node, move.target(), move.target());
-      returnNode(node, move.target());
+      // A move that was rejected because of the undo applies again, so no candidate is skipped.
+      applyTarget(node, move.target().family(), move.target().key());
     }
     return isRepeatable;
+  }
+
+  /**
+   * Returns whether this author has replaced {@code formerKey} at the same index, as the redo of a
+   * split can.
+   */
+  private boolean hasRenewedKey(Node node, int[] formerKey) {
+    if (!edit.isByUndoingAuthor(node.placement.id())) {
+      return false;
+    }
+    // The undo of a split removes the targets of its part, which may inherit one after the redo.
+    if (node.state != NodeState.LIVE
+        || (node.isPart()
+            && (!Placements.hasKey(node, formerKey) || node.findEntry(node.placement.id()) < 0))) {
+      return true;
+    }
+    Node parent = nodes.getOwner(node.placement);
+    ChildGap gap =
+        ChildGap.before(nodes, parent, ChildLists.findChild(nodes, parent, node.id), node.id);
+    return edit.keys.isOrdered(gap.left(), formerKey)
+        && edit.keys.isOrdered(formerKey, gap.right())
+        && Placements.hasPosition(node, node.placement.withKey(formerKey));
   }
 
   private void moveToIndex(Node node, Node parent, int index) {
     Displacement inherited = crossings.findInheritedDisplacement(node, parent, index);
     int[] limit = inherited == null ? null : inherited.crossing().range().upper();
     int[] key = keys.createMoveKey(parent, index, node, edit.createId(), limit);
+    boolean keepsCrossings = crossings.keepsHiddenDisplacement(node, parent, index);
     moveToKey(node, parent, key);
-    if (inherited == null) {
+    if (inherited != null) {
+      crossings.inheritContext(node, inherited.node());
+    } else if (!keepsCrossings) {
       crossings.markSeen(node);
     }
   }
@@ -321,6 +379,13 @@ final class MoveOperations {
         && parent.getDeleteMarkers().stream().anyMatch(marker -> marker.timestamp() >= timestamp);
   }
 
+  /** As {@link #isJoinedSince}, for the concurrent move that an undo would put in effect. */
+  private boolean wouldRevealMoveIntoJoinedNode(Node node) {
+    return Candidates.listLosingTargets(node).stream()
+        .limit(1)
+        .anyMatch(target -> Joins.findHost(nodes, target.family()) != target.family());
+  }
+
   /** Returns whether the target in effect is the node's own, and replaced {@code previous}. */
   private static boolean canWithdraw(Node node, Entry.Placement previous) {
     Entry.Placement target = node.placement;
@@ -341,6 +406,7 @@ final class MoveOperations {
     moved.forEach(entries::removeConflictMarkers);
     moved.removeIf(node -> node.state != NodeState.LIVE);
     List<Entry.Placement> placements = moved.stream().map(node -> node.placement).toList();
+    moved.forEach(keeps::unlinkPrecedingInserts);
     keeps.releaseNode(keeps.findSuccessor(holder), target.id());
     keeps.releaseNode(nodes.getParent(holder), target.id());
     entries.withdrawEntry(holder, target);
@@ -355,6 +421,9 @@ final class MoveOperations {
       Node node = moved.get(index);
       keeps.releaseNode(keeps.findNextSibling(node), target.id());
       crossings.confirmWithdrawal(node, target);
+      if (node.id != holder.id) {
+        crossings.confirmRegroupedPart(holder, node);
+      }
       if (!mayHide) { // The author has seen that the move overrode a deletion, and keeps the node.
         edit.runWithoutInverses(() -> restoreNode(node));
       }

@@ -79,9 +79,14 @@ final class SplitOperations {
     }
     String partLabel =
         label == null ? NodeViews.getLabel(node) : Arguments.checkText("label", label);
+    // What others have put before at follows it, as it does after a concurrent split.
+    while (index > 0 && isUnseenArrival(node.getChild(index - 1))) {
+      index--;
+    }
     int[] left = keys.findGap(node, index, PackedIds.NONE).left();
     int[] boundary =
-        PartKeys.createBoundaryKey(left, at.placement.key(), edit.createId(), edit.sites);
+        PartKeys.createBoundaryKey(
+            left, ChildLists.getChildKey(nodes, node, index), edit.createId(), edit.sites);
     Node family = nodes.getNode(node.childFamily);
     insertBoundary(
         family,
@@ -90,21 +95,20 @@ final class SplitOperations {
         () -> createPart(node, family, EntryKind.CHILD_BOUNDARY, boundary, partLabel));
   }
 
+  private boolean isUnseenArrival(long id) {
+    Node child = edit.requestVersion == null ? null : nodes.findVisibleNode(id);
+    return child != null
+        && !edit.isKnownToAuthor(child.placement.id())
+        && !PartKeys.isPartKey(child.placement.key());
+  }
+
   /** Splits the node that shows the text at {@code cursor}. */
   void splitText(TextCursor cursor) {
     Node node = nodes.getNode(Joins.findHost(nodes, cursor.member()));
     checkSplittable(node);
     int counter = PackedIds.getCounter(edit.createId());
-    // The paragraphs that one site writes in a row stay in its block of keys, and so together.
-    int[] left = cursor.getLeftKey();
-    boolean continuesRun =
-        cursor.member() != cursor.slice().family().id
-            && edit.isOwnSite(cursor.member())
-            && left != null
-            && edit.isOwnSite(KeyFactory.getId(left));
     boolean isAtEnd =
-        !continuesRun
-            && cursor.index() == cursor.slice().end()
+        cursor.index() == cursor.slice().end()
             && Joins.listMembers(nodes, node).getLast().id == cursor.member();
     int[] boundary =
         isAtEnd
@@ -124,6 +128,10 @@ final class SplitOperations {
       Node host = findHost(node.getSplitKind(), nodes.resolveUndonePart(node));
       insertBoundary(node);
       crossings.removeKnownChildren(host, node);
+      // No part inherits the deletion of an empty host, and an undo cannot merge it into that host.
+      if (!host.state.isVisible() && node.state == NodeState.LIVE) {
+        edit.inverses.set(edit.inverses.size() - 1, new Inverse.DeleteNode(node.id));
+      }
     }
     return node;
   }
@@ -372,6 +380,11 @@ final class SplitOperations {
         joins.moveTail(part, text.segments().subList(headCount, text.segments().size()));
         if (part.isNew()) {
           crossings.recordTextSplit(host, part);
+          if (owner.id != host.id
+              && owner.getDeleteMarkers().stream()
+                  .noneMatch(marker -> edit.isKnownToAuthor(marker.id()))) {
+            crossings.removeKnownChildren(host, part); // The author saw the text in its own node.
+          }
           if (owner.id != host.id
               && owner.childFamily
                   != host.childFamily) { // Others may see it separate, and give it a child.

@@ -39,6 +39,7 @@ final class TreeEntries {
   private final TreeResolver tree;
   private final TreeSummary summary;
   private final BoundaryCopies copies;
+  private final long[] initialRejectingNodes;
 
   /** Losing targets that a new one does not supersede, as its author has not chosen among them. */
   LongList keptTargets = LongList.of();
@@ -47,6 +48,7 @@ final class TreeEntries {
     this.edit = edit;
     this.tree = tree;
     this.summary = summary;
+    initialRejectingNodes = summary.rejectingNodes;
     copies = new BoundaryCopies(edit);
   }
 
@@ -56,8 +58,25 @@ final class TreeEntries {
    */
   void skipRejectedCandidates(Node changed) {
     tree.resolve();
-    if (summary.rejectingNodes.length <= MAX_REJECTING_NODE_COUNT
-        && Arrays.stream(summary.rejectingNodes)
+    skipCandidates(summary.rejectingNodes, changed);
+  }
+
+  /**
+   * As {@link #skipRejectedCandidates}, but a rejection that this undo has caused ends with its
+   * redo.
+   */
+  void skipEarlierRejections(Node changed) {
+    tree.resolve();
+    skipCandidates(
+        Arrays.stream(summary.rejectingNodes)
+            .filter(LongList.of(initialRejectingNodes)::contains)
+            .toArray(),
+        changed);
+  }
+
+  private void skipCandidates(long[] rejectingNodes, Node changed) {
+    if (rejectingNodes.length <= MAX_REJECTING_NODE_COUNT
+        && Arrays.stream(rejectingNodes)
             .mapToObj(edit.nodes::getNode)
             .noneMatch(
                 node ->
@@ -65,7 +84,7 @@ final class TreeEntries {
                         || DocumentOrder.isInside(edit.nodes, changed, node))) {
       return;
     }
-    for (long id : summary.rejectingNodes) {
+    for (long id : rejectingNodes) {
       Node node = edit.nodes.getNode(id);
       for (Entry.Placement first = Candidates.getFirst(node);
           first.id() != node.placement.id();
@@ -291,6 +310,7 @@ final class TreeEntries {
       for (Entry entry : node.getEffectiveEntries()) {
         if (entry.kind() == EntryKind.TARGET
             || entry.kind() == EntryKind.DELETE
+            || entry.kind() == EntryKind.UNDO
             || entry.kind() == EntryKind.KEEP) {
           ids.add(entry.id());
         }

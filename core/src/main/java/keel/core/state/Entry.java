@@ -245,7 +245,14 @@ public sealed interface Entry {
       /** Exempts a child that the author of a split or join saw. */
       KNOWN_CHILD,
       /** No crossing: the text before the children ended with {@code node}; see TextEnds. */
-      TEXT_END
+      TEXT_END,
+      /** No crossing: a move that passed content has taken {@code node} from its position here. */
+      DEPARTURE
+    }
+
+    /** Returns false for the causes that only name a node. */
+    public boolean hasRange() {
+      return cause != Cause.TEXT_END && cause != Cause.DEPARTURE;
     }
 
     @Override

@@ -84,13 +84,17 @@ record EntryCopies(
     return redundant;
   }
 
-  /** Returns the shown copies of the span of {@code copy}, if their contents differ. */
+  /**
+   * Returns the copies of the span of {@code copy}, the shown ones first, if their contents differ.
+   */
   List<NodeView> listCompetingCopies(NodeView copy, List<NodeView> entries) {
-    List<NodeView> shown = new ArrayList<>(entries);
-    shown.removeAll(listRedundantCopies(entries));
-    shown.removeIf(
-        other -> !isCopy(other) || !SpanIds.getSpanId(other).equals(SpanIds.getSpanId(copy)));
-    return shown.stream().map(this::hashContent).distinct().count() > 1 ? shown : List.of();
+    List<NodeView> copies =
+        entries.stream()
+            .filter(
+                other -> isCopy(other) && SpanIds.getSpanId(other).equals(SpanIds.getSpanId(copy)))
+            .sorted(Comparator.comparing(listRedundantCopies(entries)::contains))
+            .toList();
+    return copies.stream().map(this::hashContent).distinct().count() > 1 ? copies : List.of();
   }
 
   /** Format 1 moved a merged entry to the slot into which a concurrent deleter copies it. */

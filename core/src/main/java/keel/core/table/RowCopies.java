@@ -40,9 +40,12 @@ public final class RowCopies {
 
   /** Returns whether {@code node} is a visible copy of a merged entry. Reads no other node. */
   public static boolean isVisibleCopy(Node node) {
+    return node.state.isVisible() && isCopy(node);
+  }
+
+  public static boolean isCopy(Node node) {
     return node.hasKind(EntryKind.ATTRIBUTE)
         && TableSource.isEntry(node.type)
-        && node.state.isVisible()
         && node.placement.family() != PackedIds.NONE
         && node.<Entry.Value>getList(EntryKind.ATTRIBUTE).stream()
             .anyMatch(value -> value.name().equals(EntryCopies.COPY_HASH));
@@ -63,17 +66,27 @@ public final class RowCopies {
     return false;
   }
 
-  /** Returns a side for each of the differing copies of which {@code node} is the first. */
+  /**
+   * Returns a side for each of the differing copies of which {@code node} is the first. That of a
+   * copy which the grid omits is an insert.
+   */
   public static List<Conflict.Side> listConflictSides(NodeSource nodes, Node node) {
     if (!isVisibleCopy(node)) {
       return List.of();
     }
     RowCopies row = new RowCopies(nodes, node);
     List<NodeView> competing = row.copies.listCompetingCopies(row.entry, row.entries);
+    List<NodeView> omitted = row.copies.listRedundantCopies(row.entries);
     return competing.indexOf(row.entry) != 0
         ? List.of()
         : competing.stream()
-            .map(copy -> new Conflict.Side(Conflict.Action.EDIT, copy.id(), null, copy.id()))
+            .map(
+                copy ->
+                    new Conflict.Side(
+                        omitted.contains(copy) ? Conflict.Action.INSERT : Conflict.Action.EDIT,
+                        copy.id(),
+                        null,
+                        copy.id()))
             .toList();
   }
 

@@ -70,7 +70,16 @@ public final class TablePlanner {
                 cell.columnIndex() < columnIndex
                     && columnIndex < cell.columnIndex() + cell.columnSpan(),
             pins);
-    return new TablePlan(List.copyOf(pins), List.of(setPosition(id, position), spans));
+    List<Operation> operations = new ArrayList<>(List.of(setPosition(id, position), spans));
+    operations.addAll(markCopiesInColumns(List.of(columnIndex)));
+    return new TablePlan(List.copyOf(pins), operations);
+  }
+
+  private List<Operation> markCopiesInColumns(List<Integer> columnIndexes) {
+    return SpanWitnesses.markSeparatedCopies(
+        grid.rows().stream()
+            .flatMap(row -> row.cells().stream())
+            .filter(cell -> columnIndexes.contains(cell.columnIndex())));
   }
 
   /** Lists the merged cells that cover {@code column}, and adds their pins to {@code pins}. */
@@ -125,6 +134,9 @@ public final class TablePlanner {
           setColumnSpans(
               column.id(), cell -> ColumnMove.listColumns(grid, cell).contains(column), pins));
     }
+    operations.addAll(
+        markCopiesInColumns(
+            List.of(columnIndex, move.index() + (move.index() > columnIndex ? count : 0))));
     return new TablePlan(List.copyOf(pins), operations);
   }
 
@@ -156,6 +168,13 @@ public final class TablePlanner {
     List<Operation> pins =
         pinOriginalColumns(entry -> changedEntries.contains(entry.id()), column.id());
     pins.addAll(tablePins.pinNeighbors(changedEntries));
+    grid.rows().stream()
+        .flatMap(row -> row.cells().stream())
+        .filter(
+            cell ->
+                cell.columnIndex() < columnIndex
+                    && columnIndex < cell.columnIndex() + cell.columnSpan())
+        .forEach(cell -> SpanWitnesses.addRemoval(cell, column.id(), pins, operations));
     return new TablePlan(pins, operations);
   }
 
@@ -203,6 +222,9 @@ public final class TablePlanner {
     operations.add(
         new Operation.Insert(
             group, position, new NodeContent("row", "", "", attributes, List.of(), entries)));
+    operations.addAll(
+        SpanWitnesses.markSeparatedCopies(
+            rows.stream().skip(rowIndex).limit(1).flatMap(row -> row.cells().stream())));
     return new TablePlan(
         tablePins.isSpanned(rowIndex) ? tablePins.pinColumns(rowIndex) : List.of(), operations);
   }
@@ -235,6 +257,13 @@ public final class TablePlanner {
             ? new ArrayList<>()
             : pinOriginalColumns(entry -> row.equals(entry.parent()), null);
     pins.addAll(isInSpan ? tablePins.pinSpans(rowIndex) : List.of());
+    for (int index = 0; index < rowIndex; index++) {
+      for (Grid.Cell cell : rows.get(index).cells()) {
+        if (index + cell.rowSpan() > rowIndex) {
+          SpanWitnesses.addRemoval(cell, row.toString(), pins, operations);
+        }
+      }
+    }
     return new TablePlan(pins, operations);
   }
 

@@ -23,7 +23,7 @@ record CarriedContent(Entry.Crossing crossing, Node content) {
       Node carrier = nodes.findNode(group.getFirst().node());
       for (int index = 0; carrier != null && index < group.size(); index++) {
         Entry.Crossing first = group.get(index);
-        Entry.Crossing second = index + 1 < group.size() ? group.get(index + 1) : null;
+        Entry.Crossing second = findNextCrossing(first, group.subList(index + 1, group.size()));
         if (first.isForward() == group.getFirst().isForward()
             && (second == null || first.isForward() != second.isForward())) {
           addChangesBetween(nodes, carrier, first, second, carried);
@@ -31,6 +31,18 @@ record CarriedContent(Entry.Crossing crossing, Node content) {
       }
     }
     return carried;
+  }
+
+  /** Prefers the site of {@code first}, as {@code later} may start with a concurrent crossing. */
+  private static Entry.@Nullable Crossing findNextCrossing(
+      Entry.Crossing first, List<Entry.Crossing> later) {
+    return later.stream()
+        .filter(
+            each ->
+                each.generation() == first.generation() + 1
+                    && PackedIds.getSiteIndex(each.id()) == PackedIds.getSiteIndex(first.id()))
+        .findFirst()
+        .orElse(later.isEmpty() ? null : later.getFirst());
   }
 
   private static void addChangesBetween(
@@ -45,8 +57,12 @@ record CarriedContent(Entry.Crossing crossing, Node content) {
                 each ->
                     each.parent() == carrier.id
                         && each.placementId() != carrier.placement.id()
-                        && isAfter(carrier, each.placementId(), first)
-                        && !isAfter(carrier, each.placementId(), second))
+                        && (isBetween(carrier, each.placementId(), first, second)
+                            || (isBetween(carrier, each.id(), first, second)
+                                && isAfter(
+                                    carrier,
+                                    second == null ? carrier.placement.id() : second.id(),
+                                    each))))
             .toList();
     for (Entry.Crossing change : Regroupings.selectUnreverted(changes)) {
       Node content = Regroupings.findContent(nodes, change);
@@ -62,8 +78,7 @@ record CarriedContent(Entry.Crossing crossing, Node content) {
           nodes.getNode(carrier.getFamily(kind)).getBoundaries(kind).findEnd(carrier.id);
       Node part = end == null ? null : nodes.findVisibleNode(end.member());
       if (part != null
-          && isAfter(carrier, part.id, first)
-          && !isAfter(carrier, part.id, second)
+          && isBetween(carrier, part.id, first, second)
           && part.placement.id() != carrier.placement.id()) {
         carried.add(new CarriedContent(first, part));
       }
@@ -81,5 +96,10 @@ record CarriedContent(Entry.Crossing crossing, Node content) {
         ? id > crossing.id()
         : carrier.<Entry.Placement>getEffectiveList(EntryKind.TARGET).stream()
             .anyMatch(target -> target.id() == id && target.supersedes(crossing.id()));
+  }
+
+  private static boolean isBetween(
+      Node carrier, long id, Entry.Crossing first, Entry.@Nullable Crossing second) {
+    return isAfter(carrier, id, first) && !isAfter(carrier, id, second);
   }
 }

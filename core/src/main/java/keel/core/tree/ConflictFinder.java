@@ -110,11 +110,13 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
         || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
-        || node.hasKind(EntryKind.CROSSING)
+        || node.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
+            .anyMatch(crossing -> crossing.cause() != Entry.Crossing.Cause.DEPARTURE)
         || node.hasDerivedText()
         || node.hasKind(EntryKind.TEXT_SIDE)
         || node.hasKind(EntryKind.REPETITION)
         || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
+        || SeparatedInserts.mayHaveUndoneMove(node)
         || RowCopies.isVisibleCopy(node)
         || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {

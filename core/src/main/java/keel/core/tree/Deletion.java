@@ -17,6 +17,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.table.SpanWitnesses;
 
 /** Some or all of the delete markers that apply to {@code node}; see {@link Deletions}. */
 record Deletion(Node node, List<Entry.DeleteMarker> markers) {
@@ -159,6 +160,7 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   private boolean isNewContent(Node deleted, Entry entry) {
     if (entry instanceof Entry.Value value) {
       return (!value.isInitial() && !value.isLayout() && !covers(value.origin()))
+          || SpanWitnesses.isUnseenWitness(value, this::covers)
           || (value.kind() == EntryKind.LABEL && deleted.isPart() && deleted.id != node.id);
     }
     return entry.kind() == EntryKind.INITIAL

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import keel.core.Conflict;
+import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -45,13 +46,19 @@ final class JoinConflicts {
       List<Node> members = text.listMembers();
       members.forEach(finder::addOverriddenJoins);
       finder.addMissedMove();
+      if (nodes.getRules() != MergeRules.FORMAT_2) {
+        finder.addPartsOfDeletedTails();
+      }
       for (int index = 1; index < members.size(); index++) {
         finder.addCompetingJoins(members.get(index));
         finder.addUnseenPlacements(members, index);
       }
     } else if (host.hasDeleteMarker()) {
-      finder.addSurvivingParts(text);
+      finder.addSurvivingParts(text, Deletion.of(host));
       finder.addSeparatedTails();
+    } else if (nodes.getRules() != MergeRules.FORMAT_2 && finder.hasVisibleTail()) {
+      Deletion[] reaching = Deletions.findReaching(nodes, host);
+      finder.addSurvivingParts(text, reaching[reaching.length - 1]);
     }
     return new ArrayList<>(finder.sides);
   }
@@ -109,9 +116,23 @@ final class JoinConflicts {
         && (marker.nodes().length > 0 || deletion.node().id == text.getNode().id);
   }
 
+  private boolean hasVisibleTail() {
+    return resolver.listFormerTails(host).longStream().anyMatch(id -> Joins.isShown(nodes, id));
+  }
+
+  /** The host was moved with a joined text, which someone has concurrently split and deleted. */
+  private void addPartsOfDeletedTails() {
+    for (long id : resolver.listFormerTails(host).toLongArray()) {
+      Node tail = Joins.isShown(nodes, id) ? null : nodes.findFetchedNode(id);
+      Entry.JoinMarker carried = tail == null ? null : Joins.findCarriedMarker(tail);
+      if (tail != null && carried != null && carried.placementId() == host.placement.id()) {
+        addPartLeftBehind(tail, carried.id(), host.placement);
+      }
+    }
+  }
+
   /** A part that is split off a joined node does not inherit the deletion of its host. */
-  private void addSurvivingParts(NodeText text) {
-    Deletion deletion = Deletion.of(host);
+  private void addSurvivingParts(NodeText text, Deletion deletion) {
     List<Node> members = new ArrayList<>(text.listMembers());
     members.removeFirst();
     for (long id : resolver.listFormerTails(host).toLongArray()) {
@@ -132,8 +153,11 @@ final class JoinConflicts {
           && !joins.isEmpty()
           && deletion.markers().stream()
               .anyMatch(
-                  marker -> !marker.covers(end.member()) || hasMissedBoundary(marker, member, end))
-          && nodes.findVisibleNode(Joins.findHost(nodes, end.member())) != null) {
+                  marker ->
+                      !marker.covers(end.member())
+                          || (deletion.node().id == host.id
+                              && hasMissedBoundary(marker, member, end)))
+          && Joins.isShown(nodes, end.member())) {
         addJoinSide(joins.getLast().id(), member);
         addSide(Conflict.Action.SPLIT, end.member(), end.member());
         sides.addAll(deletion.createSides(sites));
@@ -186,6 +210,11 @@ final class JoinConflicts {
     if (carried != null) {
       host.getList(EntryKind.UNDO)
           .forEach(undo -> addSide(Conflict.Action.SPLIT, undo.id(), host.id));
+      if (sides.isEmpty()
+          && PackedIds.getSiteIndex(carried.id()) == PackedIds.getSiteIndex(host.placement.id())
+          && host.placement.kind() == EntryKind.TARGET) {
+        addSide(Conflict.Action.SPLIT, host.placement.id(), host.id); // A restore has separated it.
+      }
       sides.add(
           new Conflict.Side(Conflict.Action.MOVE, sites.unpack(carried.placementId()), null, null));
     }
@@ -219,7 +248,10 @@ final class JoinConflicts {
       }
 
       if (predecessor.placement.kind() == EntryKind.TARGET
-          && predecessor.placement.supersedes(marker.id())) {
+          && predecessor.placement.supersedes(marker.id())
+          && (!marker.isWeak()
+              || nodes.getRules() == MergeRules.FORMAT_2
+              || Joins.findCarriedMarker(member) != null)) {
         addPartLeftBehind(member, joinId, predecessor.placement);
         return;
       }

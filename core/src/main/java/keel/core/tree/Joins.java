@@ -56,6 +56,11 @@ public final class Joins {
     return mayBeJoined(nodes, member) ? new Joins(nodes).followJoins(member.id) : member.id;
   }
 
+  /** Returns whether the manual shows the text of {@code member}. */
+  public static boolean isShown(NodeSource nodes, long member) {
+    return nodes.findVisibleNode(findHost(nodes, member)) != null;
+  }
+
   /** Returns whether another node shows the text of {@code node}. */
   public static boolean isJoined(NodeSource nodes, Node node) {
     return findHost(nodes, node) != node.id;
@@ -143,6 +148,18 @@ public final class Joins {
   /** Returns the joins by which {@code member} is joined: one, or several concurrent ones. */
   public static List<Entry.Join> listJoins(NodeSource nodes, Node member) {
     return new Joins(nodes).listCandidates(member);
+  }
+
+  /** Returns the visible nodes whose join to {@code host} a keep marker overrides. */
+  public static List<Node> listOverriddenTails(NodeSource nodes, Node host) {
+    return !hasJoinInFamily(nodes, host)
+        ? List.of()
+        : new Joins(nodes)
+            .listFormerTails(host)
+            .longStream()
+            .mapToObj(nodes::findVisibleNode)
+            .filter(tail -> tail != null && !tail.listOverriddenMarkers().isEmpty())
+            .toList();
   }
 
   /** Returns the nodes that were split off the end of {@code host}, or were once joined to it. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -20,6 +21,22 @@ public final class Placements {
   /** Returns the placement {@code id}, which must apply to {@code node}. */
   public static Entry.Placement getPlacement(Node node, long id) {
     return (Entry.Placement) node.getEffectiveEntries()[node.findPlacement(id)];
+  }
+
+  /** Returns whether some placement of {@code node} has the position of {@code other}. */
+  public static boolean hasPosition(Node node, Entry.Placement other) {
+    return streamPlacements(node).anyMatch(other::hasSamePosition);
+  }
+
+  public static boolean hasKey(Node node, int[] key) {
+    return streamPlacements(node).anyMatch(placement -> Arrays.equals(placement.key(), key));
+  }
+
+  /** Returns the placements of {@code node}, latest first. */
+  static Stream<Entry.Placement> streamPlacements(Node node) {
+    return Arrays.stream(node.getEffectiveEntries())
+        .filter(Entry.Placement.class::isInstance)
+        .map(Entry.Placement.class::cast);
   }
 
   /** Returns the position among the present siblings that {@code placement} gives {@code node}. */

@@ -30,9 +30,7 @@ public final class Regroupings {
   /** Returns the crossings of {@code node} that {@code family} holds, oldest first. */
   public static List<Entry.Crossing> listCrossings(Node family, long node) {
     return family.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
-        .filter(
-            crossing ->
-                crossing.node() == node && crossing.cause() != Entry.Crossing.Cause.TEXT_END)
+        .filter(crossing -> crossing.node() == node && crossing.hasRange())
         .sorted(Comparator.comparingInt(Entry.Crossing::generation))
         .toList();
   }
@@ -119,7 +117,7 @@ public final class Regroupings {
   }
 
   /** Returns for each node the first crossing in the direction that it has crossed more often. */
-  static List<Entry.Crossing> selectUnreverted(List<Entry.Crossing> crossings) {
+  public static List<Entry.Crossing> selectUnreverted(List<Entry.Crossing> crossings) {
     if (crossings.size() < 2) {
       return crossings;
     }

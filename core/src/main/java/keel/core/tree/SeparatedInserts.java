@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import keel.core.MergeRules;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -12,6 +13,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.PartKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,25 +66,61 @@ public final class SeparatedInserts {
    */
   public static List<Node> findLeftBehind(NodeSource nodes, Node node) {
     List<Node> inserted = new ArrayList<>(0);
-    for (Entry.KeepMarker keep : listUnseenKeeps(node)) {
+    boolean hasUndoneMove =
+        nodes.getRules() != MergeRules.FORMAT_2
+            && node.placement.kind() != EntryKind.TARGET
+            && mayHaveUndoneMove(node);
+    for (Entry.KeepMarker keep :
+        hasUndoneMove ? node.<Entry.KeepMarker>getList(EntryKind.KEEP) : listUnseenKeeps(node)) {
       Node owner = nodes.findVisibleNode(keep.owner());
       if (owner == null
+          || (hasUndoneMove
+              && !wasBetweenMovedParts(owner, node)
+              && (owner.id == node.id || UndoneMoves.listRecords(node).isEmpty()))
           || !owner.hasKind(EntryKind.NEXT_SIBLING)
-          || owner.placement.family() == node.childFamily
+          || (owner.placement.family() == node.childFamily
+              && nodes.getOwner(owner.placement).id == node.id)
           || !owner.placement.hasSamePosition(owner.getInitialPlacement())
-          || Arrays.equals(
-              owner.<Entry.NextSibling>getList(EntryKind.NEXT_SIBLING).getFirst().key(),
-              node.placement.key())) {
+          || wasInsertedBefore(owner, node.placement)) {
         continue;
       }
       Node previous = ChildLists.findSibling(nodes, node, -1);
 
-      if ((!owner.type.equals(node.type) || isInsideMovedRun(nodes, owner, node))
+      if ((!owner.type.equals(node.type)
+              || isInsideMovedRun(nodes, owner, node)
+              || (nodes.getRules() != MergeRules.FORMAT_2
+                  && (wasBetweenMovedParts(owner, node)
+                      || (mayHaveUndoneMove(node) && Joins.wasJoined(nodes, node)))))
           && (previous == null || previous.id != owner.id)) {
         inserted.add(owner);
       }
     }
     return inserted;
+  }
+
+  /**
+   * Returns true at least if an undo has taken {@code node} away from an insert. Reads no other
+   * node.
+   */
+  static boolean mayHaveUndoneMove(Node node) {
+    return node.hasKind(EntryKind.KEEP) && !node.getEffectiveList(EntryKind.UNDO).isEmpty();
+  }
+
+  public static boolean wasInsertedBefore(Node inserted, Entry.Placement placement) {
+    return inserted.<Entry.NextSibling>getList(EntryKind.NEXT_SIBLING).stream()
+        .anyMatch(next -> Arrays.equals(next.key(), placement.key()));
+  }
+
+  /**
+   * Returns whether {@code part} has followed the undo of a move of the member before {@code
+   * inserted}.
+   */
+  private static boolean wasBetweenMovedParts(Node inserted, Node part) {
+    return part.isPart()
+        && mayHaveUndoneMove(part)
+        && inserted.<Entry.NextSibling>getList(EntryKind.NEXT_SIBLING).stream()
+            .anyMatch(
+                next -> PartKeys.isPartKey(next.key()) && !Placements.hasKey(part, next.key()));
   }
 
   private static boolean isInsideMovedRun(NodeSource nodes, Node inserted, Node next) {

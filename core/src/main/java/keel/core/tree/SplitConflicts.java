@@ -3,6 +3,7 @@ package keel.core.tree;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Conflict;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -20,6 +21,44 @@ record SplitConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     }
     addSeparatedInsertConflict();
     addOverriddenUndoConflict();
+    addDeletedPartConflict();
+    addRegroupedPartConflict();
+  }
+
+  private void addRegroupedPartConflict() {
+    Node part = text.getNode();
+    Entry.Crossing crossing =
+        part.state.isVisible() ? UndoneMoves.findUnseenRegrouping(nodes, part) : null;
+    if (crossing != null) {
+      sink.addConflict(
+          Conflict.Kind.CONCURRENT_SPLIT,
+          List.of(
+              createSide(Conflict.Action.SPLIT, part.id, part.id),
+              TreeConflicts.createMoveSide(nodes, part.placement)));
+    }
+  }
+
+  /**
+   * An indent or outdent has taken content out of a part that was concurrently split off and
+   * deleted.
+   */
+  private void addDeletedPartConflict() {
+    Node part = text.getNode();
+    if (part.state.isVisible() || nodes.getRules() == MergeRules.FORMAT_2) {
+      return;
+    }
+    List<Conflict.Side> sides = new ArrayList<>(0);
+    for (Entry.Crossing crossing :
+        Regroupings.selectUnreverted(UnseenCrossings.listExitsFromPart(nodes, part))) {
+      Node content = Regroupings.findContent(nodes, crossing);
+      if (content != null) {
+        sides.add(createSide(Conflict.Action.REGROUP, crossing.id(), content.id));
+      }
+    }
+    if (!sides.isEmpty()) {
+      sides.addFirst(createSide(Conflict.Action.SPLIT, part.id, part.id));
+      sink.addConflict(Conflict.Kind.CHANGED_ORDER, sides);
+    }
   }
 
   /**
@@ -32,7 +71,7 @@ record SplitConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
         node.state.isVisible()
             ? text.segments().getLast().slice().findEndBoundary(nodes.sites)
             : null;
-    if (end == null || node.getChildCount() == 0 || nodes.findVisibleNode(end.member()) == null) {
+    if (end == null || node.getChildCount() == 0 || !Joins.isShown(nodes, end.member())) {
       return;
     }
     List<Long> owners =

@@ -31,6 +31,7 @@ public final class TextEnds {
   static @Nullable Displacement findDisplacement(NodeSource nodes, Node child) {
     if (!child.hasKind(EntryKind.CROSSING_CONTEXT)
         || !child.state.isVisible()
+        || child.placement.family() == PackedIds.NONE
         || nodes.getOwner(child.placement).id != child.placement.family()) {
       return null;
     }

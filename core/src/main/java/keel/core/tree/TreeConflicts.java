@@ -67,6 +67,14 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
         && (Regroupings.isRegrouping(nodes, node, node.placement)
             || Joins.hasJoinInFamily(nodes, nodes.getOwner(node.placement)))) {
       others.add(undone);
+    } else if (others.size() == 1 && undone != null && Joins.isJoined(nodes, node)) {
+      Conflict.Side join =
+          new Conflict.Side(
+              Conflict.Action.JOIN,
+              nodes.sites.unpack(node.getDeleteMarkers().getFirst().id()),
+              null,
+              nodes.sites.unpack(node.id));
+      sink.addConflict(Conflict.Kind.CONCURRENT_JOIN, List.of(join, createMoveSide(nodes, undone)));
     }
     if (others.size() > 1) {
       sink.addConflict(Conflict.Kind.CONCURRENT_MOVE, createMoveSides(others));
@@ -86,7 +94,8 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     // A node that was inserted under a retained node, or restored there, is where it was created.
     if (parent.state == NodeState.RETAINED
         && !(node.placement.kind() == EntryKind.TARGET
-            && node.placement.hasSamePosition(node.getInitialPlacement()))) {
+            && node.placement.hasSamePosition(node.getInitialPlacement())
+            && !Restorations.wasRestoredUnderLiveParent(node))) {
       Deletion[] reaching = Deletions.findReaching(nodes, parent);
       sides.addAll(reaching[reaching.length - 1].createSides(nodes.sites));
     }

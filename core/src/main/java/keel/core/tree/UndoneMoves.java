@@ -5,6 +5,7 @@ import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,35 @@ public final class UndoneMoves {
             return placement;
           }
         }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the indent or outdent that has kept {@code part} from following a concurrent undo of a
+   * move, or null.
+   */
+  static Entry.@Nullable Crossing findUnseenRegrouping(NodeSource nodes, Node part) {
+    if (!part.isPart() || part.placement.kind() != EntryKind.TARGET) {
+      return null;
+    }
+    for (Entry.UndoMarker marker : part.<Entry.UndoMarker>getEffectiveList(EntryKind.UNDO)) {
+      Node holder =
+          marker.node() == part.id || part.placement.supersedes(marker.id())
+              ? null
+              : nodes.findVisibleNode(marker.node());
+      if (holder != null
+          && listRecords(holder).stream()
+              .flatMapToLong(undo -> Arrays.stream(undo.context()))
+              .anyMatch(part.placement::supersedes)) {
+        return Regroupings.listCrossings(nodes.getNode(part.placement.family()), part.id).stream()
+            .filter(
+                crossing ->
+                    crossing.endsAt(part.placement.key())
+                        && !Regroupings.isSeen(holder, Regroupings.WITHDRAWN_KEY, crossing))
+            .findFirst()
+            .orElse(null);
       }
     }
     return null;

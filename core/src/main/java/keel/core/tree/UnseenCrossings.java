@@ -59,6 +59,42 @@ public final class UnseenCrossings {
   }
 
   /**
+   * Returns the moves that the splitter did not see, and that have left the child range of {@code
+   * part} at either end.
+   */
+  public static List<Entry.Crossing> listExitsFromPart(NodeSource nodes, Node part) {
+    if (part.childFamily == part.id || !part.isPart()) {
+      return List.of();
+    }
+    Node family = nodes.getNode(part.childFamily);
+    KeyRange range = KeyRange.ofMember(family, EntryKind.CHILD_BOUNDARY, part.id);
+    return family.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
+        .filter(
+            crossing ->
+                crossing.isMove()
+                    && leavesRange(nodes, crossing, part, range)
+                    && !Regroupings.isSeen(part, part.getBoundaryKey(), crossing))
+        .toList();
+  }
+
+  /**
+   * Whoever leaves the end of an earlier member from a key in {@code range} has not seen {@code
+   * part}.
+   */
+  private static boolean leavesRange(
+      NodeSource nodes, Entry.Crossing crossing, Node part, KeyRange range) {
+    int[] lower = crossing.range().lower();
+    Boundaries boundaries = Parts.getBoundaries(nodes, part);
+    int parentIndex =
+        crossing.parent() == PackedIds.NONE ? -1 : boundaries.findMember(crossing.parent());
+    return crossing.range().contains(part.getBoundaryKey(), nodes.sites)
+        || (lower != null
+            && range.contains(lower, nodes.sites)
+            && 0 <= parentIndex
+            && parentIndex < boundaries.findMember(part.id));
+  }
+
+  /**
    * Whoever split the next text part off may have seen that text in another node than {@code
    * parent}.
    */
@@ -101,6 +137,9 @@ public final class UnseenCrossings {
   /** Adds at least the nodes that the crossings of {@code family} displace. */
   public static void addCandidates(NodeSource nodes, Node family, LongSet candidates) {
     for (Entry.Crossing crossing : family.<Entry.Crossing>getList(EntryKind.CROSSING)) {
+      if (crossing.cause() == Entry.Crossing.Cause.DEPARTURE) {
+        continue;
+      }
       candidates.addAll(listChildren(nodes, family, crossing.range()));
       Node part =
           crossing.cause() == Entry.Crossing.Cause.TEXT_SPLIT
@@ -149,9 +188,7 @@ public final class UnseenCrossings {
   public static List<Entry.Crossing> listCrossingsOver(NodeSource nodes, Node family, int[] key) {
     List<Entry.Crossing> crossings = new ArrayList<>(family.getList(EntryKind.CROSSING));
     crossings.removeIf(
-        crossing ->
-            crossing.cause() == Entry.Crossing.Cause.TEXT_END
-                || !crossing.range().contains(key, nodes.sites));
+        crossing -> !crossing.hasRange() || !crossing.range().contains(key, nodes.sites));
     List<Long> exemptNodes =
         crossings.stream()
             .filter(crossing -> crossing.cause() == Entry.Crossing.Cause.KNOWN_CHILD)

@@ -114,8 +114,7 @@ class KnownTreeFaultsTest {
 
   /** See journal/bug-undone-cell-value-stays-in-tree.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoRemovesValueFromConcurrentCellCopy() {
+  void undoneValueInAConcurrentCellCopyIsListed() {
     checkSeeds(WorkloadType.SPANS, 7002298);
   }
 
@@ -132,43 +131,116 @@ class KnownTreeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a deleted part has no conflict", withExceptions = AssertionError.class)
   void indentOutOfADeletedPartKeepsTheOrder() {
     checkSeeds(WorkloadType.NESTING, 8302623, 8483933, 8535891);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a split removes its crossing",
-      withExceptions = AssertionError.class)
   void substepPassesNoTextOfAnUndoneSplit() {
-    checkSeeds(WorkloadType.NESTING, 8366128, 8546505);
+    checkSeeds(WorkloadType.NESTING, 8546505, 10009106);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an undo ends the conflict that listed the order",
-      withExceptions = AssertionError.class)
   void undoneRegroupingLeavesNoChangedOrder() {
-    checkSeeds(WorkloadType.NESTING, 8101542, 8324390, 8352269, 8441949, 8516264, 9035570);
+    checkSeeds(WorkloadType.NESTING, 8101542, 8324390, 10010035, 10016370, 10070096);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a redo retires the move that its undo got rejected",
-      withExceptions = AssertionError.class)
   void redoRepeatsCrossingMoves() {
     checkSeeds(WorkloadType.NESTING, 8404082, 8517276, 8527014, 8536464);
     checkSeeds(WorkloadType.STRUCTURE, 8533272);
   }
 
   @Test
+  void redoLeavesALaterMove() {
+    checkSeeds(WorkloadType.NESTING, 10007024, 10008566, 10023202, 10026665, 10032457, 10099387);
+  }
+
+  @Test
+  void undoneEditChangesNoConcurrentUndo() {
+    checkSeeds(WorkloadType.STRUCTURE, 8400403, 8474937);
+  }
+
+  @Test
+  void substepFollowsAMovedAndOutdentedStep() {
+    checkSeeds(WorkloadType.NESTING, 8239594, 8386202);
+  }
+
+  @Test
+  void separatedTextPassesNoSibling() {
+    checkSeeds(WorkloadType.NESTING, 10000335, 10027774, 10054593);
+  }
+
+  @Test
+  void insertStaysBetweenThePartsOfAnUndoneMove() {
+    checkSeeds(WorkloadType.NESTING, 10034361, 10066347);
+  }
+
+  @Test
+  void joinedTextChangesNoSection() {
+    checkSeeds(WorkloadType.NESTING, 9035570, 10024808);
+    checkSeeds(WorkloadType.STRUCTURE, 10030043, 10030488, 10062588);
+  }
+
+  @Test
+  void undoOfRestoreRemovesAPartOfADeletedEmptySection() {
+    checkSeeds(WorkloadType.STRUCTURE, 10045759, 10097639);
+  }
+
+  @Test
+  void redoOfARowDeletionDoublesNoValue() {
+    checkSeeds(WorkloadType.TABLES, 10034963);
+  }
+
+  @Test
+  void redoPassesNoLaterPart() {
+    checkSeeds(WorkloadType.NESTING, 11094255, 11122597);
+  }
+
+  @Test
+  void regroupedPartMissesNoUndoOfAMove() {
+    checkSeeds(WorkloadType.NESTING, 8352269, 10021812, 11009407);
+  }
+
+  @Test
+  void restoredSubstepFollowsTheEndOfItsText() {
+    checkSeeds(WorkloadType.NESTING, 11002397);
+  }
+
+  @Test
+  void movedPartOrSeparatedTextLeavesNoInsertBehind() {
+    checkSeeds(WorkloadType.NESTING, 11116222, 11129598);
+  }
+
+  @Test
+  void joinOverridesNoUndoOfAMove() {
+    checkSeeds(WorkloadType.STRUCTURE, 11033660);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the undo of a split removes its crossing",
+      withExceptions = AssertionError.class)
+  void redoneSubstepPassesNoTextOfAnUndoneSplit() {
+    checkSeeds(WorkloadType.NESTING, 8366128);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no unseen crossing covers the displaced node",
+      withExceptions = AssertionError.class)
+  void overlappingRegroupingsLeaveNoChangedOrder() {
+    checkSeeds(
+        WorkloadType.NESTING, 8441949, 8516264, 10000973, 10049051, 11074358, 11125502, 11149627);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the undone edit has pruned or renewed an entry",
       withExceptions = AssertionError.class)
-  void undoneEditChangesNoConcurrentUndo() {
+  void undoneEditKeepsOtherEntries() {
     checkSeeds(WorkloadType.NESTING, 8047872, 8233810);
-    checkSeeds(WorkloadType.STRUCTURE, 8400403, 8474937);
+    checkSeeds(WorkloadType.STRUCTURE, 10001017);
   }
 
   @Test
@@ -177,14 +249,15 @@ class KnownTreeFaultsTest {
       withExceptions = AssertionError.class)
   void deletionOfARetainedSectionKeepsItsLateEditListed() {
     checkSeeds(WorkloadType.NESTING, 8049108);
+    checkSeeds(WorkloadType.STRUCTURE, 11012909);
   }
 
   @Test
   @ExpectedToFail(
-      value = "the checker does not count the unseen substep as moved",
+      value = "each deleter copies the cell into another row",
       withExceptions = AssertionError.class)
-  void substepFollowsAMovedAndOutdentedStep() {
-    checkSeeds(WorkloadType.NESTING, 8239594, 8386202);
+  void twoDeletionsDivideNoMergedCell() {
+    checkSeeds(WorkloadType.TABLES, 12013964);
   }
 
   private static void checkSeeds(WorkloadType type, long... seeds) {

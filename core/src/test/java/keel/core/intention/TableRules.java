@@ -61,7 +61,7 @@ final class TableRules {
     addSlots(merged.grid, shown);
     for (String value : merged.words) {
       if (!shown.containsKey(value)) {
-        if (isReplacedInOtherCopy(value)) {
+        if (isListedCopy(value)) {
           continue;
         }
         throw new Violation("value outside the grid", value);
@@ -118,15 +118,14 @@ final class TableRules {
         : findOriginal(view, Id.parse(source));
   }
 
-  /** Two deleters have each copied a merged cell, and one of them has replaced its value. */
-  private boolean isReplacedInOtherCopy(String value) {
-    return merged
-            .nodes
-            .get(merged.getWordPath(value).getFirst())
-            .attributes()
-            .containsKey("keel-copy-of")
-        && history.hasAction(
-            merged, action -> action.kind() == Kind.TYPE && action.hidesWord(value));
+  /** The grid may omit a copy of a merged cell only as the hidden side of an open conflict. */
+  private boolean isListedCopy(String value) {
+    Id entry = merged.getWordPath(value).getFirst();
+    return merged.nodes.get(entry).attributes().containsKey("keel-copy-of")
+        && merged.conflicts.stream()
+            .filter(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_SPLIT)
+            .flatMap(conflict -> conflict.sides().stream().skip(1))
+            .anyMatch(side -> entry.equals(side.target()));
   }
 
   private void checkHiddenValue(String value) {

@@ -54,6 +54,14 @@ class BaseStateTest {
         peer ->
             new Operation.Move(
                 peer.getId("y"), peer.getId("C"), new Position.After(peer.getId("b"))));
+    requests.put(
+        "insert a warning before b",
+        peer ->
+            new Operation.Insert(
+                peer.getId("C"),
+                new Position.After(peer.getId("a")),
+                NodeContent.of("warning", "w", "hot")));
+    requests.put("delete a", peer -> new Operation.Delete(peer.getId("a")));
     return requests;
   }
 
@@ -71,6 +79,7 @@ class BaseStateTest {
     edits.put("type in b", peer -> peer.replaceText("b", "two", "more"));
     edits.put("split C", peer -> peer.splitNode("C", "b", "N"));
     edits.put("split b", peer -> peer.splitText("b", "words", "t"));
+    edits.put("split b at its start", peer -> peer.splitText("b", "two", "t"));
     return edits;
   }
 
@@ -86,6 +95,65 @@ class BaseStateTest {
       }
     }
     softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"insert a warning before b", "delete a"})
+  void requestOverridesAnUnseenJoin(String requestName) {
+    assertThat(
+            runRequest(createRequests().get(requestName), peer -> peer.joinText("b", "a"))
+                .getText("a"))
+        .isEqualTo("one");
+  }
+
+  @Test
+  void indentHasTheResultOfAConcurrentOne() {
+    Function<Peer, Operation> indent =
+        peer -> new Operation.Move(peer.getId("c"), peer.getId("b"), Position.LAST);
+    Map<String, Consumer<Peer>> remoteEdits = createRemoteEdits();
+    remoteEdits.put("insert before c", peer -> peer.insertNode("C", 2, "n'new'"));
+    remoteEdits.forEach(
+        (name, remoteEdit) -> {
+          Peer delayed = runRequest(indent, remoteEdit);
+          assertThat(List.<Object>of(delayed.renderTree(), delayed.describeConflicts()))
+              .as(name)
+              .isEqualTo(runRace(indent, remoteEdit, false));
+        });
+  }
+
+  @Test
+  void splitOrJoinPastAnUnseenChildIsListed() {
+    List<Function<Peer, Operation>> requests =
+        List.of(
+            peer -> new Operation.SplitText(peer.getId("b"), 4, null),
+            peer -> new Operation.JoinText(peer.getId("c"), peer.getId("b")));
+    for (var request : requests) {
+      assertThat(runRequest(request, peer -> peer.insertNode("b", 0, "n'new'")).describeConflicts())
+          .containsExactly("changed_order:n");
+    }
+  }
+
+  @Test
+  void unseenInsertFollowsItsNextSiblingIntoANewSection() {
+    Peer result =
+        runRequest(
+            peer -> new Operation.Split(peer.getId("C"), peer.getId("d"), "N"),
+            peer -> peer.insertNode("C", 3, "w"));
+    assertThat(result.renderTree()).contains("N(w d'four')");
+  }
+
+  /**
+   * Returns the peer that has applied {@code request} after receiving the unseen {@code
+   * remoteEdit}.
+   */
+  private static Peer runRequest(Function<Peer, Operation> request, Consumer<Peer> remoteEdit) {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer peer = peers.getLast();
+    Operation base = new Operation.Base(List.of(peer.log.getLast().getId()), Map.of());
+    remoteEdit.accept(peers.getFirst());
+    Peer.synchronize(peers);
+    peer.apply(request.apply(peer), base);
+    return peer;
   }
 
   @ParameterizedTest

@@ -138,4 +138,25 @@ class InterleavingPropertiesTest {
     Peer.synchronize(peers);
     assertThat(readList(peers.getFirst(), false)).contains("AB");
   }
+
+  @Test
+  void runsAtADeeplyNestedKeyDoNotInterleave() {
+    List<Peer> peers = Scenario.createPeers("P(a b c)", 3);
+    int depth = 12;
+    for (int index = 1; index < depth; index++) {
+      peers.getLast().insertNode("P", index, "left");
+      peers.getLast().insertNode("P", index + 1, "right");
+    }
+    Peer.synchronize(peers);
+    for (Peer peer : peers.subList(0, 2)) {
+      String prefix = peers.indexOf(peer) == 0 ? "x" : "y";
+      peer.insertNode("P", depth, prefix + 2);
+      for (int index = 0; index < 20; index++) {
+        peer.insertNode("P", 2 * depth + 1, "other");
+      }
+      peer.insertNode("P", depth, prefix + 1);
+    }
+    Peer.synchronize(peers);
+    assertThat(peers.getFirst().renderTree()).contains("x1 x2", "y1 y2");
+  }
 }

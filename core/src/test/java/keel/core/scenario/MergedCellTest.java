@@ -18,12 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
+import keel.core.table.TablePlan;
+import keel.core.table.TablePlanner;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -123,7 +126,8 @@ class MergedCellTest {
   @Test
   void valueOfACellThatTwoDeletersCopiedIsReplacedOnce() {
     String expected = "title _ _|nut 55[2x1] y|stud z|pin _ _";
-    assertMerge(deleteRow(1), deleteRow(1).andThen(peer -> typeInCell(peer, 1, 1, "55")), expected);
+    assertOutdatedCopyIsListed(
+        deleteRow(1).andThen(peer -> typeInCell(peer, 1, 1, "55")), expected);
     assertMerge(deleteRow(1), deleteRow(1), expected.replace("55", "50"))
         .forEachOutcome(
             peers -> {
@@ -139,7 +143,24 @@ class MergedCellTest {
             });
   }
 
-  /** The intention checker's {@code TableRules.isReplacedInOtherCopy} exempts this case. */
+  /** {@code script} deletes row 1 and changes 50 to 55, while another peer deletes that row. */
+  private static void assertOutdatedCopyIsListed(Consumer<Peer> script, String expectedGrid) {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(deleteRow(1))
+        .editOffline(script)
+        .forEachOutcome(
+            peers -> {
+              peers.forEach(each -> assertThat(renderGrid(each)).isEqualTo(expectedGrid));
+              Peer peer = peers.getFirst();
+              assertThat(peer.describeConflicts()).containsExactly("concurrent_split:_");
+              peer.apply(new Operation.Dismiss(peer.document.listConflicts().getFirst().id()));
+              assertThat(renderGrid(peer)).isEqualTo(expectedGrid);
+              assertThat(peer.renderTree()).doesNotContain("50");
+              assertThat(peer.describeConflicts()).isEmpty();
+            });
+  }
+
+  /** See journal/bug-undone-cell-value-stays-in-tree.md. */
   @Test
   @ExpectedToFail(
       value = "only the grid omits the other deleter's copy",
@@ -212,6 +233,42 @@ class MergedCellTest {
   @Test
   void valueChangedBeforeOneOfTwoDeletionsIsShownAlone() {
     Consumer<Peer> type = peer -> typeInCell(peer, 1, 1, "55");
-    assertMerge(deleteRow(1), type.andThen(deleteRow(1)), "title _ _|nut 55[2x1] y|stud z|pin _ _");
+    assertOutdatedCopyIsListed(
+        type.andThen(deleteRow(1)), "title _ _|nut 55[2x1] y|stud z|pin _ _");
+  }
+
+  @Test
+  void undoneDeletionThatLeavesASlotWithoutItsValueIsListed() {
+    assertUndoRaceIsListed(
+        planner -> planner.planDeleteColumn(1), planner -> planner.planInsertColumn(1));
+    assertUndoRaceIsListed(
+        planner -> planner.planDeleteColumn(1), planner -> planner.planMoveColumns(1, 1, 0));
+    assertUndoRaceIsListed(
+        planner -> planner.planDeleteColumn(2), planner -> planner.planDeleteColumn(1));
+    assertUndoRaceIsListed(
+        planner -> planner.planDeleteRow(0), planner -> planner.planInsertRow(0));
+    assertUndoRaceIsListed(
+        planner -> planner.planDeleteRow(1), planner -> planner.planDeleteRow(0));
+  }
+
+  /**
+   * Both peers see {@code deletion} in a cell of 2x2 slots. Its undo races with {@code command}.
+   */
+  private static void assertUndoRaceIsListed(
+      Function<TablePlanner, TablePlan> deletion, Function<TablePlanner, TablePlan> command) {
+    List<Peer> peers = List.of(new Peer(Map.of(), 0), new Peer(Map.of(), 1));
+    Peer peer = peers.getFirst();
+    insertRoot(
+        peer, createNode("table", Map.of(), createRow("a", "80", ""), createRow("b", "", "")));
+    applyPlan(peer, planner -> planner.planSetSpans(0, 1, 2, 2));
+    applyPlan(peer, deletion);
+    Id edit = peer.log.getLast().getId();
+    Peer.synchronize(peers);
+    applyPlan(peers.getLast(), command);
+    peer.undoEdit(edit);
+    Peer.synchronize(peers);
+    assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:_");
+    assertThat(peer.document.getNode(peer.document.listConflicts().getFirst().node()).text())
+        .isEqualTo("80");
   }
 }

@@ -315,4 +315,17 @@ class OverriddenEditTest {
           .containsEntry("hull", "first");
     }
   }
+
+  @Test
+  void secondSplitAfterOwnTypingLeavesAppendedText() {
+    List<Peer> peers = Scenario.createPeers("P(p'Stop. Open. ')", 2);
+    Peer peer = peers.getFirst();
+    peer.splitText("p", "Open", "q");
+    peer.spliceText("q", 6, 0, "Wait. ");
+    Peer.synchronize(peers);
+    peer.apply(new Operation.SplitText(peer.getId("q"), 12, null));
+    peers.getLast().spliceText("q", 12, 0, "Lock.");
+    Peer.synchronize(peers);
+    assertThat(peer.getText("q")).isEqualTo("Open. Wait. Lock.");
+  }
 }

@@ -139,4 +139,85 @@ class SubstepTest {
       assertThat(peer.document.getConflicts(peer.getId("w"))).isEmpty();
     }
   }
+
+  @Test
+  void concurrentlyRestoredSubstepsKeepTheirOrderAfterAJoinToTheParent() {
+    for (List<String> deleted : List.of(List.of("e", "f"), List.of("f", "e"))) {
+      List<Peer> peers = Scenario.createPeers("P(s'A '(t'B'(e f g)))", 2);
+      Id firstDeletion = peers.getFirst().deleteNode(deleted.getFirst());
+      Id secondDeletion = peers.getLast().deleteNode(deleted.getLast());
+      Peer.synchronize(peers);
+      peers.getFirst().joinText("t", "s");
+      Peer.synchronize(peers);
+      peers.getFirst().undoEdit(firstDeletion);
+      peers.getLast().undoEdit(secondDeletion);
+      Peer.synchronize(peers);
+      assertThat(peers.getFirst().renderTree()).isEqualTo("P(s'A B'(e f g))");
+    }
+  }
+
+  @Test
+  void restoredSubstepKeepsItsOrderAfterAJoinAndASplit() {
+    Peer peer = Scenario.createPeers("P(s'A ' t'B'(e f g))", 1).getFirst();
+    Id deletion = peer.deleteNode("f");
+    peer.joinText("t", "s");
+    peer.splitText("s", "B", "t");
+    peer.undoEdit(deletion);
+    assertThat(peer.renderTree()).isEqualTo("P(s'A '(e f g) t'B')");
+  }
+
+  @Test
+  void restoredSubstepFollowsItsSiblingsAfterAJoinAndEnter() {
+    Peer peer = Scenario.createPeers("P(s'A ' t'B C'(e f g))", 1).getFirst();
+    Id deletion = peer.deleteNode("f");
+    peer.joinText("t", "s");
+    peer.splitText("s", "C", "r");
+    peer.moveNode("e", "r", 0);
+    peer.moveNode("g", "r", 1);
+    peer.undoEdit(deletion);
+    assertThat(peer.renderTree()).isEqualTo("P(s'A B ' r'C'(e f g))");
+  }
+
+  @Test
+  void redoOfAnIndentLeavesALaterMove() {
+    Peer peer = Scenario.createPeers("P(r'A' s'B' t'C')", 1).getFirst();
+    Id undo = peer.undoEdit(peer.moveNode("t", "s", 0));
+    peer.moveNode("t", "P", 0);
+    Id redo = peer.undoEdit(undo);
+    assertThat(peer.renderTree()).isEqualTo("P(t'C' r'A' s'B')");
+    assertThat(peer.document.listSkippedNodes(redo)).containsExactly(peer.getId("t"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete e | undo", "delete e | restore e", "move e P 1 | undo"})
+  void substepThatReturnsAfterAJoinToItsParentIsListed(String commands) {
+    String tree = "P(s'A '(e'B ' f'C'))";
+    for (List<Peer> peers : Script.runMerges(tree, commands, "join f s")) {
+      Peer peer = peers.getFirst();
+      if (peer.getText("s").equals("A C")) {
+        assertThat(peer.describeConflicts()).containsExactly("changed_order:e");
+        peer.apply(new Operation.Resolve(peer.document.listConflicts().getFirst().id(), 1));
+      }
+      assertThat(peer.renderTree()).isEqualTo(tree);
+    }
+  }
+
+  @Test
+  void restoreUnderAConcurrentlyDeletedParentIsListed() {
+    assertThat(Script.assertMerge("P(s(e f))", "delete e | restore e", "delete s", "P(s*(e))"))
+        .containsExactly("moved_while_deleted:e");
+    assertThat(Script.assertMerge("P(s(e f))", "delete e; delete s |", "restore e", "P(s*(e))"))
+        .isEmpty();
+  }
+
+  @Test
+  void skippedRedoOfAJoinMovesNoSubstep() {
+    List<Peer> peers = Scenario.createPeers("P(s'A ' t'B'(e))", 2);
+    Peer peer = peers.getFirst();
+    Id undo = peer.undoEdit(peer.joinText("t", "s"));
+    peers.getLast().insertNode("t", 1, "f");
+    Peer.synchronize(peers);
+    peer.undoEdit(undo);
+    assertThat(peer.renderTree()).isEqualTo("P(s'A ' t'B'(e f))");
+  }
 }

@@ -1,0 +1,57 @@
+package keel.core.table;
+
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.state.Entry;
+
+/**
+ * The attributes that make a change of a span count as an edit of its entry. If someone deletes
+ * that entry concurrently, a row or column loses its value, and a conflict says so.
+ */
+public final class SpanWitnesses {
+  /** On a copy: a command may have separated it from its deleted source. */
+  private static final String SEPARATED = TableAttributes.PREFIX + "separated";
+
+  /**
+   * On an entry, followed by a row or column id. Its deletion removes this, and the undo restores
+   * it.
+   */
+  private static final String COVERS = TableAttributes.PREFIX + "covers-";
+
+  private SpanWitnesses() {}
+
+  /**
+   * Returns whether {@code value} is a witness that a deleter, whose context {@code isCovered}
+   * tests, has missed.
+   */
+  public static boolean isUnseenWitness(Entry.Value value, LongPredicate isCovered) {
+    return value.name().equals(SEPARATED)
+        ? !value.isInitial() && !isCovered.test(value.origin())
+        : value.name().startsWith(COVERS)
+            && isCovered.test(value.origin())
+            && !isCovered.test(value.id());
+  }
+
+  /** Returns the changes for a command that puts a row or column directly before {@code cells}. */
+  static List<Operation> markSeparatedCopies(Stream<Grid.Cell> cells) {
+    return cells
+        .flatMap(cell -> cell.entries().stream())
+        .filter(EntryCopies::isCopy)
+        .<Operation>map(copy -> new Operation.SetAttribute(copy.id(), SEPARATED, "true"))
+        .toList();
+  }
+
+  /**
+   * Adds what the deletion of the row or column {@code id} needs, which is not the first of {@code
+   * cell}.
+   */
+  static void addRemoval(Grid.Cell cell, String id, List<Operation> pins, List<Operation> changes) {
+    for (NodeView entry : cell.entries()) {
+      pins.add(new Operation.SetAttribute(entry.id(), COVERS + id, "true"));
+      changes.add(new Operation.SetAttribute(entry.id(), COVERS + id, null));
+    }
+  }
+}
