@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import keel.peer.Manuals;
-import keel.peer.access.StoredAccess;
 import keel.storage.VerificationReport;
 import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
@@ -77,7 +76,7 @@ final class BackupCommands {
     for (String note : new DataDirectory(target).readRepairNotes()) {
       System.err.println("warning: in " + source + ", " + note);
     }
-    for (String problem : StoredAccess.verifyFiles(new DataDirectory(target))) {
+    for (String problem : VerifyCommand.verifySideFiles(target, report)) {
       System.err.println("warning: in " + source + " and its copy, " + problem);
     }
     return ExitCode.OK;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import keel.peer.access.StoredAccess;
+import keel.peer.past.StateReader;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
@@ -30,7 +31,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     List<String> problems = new ArrayList<>(report.problems());
     problems.addAll(new BlobStore(data.directory).verifyBlobs());
-    problems.addAll(StoredAccess.verifyFiles(new DataDirectory(data.directory)));
+    problems.addAll(verifySideFiles(data.directory, report));
     if (!problems.isEmpty()) {
       problems.forEach(System.err::println);
       throw new IOException(data.directory + " failed verification");
@@ -40,6 +41,17 @@ final class VerifyCommand implements Callable<Integer> {
         data.directory, report.fileCount(), report.editCount(), report.nodeCount());
     printPictures(data.directory, report);
     return ExitCode.OK;
+  }
+
+  /** Without a history gap, the stored releases are only a cache. */
+  static List<String> verifySideFiles(Path dataDirectory, VerificationReport report)
+      throws IOException {
+    List<String> problems =
+        new ArrayList<>(StoredAccess.verifyFiles(new DataDirectory(dataDirectory)));
+    if (report.hasHistoryGap()) {
+      problems.addAll(StateReader.createReadOnly(dataDirectory).verifyReleases());
+    }
+    return problems;
   }
 
   /** A missing picture is no damage, since it may not have arrived yet. */

@@ -3,16 +3,20 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import keel.peer.past.StateReader;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Change lists and reverts on a peer that has permanently lost one archive file. */
 class ReviewHistoryGapTest {
@@ -123,6 +127,56 @@ class ReviewHistoryGapTest {
     assertThat(peer.sendGet("/export?release=R").body()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".live", ".state"})
+  void releaseWithAFlippedBitIsReportedCopiedAndCorrected(String suffix) throws Exception {
+    Path backup = directory.resolve("backup");
+    String expected = issueDamagedRelease(suffix, 0b1);
+
+    Manuals.copyManual(directory.resolve("data"), backup);
+
+    assertThat(StateReader.createReadOnly(backup).verifyReleases())
+        .singleElement()
+        .asString()
+        .contains(suffix);
+    peer = PeerFixture.startPeer(backup, null);
+    assertThat(peer.sendGet("/export?release=R").body()).isEqualTo(expected);
+    waitForRepairNote("is corrected");
+    assertThat(StateReader.createReadOnly(backup).verifyReleases()).isEmpty();
+  }
+
+  @Test
+  void releaseWithADestroyedTableIsNotedAndUnavailable() throws Exception {
+    issueDamagedRelease(".live", 0b11);
+
+    peer = PeerFixture.startPeer(directory.resolve("data"), null);
+
+    assertThat(peer.sendGet("/export?release=R").status()).isEqualTo(503);
+    assertThat(peer.sendGet("/releases").getJson().findValuesAsText("isAvailable"))
+        .containsExactly("false");
+    waitForRepairNote("its files from a backup");
+  }
+
+  /**
+   * Stops the peer, flips the bits of {@code mask} in the release's files, and returns its export.
+   */
+  private String issueDamagedRelease(String suffix, int mask) throws Exception {
+    Path data = directory.resolve("data");
+    peer.sendPost("/releases", "{'name':'R'}").getJson();
+    String export = peer.getExport("manual");
+    setAttribute("Ada", affectedNode, "issue");
+    stopAndArchiveLog(data);
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(data.resolve("states"), "*" + suffix)) {
+      for (Path file : files) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[20] ^= (byte) mask;
+        Files.write(file, bytes);
+      }
+    }
+    return export;
+  }
+
   @Test
   void authorFilterListsAConflictWhoseEditsAreMissing() throws Exception {
     Path data = directory.resolve("data");
@@ -177,5 +231,10 @@ class ReviewHistoryGapTest {
   private static void destroyArchiveFile(Path file) throws Exception {
     Files.write(file, new byte[0]);
     Files.deleteIfExists(Path.of(file.toString().replace(".edits", ".spare")));
+  }
+
+  private void waitForRepairNote(String text) throws Exception {
+    PeerFixture.waitUntil(
+        "a repair note", () -> peer.getStatus().get("repairs").toString().contains(text));
   }
 }

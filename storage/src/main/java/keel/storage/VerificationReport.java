@@ -10,4 +10,9 @@ import java.util.Set;
  * @param blobHashes the blobs that the visible manual names
  */
 public record VerificationReport(
-    int fileCount, long editCount, int nodeCount, List<String> problems, Set<String> blobHashes) {}
+    int fileCount,
+    long editCount,
+    int nodeCount,
+    List<String> problems,
+    Set<String> blobHashes,
+    boolean hasHistoryGap) {}

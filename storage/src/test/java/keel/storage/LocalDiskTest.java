@@ -73,7 +73,8 @@ class LocalDiskTest {
     DataDirectory directory = new DataDirectory(temporaryDirectory);
     directory.writeSideFile("device.key", new byte[] {1});
     directory.create(createManual(2, 2), List.of(4), Thread::startVirtualThread);
-    assertThat(directory.verify()).isEqualTo(new VerificationReport(6, 2, 4, List.of(), Set.of()));
+    assertThat(directory.verify())
+        .isEqualTo(new VerificationReport(6, 2, 4, List.of(), Set.of(), false));
     assertThat(directory.openReadOnly().document().listMemoryRoots()).hasSize(1);
     assertThat(directory.readSideFile("device.key")).containsExactly(1);
   }

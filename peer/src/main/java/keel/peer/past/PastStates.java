@@ -25,6 +25,8 @@ import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.storage.Replica;
 import keel.storage.StorageException;
+import keel.storage.disk.Disk;
+import keel.storage.file.Quarantine;
 import keel.storage.past.History;
 import keel.storage.past.PastState;
 
@@ -42,6 +44,8 @@ public final class PastStates extends StateReader {
   /** While the history has gaps, a release is attempted once in this many maintenance calls. */
   private static final int GAP_RETRY_INTERVAL = 30;
 
+  private static final int SCRUB_INTERVAL_SECONDS = 6 * 60 * 60;
+
   /** Queries can occupy every worker while they wait for a build, so that has its own thread. */
   private static final Executor BUILD_EXECUTOR =
       task -> Thread.ofPlatform().daemon().name("keel-replay").start(task);
@@ -54,6 +58,7 @@ public final class PastStates extends StateReader {
   private final Replica replica;
   private final Executor worker;
   private final ReleasePictures pictures = new ReleasePictures(this);
+  private final ReleaseScrubber scrubber;
 
   /** Guarded by this, as is {@link #lastBuild}. */
   private final Map<String, CompletableFuture<PastState>> builds = new HashMap<>();
@@ -69,12 +74,14 @@ public final class PastStates extends StateReader {
   private CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
   private long settledDigest;
   private int skippedMaintenanceCount;
+  private int secondsUntilScrub;
 
   /** {@code worker} may block, and has several threads. */
   public PastStates(Path dataDirectory, Replica replica, Executor worker) {
     super(dataDirectory);
     this.replica = replica;
     this.worker = worker;
+    scrubber = new ReleaseScrubber(cache, new Quarantine(Disk.forDirectory(dataDirectory)));
   }
 
   /** Call it on the event loop. */
@@ -116,6 +123,10 @@ public final class PastStates extends StateReader {
   /** Call it on the event loop, about once a second. */
   public void runMaintenance() {
     cache.runMaintenance();
+    if (!replica.hasHistory() && --secondsUntilScrub <= 0) {
+      secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
+      startScrub(replica.getDocument().getReleases().listAll());
+    }
     long digest = replica.getDocument().getVersion().getDigest();
     if (digest == settledDigest || !preparation.isDone()) {
       return;
@@ -141,6 +152,11 @@ public final class PastStates extends StateReader {
 
   public ReleasePictures getPictures() {
     return pictures;
+  }
+
+  /** Returns a note for each stored release that was found damaged in this run. */
+  public List<String> listRepairNotes() {
+    return scrubber.listNotes();
   }
 
   public void close() {
@@ -192,6 +208,11 @@ public final class PastStates extends StateReader {
     settledReleases.add(release.id());
   }
 
+  private synchronized void startScrub(List<Release> releases) {
+    lastBuild =
+        lastBuild.whenCompleteAsync((_, _) -> scrubber.repairStates(releases), BUILD_EXECUTOR);
+  }
+
   private synchronized CompletableFuture<PastState> startBuild(
       String key, Version version, History history, Consumer<DocumentSnapshot> verifier) {
     builds.values().removeIf(CompletableFuture::isDone);
@@ -209,6 +230,10 @@ public final class PastStates extends StateReader {
   private PastState runBuild(
       String key, Version version, History history, Consumer<DocumentSnapshot> verifier) {
     PastState state = cache.findState(key);
+    if (state == null && history.hasGap() && listReleaseKeys().contains(key)) {
+      scrubber.repairStates(history.present().getReleases().listAll());
+      state = cache.findState(key);
+    }
     if (state != null) {
       return state;
     }

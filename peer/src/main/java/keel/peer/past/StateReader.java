@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -78,14 +79,27 @@ public abstract class StateReader {
 
   /** Returns whether this peer holds all that it needs to open {@code release}. */
   public final boolean isAvailable(Release release, History history) {
-    if (!history.hasGap() || cache.listKeys().contains(formatKey(release))) {
+    if (!history.hasGap() || cache.hasUsableState(formatKey(release))) {
       return true;
     }
     Version version = history.findVersion(release);
     return version != null && cache.canBuild(version, history);
   }
 
-  /** Copies the intact stored releases to the data directory {@code target}, and verifies them. */
+  /** Returns a message for each damaged file of a stored release. */
+  public final List<String> verifyReleases() {
+    return listReleaseKeys().stream()
+        .map(cache::findDamage)
+        .filter(Objects::nonNull)
+        .distinct()
+        .map(
+            problem ->
+                problem
+                    + "; it may be the only copy of a release, and a running peer corrects it if it can")
+        .toList();
+  }
+
+  /** Copies the stored releases to the data directory {@code target}. */
   public final void copyReleases(Path target) {
     cache.copyStates(listReleaseKeys(), openCacheDisk(target));
   }

@@ -74,7 +74,13 @@ public record Checkpoint(
 
   /** Reads the checkpoint, or the copy of one that has {@code name}. */
   public static Checkpoint read(Disk disk, String name, TableOpener opener) throws IOException {
-    ByteReader reader = FileFormat.CHECKPOINT.decodeTwice(name, DiskFiles.readFile(disk, name));
+    return decode(name, DiskFiles.readFile(disk, name), opener);
+  }
+
+  /** Decodes the {@code content} of the file {@code name}. */
+  public static Checkpoint decode(String name, byte[] content, TableOpener opener)
+      throws IOException {
+    ByteReader reader = FileFormat.CHECKPOINT.decodeTwice(name, content);
     return Failures.decode(name, () -> decode(opener, reader));
   }
 

@@ -70,6 +70,42 @@ public final class StateCache {
     return Failures.call(files::listKeys);
   }
 
+  /** Returns whether the state {@code key} is stored, and has not been found damaged. */
+  public boolean hasUsableState(String key) {
+    return Failures.call(files::listUsableKeys).contains(key);
+  }
+
+  /** Checks all bytes of the stored state {@code key}, and returns its damage or null. */
+  public @Nullable String findDamage(String key) {
+    String problem = files.findDamage(key);
+    return problem == null ? null : "in " + DIRECTORY_NAME + ", " + problem;
+  }
+
+  /**
+   * Corrects a damaged state from its checksums, and returns whether it is then intact. Must not
+   * overlap with {@link #buildState}.
+   *
+   * @param verifier throws to reject the result, since wider damage can have the syndrome of one
+   *     bit
+   */
+  public boolean correctState(String key, Consumer<DocumentSnapshot> verifier) {
+    Failures.run(() -> files.correctFiles(key));
+    try {
+      return readState(
+              key,
+              snapshot -> {
+                verifier.accept(snapshot);
+                return true;
+              })
+          != null;
+    } catch (StorageException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      Failures.run(() -> files.deleteState(key));
+      return false;
+    }
+  }
+
   /** Returns the state {@code key}, or null unless it is stored intact. Changes no file. */
   public @Nullable PastState findState(String key) {
     synchronized (this) {
@@ -157,17 +193,18 @@ public final class StateCache {
     }
   }
 
-  /** Copies those of the states {@code keys} that are intact to {@code target}. */
+  /** Copies the states {@code keys} to {@code target}. A damaged one stays damaged. */
   public void copyStates(List<String> keys, Disk target) {
     keys.forEach(key -> Failures.run(() -> copyState(key, target)));
   }
 
   private void copyState(String key, Disk target) throws IOException {
     TableStore store = files.openStore(key);
+    target.createDirectory();
     if (store == null) {
+      files.copyDamagedFiles(key, target);
       return;
     }
-    target.createDirectory();
     StateFiles copies = new StateFiles(target);
     TableStore copy =
         copies.copyTables(store, store.listTables(), new AtomicLong(createFileNumber()));
@@ -276,7 +313,7 @@ public final class StateCache {
     List<Base> bases =
         new ArrayList<>(List.of(new Base(FixedVersion.EMPTY, () -> TableStore.EMPTY)));
     List<String> suspectKeys = files.listSuspectKeys();
-    for (String key : files.listKeys()) {
+    for (String key : files.listUsableKeys()) {
       Version stored = suspectKeys.contains(key) ? null : files.readVersion(key);
       if (stored != null) {
         bases.add(new Base(stored, () -> files.openStore(key)));

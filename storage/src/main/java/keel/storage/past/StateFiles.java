@@ -7,14 +7,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.storage.StorageException;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
+import keel.storage.file.BitErrorCorrector;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableCopier;
@@ -31,6 +34,9 @@ final class StateFiles {
   private static final int COPIED_BLOCK_COUNT = 64;
 
   private final Disk disk;
+
+  /** The states whose latest opening has failed. */
+  private final Set<String> unusableKeys = ConcurrentHashMap.newKeySet();
 
   StateFiles(Disk disk) {
     this.disk = disk;
@@ -63,18 +69,99 @@ final class StateFiles {
   /** Opens a state and checks all its bytes. Returns null if a file is missing or damaged. */
   @Nullable TableStore openStore(String key) {
     List<RecordTable> opened = new ArrayList<>();
-    Checkpoint checkpoint =
-        readCheckpoint(
-            key,
-            name -> {
-              opened.add(RecordTable.open(disk, name));
-              readTable(opened.getLast(), _ -> {});
-              return List.of(opened.getLast());
-            });
+    Checkpoint checkpoint = readCheckpoint(key, name -> openCheckedTable(name, opened));
     if (checkpoint == null) {
       closeDescriptors(opened);
+      unusableKeys.add(key);
+      return null;
     }
-    return checkpoint == null ? null : checkpoint.store();
+    unusableKeys.remove(key);
+    return checkpoint.store();
+  }
+
+  /** As {@link #listKeys}, without those that {@link #openStore} has found damaged. */
+  List<String> listUsableKeys() throws IOException {
+    List<String> keys = new ArrayList<>(listKeys());
+    unusableKeys.retainAll(keys);
+    keys.removeAll(unusableKeys);
+    return keys;
+  }
+
+  /** Checks all bytes of a state, and returns a message about its first damaged file, or null. */
+  @Nullable String findDamage(String key) {
+    List<RecordTable> opened = new ArrayList<>();
+    try {
+      return Failures.findDamage(
+          () -> Checkpoint.read(disk, key + SUFFIX, name -> openCheckedTable(name, opened)));
+    } finally {
+      closeDescriptors(opened);
+    }
+  }
+
+  private List<RecordTable> openCheckedTable(String name, List<RecordTable> opened)
+      throws IOException {
+    opened.add(RecordTable.open(disk, name));
+    readTable(opened.getLast(), _ -> {});
+    return List.of(opened.getLast());
+  }
+
+  /**
+   * Corrects flipped bits in the tables of a state, and restores a damaged half of its own file.
+   */
+  void correctFiles(String key) throws IOException {
+    byte[] content = readRestoredFile(key);
+    if (content != null) {
+      DiskFiles.replaceFile(disk, key + SUFFIX, content);
+      disk.syncDirectory();
+    }
+    for (String name : listTableNames(key)) {
+      BitErrorCorrector.correctFile(disk, name);
+    }
+  }
+
+  /**
+   * Copies the existing files of a damaged state as they are, so that they can be corrected there.
+   */
+  void copyDamagedFiles(String key, Disk target) throws IOException {
+    for (String name : listFileNames(key)) {
+      byte[] content = DiskFiles.readFileIfPresent(disk, name);
+      if (content != null) {
+        DiskFiles.writeFile(target, name, content);
+      }
+    }
+    target.syncDirectory();
+  }
+
+  void deleteState(String key) throws IOException {
+    disk.deleteFile(key + SUFFIX);
+    disk.syncDirectory();
+  }
+
+  private List<String> listFileNames(String key) throws IOException {
+    List<String> names = listTableNames(key);
+    names.addAll(List.of(key + SUSPECT_SUFFIX, key + SUFFIX));
+    return names;
+  }
+
+  private List<String> listTableNames(String key) throws IOException {
+    List<String> names = new ArrayList<>();
+    byte[] content = readRestoredFile(key);
+    if (content != null) {
+      Checkpoint.decode(
+          key + SUFFIX,
+          content,
+          name -> {
+            names.add(name);
+            return List.of();
+          });
+    }
+    return names;
+  }
+
+  /** Returns null if the file of the state {@code key} is missing, or has no intact half. */
+  private byte @Nullable [] readRestoredFile(String key) throws IOException {
+    byte[] content = DiskFiles.readFileIfPresent(disk, key + SUFFIX);
+    return content == null ? null : FileFormat.CHECKPOINT.restoreCopy(key + SUFFIX, content);
   }
 
   /**
@@ -104,6 +191,7 @@ final class StateFiles {
     DiskFiles.replaceFile(
         disk, key + SUFFIX, new Checkpoint(store, List.of(), 0, List.of()).encode());
     disk.syncDirectory();
+    unusableKeys.remove(key);
   }
 
   /** Returns the states that may have come from a diverged manual. An empty file marks each. */
@@ -121,15 +209,7 @@ final class StateFiles {
   void deleteOtherFiles(Collection<String> keptKeys) throws IOException {
     Set<String> usedNames = new HashSet<>();
     for (String key : keptKeys) {
-      usedNames.add(key + SUFFIX);
-      usedNames.add(key + SUSPECT_SUFFIX);
-      var _ =
-          readCheckpoint(
-              key,
-              name -> {
-                usedNames.add(name);
-                return List.of();
-              });
+      usedNames.addAll(listFileNames(key));
     }
     for (String name : disk.listFiles()) {
       if (!usedNames.contains(name)) {

@@ -48,6 +48,7 @@ public final class Verifier {
   private int fileCount;
   private long editCount;
   private int nodeCount;
+  private boolean hasHistoryGap;
 
   public Verifier(Disk disk) {
     this.disk = disk;
@@ -80,7 +81,7 @@ public final class Verifier {
           }
         });
     return new VerificationReport(
-        fileCount, editCount, nodeCount, List.copyOf(problems), blobHashes);
+        fileCount, editCount, nodeCount, List.copyOf(problems), blobHashes, hasHistoryGap);
   }
 
   private void runCheck(Failures.IoAction check) {
@@ -116,6 +117,7 @@ public final class Verifier {
     fileCount += segments.size();
     segments.add(recovery.logs().getLast().index().createSegment());
     ArrayDeque<Checkpoint.Gap> gaps = new ArrayDeque<>(recovery.history().listGaps());
+    hasHistoryGap = !gaps.isEmpty();
     int earlierProblemCount = problems.size();
     for (EditSegment segment : segments) {
       while (!gaps.isEmpty() && gaps.getFirst().getPosition().compareTo(segment.first()) < 0) {

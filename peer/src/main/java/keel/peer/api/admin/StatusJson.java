@@ -51,9 +51,10 @@ public final class StatusJson {
     json.writeEndObject();
   }
 
-  static void writeRepair(JsonGenerator json, RepairStatus status, List<String> blobNotes)
+  static void writeRepair(JsonGenerator json, RepairStatus status, List<String> laterNotes)
       throws IOException {
-    writeRepairNotes(json, Stream.concat(status.notes().stream(), blobNotes.stream()).toList());
+    writeRepairNotes(
+        json, Stream.concat(status.notes().stream(), laterNotes.stream()).distinct().toList());
     json.writeNumberField("waitingSalvagedEditCount", status.waitingEditCount());
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import keel.formats.Json;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.metrics.ProcessUsage;
@@ -70,7 +71,13 @@ public final class StatusResource implements Handler {
         replica.getDocument(),
         replica.hasMemoryArea(),
         replica.hasHistory());
-    StatusJson.writeRepair(json, replica.getRepairStatus(), context.blobs().listRepairNotes());
+    StatusJson.writeRepair(
+        json,
+        replica.getRepairStatus(),
+        Stream.concat(
+                context.blobs().listRepairNotes().stream(),
+                context.pastStates().listRepairNotes().stream())
+            .toList());
     json.writeNumberField("missingBlobCount", context.blobs().countMissingBlobs());
     StatusJson.writeReplication(json, status);
     Exclusion exclusion = context.network().getExclusion();
