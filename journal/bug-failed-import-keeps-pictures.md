@@ -10,7 +10,8 @@
 - **Test.** `CommandTargetTest.importAtAnInvalidPositionStoresNoPicture`, `LimitsTest.oversizedImportStoresNoPicture`,
   `ImportTest.newManualRefusesThePicturesOfAFailedImport`, `failureAtALaterPictureLeavesNoEarlierOne`,
   `BlobStoreTest.fullDiskLeavesNoBlobOfABatch`.
-- **Why it stays open.** This does not cover a failure from the first rename to the edit
-  (`FailedSyncTest.importWhoseEditFailsLeavesNoPicture`, expected to fail). Deleting the pictures then could lose one: the edit
-  may exist, or a client may have stored the same file. Renaming after the edit was not tried: after a crash, a backup or export
-  of the stopped directory would lack pictures that the manual shows.
+- **Second fix.** Without a running peer, the import stores its pictures under the directory's lock, and deletes the new ones if the edit is refused
+  (`FailedSyncTest.importWhoseEditFailsLeavesNoPicture`, `importWhoseEditHasNoRoomLeavesNoPicture`).
+- **Why it stays open.** That deletion does not run after a crash (`importThatIsKilledBeforeItsEditLeavesNoPicture`, expected to fail). Beside a running peer it could
+  lose a picture, since a client may have stored the same file. Renaming after the edit was not tried: after a crash, a backup or export
+  of the stopped directory would lack pictures that the manual shows. The remaining pictures cost only space.

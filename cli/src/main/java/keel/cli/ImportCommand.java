@@ -6,13 +6,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import keel.core.NodeContent;
 import keel.formats.ImportedManual;
 import keel.formats.StagedImport;
 import keel.formats.importer.PictureImporter;
 import keel.peer.ImportTarget;
 import keel.peer.Manuals;
-import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,42 +77,45 @@ final class ImportCommand implements Callable<Integer> {
     // A failed deletion must not make a saved import fail.
     stagedFile.toFile().deleteOnExit();
     StagedImport.writeSubtrees(stagedFile, subtrees);
-    if (manuals.stream().anyMatch(manual -> !manual.pictures().listHashes().isEmpty())) {
-      checkImport(Files.size(stagedFile));
-      Manuals.storePictures(data.directory, manuals.toArray(ImportedManual[]::new));
-    }
-    PeerQuery.runRequest(
-        data.directory,
-        "/import?file="
-            + stagedFile.getFileName()
-            + PeerQuery.formatParameter("parent", parent)
+    String parameters =
+        PeerQuery.formatParameter("parent", parent)
             + PeerQuery.formatParameter("after", after)
-            + PeerQuery.formatParameter("author", author.name),
-        new byte[0],
-        body -> printResult(nodeCount, PeerQuery.readStringField(body, "edit")),
+            + PeerQuery.formatParameter("author", author.name);
+    ImportedManual[] withPictures =
+        manuals.stream()
+            .filter(manual -> !manual.pictures().listHashes().isEmpty())
+            .toArray(ImportedManual[]::new);
+    PeerQuery.FileHandler importIntoFiles =
         () ->
             printResult(
                 nodeCount,
                 Manuals.importSubtrees(
-                        data.directory, author.name, new ImportTarget(parent, after), subtrees)
-                    .toString()));
-    return ExitCode.OK;
-  }
-
-  /** Comes before the pictures are stored, because nothing removes a picture. */
-  private void checkImport(long byteCount) throws IOException, InterruptedException {
-    PeerQuery.runQuery(
+                        data.directory,
+                        author.name,
+                        new ImportTarget(parent, after),
+                        subtrees,
+                        withPictures)
+                    .toString());
+    if (withPictures.length > 0) {
+      // No picture can be removed from a running peer, so that checks the import first.
+      AtomicBoolean isPeerRunning = new AtomicBoolean();
+      PeerQuery.runQuery(
+          data.directory,
+          "/import?byteCount=" + Math.min(Files.size(stagedFile), Integer.MAX_VALUE) + parameters,
+          _ -> isPeerRunning.set(true),
+          importIntoFiles);
+      if (!isPeerRunning.get()) {
+        return ExitCode.OK;
+      }
+      Manuals.storePictures(data.directory, withPictures);
+    }
+    PeerQuery.runRequest(
         data.directory,
-        "/import?byteCount="
-            + Math.min(byteCount, Integer.MAX_VALUE)
-            + PeerQuery.formatParameter("author", author.name)
-            + PeerQuery.formatParameter("parent", parent)
-            + PeerQuery.formatParameter("after", after),
-        _ -> {},
-        () ->
-            new ImportTarget(parent, after)
-                .createOperations(
-                    new DataDirectory(data.directory).openReadOnly().document(), List.of()));
+        "/import?file=" + stagedFile.getFileName() + parameters,
+        new byte[0],
+        body -> printResult(nodeCount, PeerQuery.readStringField(body, "edit")),
+        importIntoFiles);
+    return ExitCode.OK;
   }
 
   private static int countNodes(List<NodeContent> subtrees) {

@@ -31,6 +31,7 @@ record ManualCopier(Path source, Path target) {
   VerificationReport restoreManual() throws IOException {
     try {
       new DataDirectory(source).checkLogTails();
+      new DataDirectory(source).checkOrderOfEarlierRelease();
       return copyManual();
     } catch (StorageException e) {
       if (e.getCode() != StorageException.Code.CORRUPT) {

@@ -37,6 +37,7 @@ import keel.storage.StoredManual;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
+import keel.storage.file.Failures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,9 +97,32 @@ public final class Manuals {
             });
   }
 
-  /** Inserts {@code subtrees} as one durable edit, and returns the edit's id. */
+  /** The caller holds the directory's lock, so no other edit can name a new picture. */
+  private static Id saveWithPictures(
+      Path dataDirectory, ImportedManual[] manuals, Supplier<Id> save) {
+    BlobStore blobs = new BlobStore(dataDirectory);
+    BlobStore.Listing earlier = blobs.listBlobs();
+    try {
+      storePictures(dataDirectory, manuals);
+      return save.get();
+    } catch (RuntimeException e) {
+      if (Failures.translate(e).getCode() != StorageException.Code.FAILED) {
+        blobs.deleteBlobsAddedSince(earlier);
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Inserts {@code subtrees} as one durable edit, with the pictures of {@code manuals}, and returns
+   * the edit's id. A refused edit leaves no picture.
+   */
   public static Id importSubtrees(
-      Path dataDirectory, String author, ImportTarget target, List<NodeContent> subtrees) {
+      Path dataDirectory,
+      String author,
+      ImportTarget target,
+      List<NodeContent> subtrees,
+      ImportedManual... manuals) {
     PeerThreads threads = new PeerThreads();
     try {
       Replica replica =
@@ -107,12 +131,18 @@ public final class Manuals {
                   threads)
               .join();
       try {
-        return runOnOwner(
-                threads,
-                () ->
-                    replica.submitEdit(
-                        author, target.createOperations(replica.getDocument(), subtrees), null))
-            .edit();
+        return saveWithPictures(
+            dataDirectory,
+            manuals,
+            () ->
+                runOnOwner(
+                        threads,
+                        () ->
+                            replica.submitEdit(
+                                author,
+                                target.createOperations(replica.getDocument(), subtrees),
+                                null))
+                    .edit());
       } catch (CompletionException e) {
         if (e.getCause() instanceof StorageException cause
             && cause.getCode() == StorageException.Code.FAILED) {

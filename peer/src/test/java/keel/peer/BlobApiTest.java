@@ -16,6 +16,7 @@ import keel.formats.ImportedManual;
 import keel.storage.blob.BlobStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobApiTest {
   private static final String UNKNOWN_HASH = "ab".repeat(32);
@@ -187,6 +188,27 @@ class BlobApiTest {
       String node = insertImage(peer, hash);
       peer.sendPost("/releases", "{'name':'A'}").getJson();
       peer.applyEdit("{'op':'delete','node':'%s'}", node);
+      Files.delete(directory.resolve("blobs/" + hash));
+    }
+    try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
+      assertThat(getCount(peer, "missingBlobCount")).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-holders-omit-deleted-release-picture.md",
+      withExceptions = AssertionError.class)
+  void missingPictureOfAReleaseBeforeTheLatestSixteenIsCounted() throws Exception {
+    try (PeerFixture peer = PeerFixture.createManual(directory)) {
+      String hash = storeSvg(peer, "pump");
+      String node = insertImage(peer, hash);
+      peer.sendPost("/releases", "{'name':'A'}").getJson();
+      peer.applyEdit("{'op':'delete','node':'%s'}", node);
+      for (int index = 0; index < 21; index++) {
+        peer.sendPost("/releases", "{'name':'R" + index + "'}").getJson();
+        assertThat(peer.sendGet("/export?release=R" + index).status()).isEqualTo(200);
+      }
       Files.delete(directory.resolve("blobs/" + hash));
     }
     try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {

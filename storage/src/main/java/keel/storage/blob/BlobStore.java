@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The subdirectory with one file for each blob. Methods block, may be called on any thread and by
- * several processes, and report failures by {@link StorageException}. No intact blob is ever
- * deleted, since a deleted node, an old version or a release may name it.
+ * several processes, and report failures by {@link StorageException}. No intact blob of a saved
+ * edit is ever deleted, since a deleted node, an old version or a release may name it.
  *
  * <p>The file {@code HASH} is an envelope of the hash and the media type, as strings, and the
  * content. The empty file {@code HASH.unsent} marks a blob that no other peer is known to store.
@@ -119,6 +119,19 @@ public final class BlobStore {
    */
   public void writeLocalBlobs(Consumer<Consumer<Blob>> producer) {
     writeBlobs(producer, hash -> !Failures.call(() -> hasFile(hash)));
+  }
+
+  /**
+   * Deletes the blobs that {@code earlier} lacks. No edit may name them, and no peer may be
+   * running.
+   */
+  public void deleteBlobsAddedSince(Listing earlier) {
+    Set<String> added = new HashSet<>(listBlobs().hashes);
+    earlier.hashes.forEach(added::remove);
+    for (String hash : added) {
+      DiskFiles.deleteQuietly(disk, hash);
+      DiskFiles.deleteQuietly(disk, hash + UNSENT_SUFFIX);
+    }
   }
 
   /** Stores a blob from another peer durably. */

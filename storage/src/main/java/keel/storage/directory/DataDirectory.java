@@ -48,6 +48,7 @@ import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.LogTail;
 import keel.storage.recovery.Recovery;
 import keel.storage.recovery.StrayFiles;
+import keel.storage.repair.ArchiveOrder;
 import keel.storage.repair.Repair;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
@@ -189,6 +190,7 @@ public final class DataDirectory {
     Manifest manifest = requireManifest();
     Closeable lock = acquireLock(false);
     try {
+      checkOrderOfEarlierRelease();
       Migration.migrateFiles(disk);
       StrayFiles.checkAbsent(disk, manifest.deviceId());
       MonitoredDisk monitored = new MonitoredDisk(disk);
@@ -246,6 +248,15 @@ public final class DataDirectory {
   public void checkLogTails() {
     int deviceId = requireManifest().deviceId();
     Failures.run(() -> new LogTail(view).checkAbsent(deviceId));
+  }
+
+  /**
+   * Fails with {@code CORRUPT} if an earlier release has stored the archive out of causal order.
+   */
+  public void checkOrderOfEarlierRelease() {
+    if (Failures.call(() -> Migration.isPending(disk))) {
+      Failures.run(new ArchiveOrder(view)::checkFiles);
+    }
   }
 
   /** Copies the files, as they are, to the new directory {@code target}, and repairs them there. */

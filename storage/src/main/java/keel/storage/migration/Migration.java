@@ -26,6 +26,11 @@ import keel.storage.repair.SalvageFile;
 public final class Migration {
   private Migration() {}
 
+  /** Returns whether no start of this release has converted the manifest. */
+  public static boolean isPending(Disk disk) throws IOException {
+    return !findFormats(disk, List.of(FileNames.MANIFEST)).isEmpty();
+  }
+
   public static void migrateFiles(Disk disk) throws IOException {
     List<String> names = new ArrayList<>(disk.listFiles());
     // The earlier release reads the manifest first, and from then on refuses the directory.

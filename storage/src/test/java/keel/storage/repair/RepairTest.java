@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
@@ -35,6 +36,7 @@ import keel.storage.TestRuntime;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.TableSpares;
 import keel.storage.directory.DataDirectory;
+import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
 import keel.storage.file.RepairRequest;
@@ -262,14 +264,33 @@ class RepairTest {
   }
 
   @Test
-  void scrubFindsAndRepairSortsHistoryThatWasFetchedOutOfOrder() {
+  void firstStartAfterAnUpgradeSortsHistoryThatWasFetchedOutOfOrder() throws IOException {
+    List<Edit> edits = saveDependentEdits();
+    MemoryDisk joinerDisk = new MemoryDisk();
+    runtime.await(join(runtime, replica, joinerDisk).appendHistory(edits.reversed()));
+    MemoryDisk released = joinerDisk.copyAfterKill();
+    Disk fixture = Disk.forDirectory(Path.of("../testkit/fixtures/format-2/laptop"));
+    DiskFiles.writeFile(
+        released, FileNames.MANIFEST, DiskFiles.readFile(fixture, FileNames.MANIFEST));
+
+    assertThat(Fixtures.readMissing(runtime, openOrRepair(released), FixedVersion.EMPTY))
+        .isEqualTo(edits);
+  }
+
+  /** Returns the whole history, in which each edit has its own site and names the previous one. */
+  private List<Edit> saveDependentEdits() {
     Id chapter = getChapter(replica, 1);
     for (String label : List.of("50 Nm", "60 Nm", "75 Nm")) {
       Replica colleague = join(runtime, replica, new MemoryDisk());
       save(runtime, colleague, new Operation.Relabel(chapter, label));
       sendEdits(runtime, colleague, replica);
     }
-    List<Edit> edits = Fixtures.readMissing(runtime, replica, FixedVersion.EMPTY);
+    return Fixtures.readMissing(runtime, replica, FixedVersion.EMPTY);
+  }
+
+  @Test
+  void scrubFindsAndRepairSortsHistoryThatWasFetchedOutOfOrder() {
+    List<Edit> edits = saveDependentEdits();
     for (int partSize : List.of(1, 2, 4)) {
       MemoryDisk joinerDisk = new MemoryDisk();
       Replica joiner = join(runtime, replica, joinerDisk);

@@ -78,8 +78,24 @@ class FailedSyncTest {
   }
 
   @Test
-  @ExpectedToFail
   void importWhoseEditFailsLeavesNoPicture(@TempDir Path directory) throws Exception {
+    assertFailedImportLeavesNoPicture(directory, "error=ENOSPC", 1);
+  }
+
+  /** The first write of the log belongs to its recovery. */
+  @Test
+  void importWhoseEditHasNoRoomLeavesNoPicture(@TempDir Path directory) throws Exception {
+    assertFailedImportLeavesNoPicture(directory, "error=ENOSPC:when=2+", 1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-failed-import-keeps-pictures.md")
+  void importThatIsKilledBeforeItsEditLeavesNoPicture(@TempDir Path directory) throws Exception {
+    assertFailedImportLeavesNoPicture(directory, "signal=KILL:when=2", 137);
+  }
+
+  private static void assertFailedImportLeavesNoPicture(
+      Path directory, String fault, int expectedStatus) throws Exception {
     assumeTrue(Files.isExecutable(SystemCallFault.STRACE), "strace is installed");
     try (Workspace workspace = new Workspace(directory)) {
       Path data = workspace.createManual("peer");
@@ -90,10 +106,11 @@ class FailedSyncTest {
               "-f",
               "-o" + directory.resolve("strace.log"),
               "-etrace=pwrite64",
-              "-einject=pwrite64:error=ENOSPC",
+              "-einject=pwrite64:" + fault,
               "-P" + data.resolve("00000001-0.wal"));
 
-      assertThat(launcher.runCommand("import", "--data", data, picture).exitStatus()).isOne();
+      assertThat(launcher.runCommand("import", "--data", data, picture).exitStatus())
+          .isEqualTo(expectedStatus);
 
       assertThat(Workspace.queryPeer("verify", data)).doesNotContain("picture");
     }
