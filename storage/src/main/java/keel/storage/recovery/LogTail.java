@@ -64,14 +64,24 @@ public record LogTail(Disk disk) {
     LogFormat format = LogMirror.getFormat(mirror, deviceId);
     byte[] mirrored = DiskFiles.readFile(disk, mirror.toString());
     byte[] logged = DiskFiles.readFileIfPresent(disk, format.getFileName());
-    int end = FileFormat.HEADER_BYTES;
-    for (int byteCount; (byteCount = format.measureRecord(mirrored, end)) > 0; ) {
-      end += byteCount;
+    int end = skipRecords(format, FileFormat.HEADER_BYTES, mirrored, mirrored);
+    if (logged != null
+        && (end == FileFormat.HEADER_BYTES || Arrays.mismatch(logged, mirrored) >= end)) {
+      end = skipRecords(format, end, mirrored, logged);
     }
-    if (logged == null
-        || format.measureRecord(logged, end) == 0
-        || !Arrays.equals(logged, 0, end, mirrored, 0, Math.min(end, mirrored.length))) {
-      quarantineIfNonZero(mirror.toString(), end);
+    quarantineIfNonZero(mirror.toString(), end);
+  }
+
+  /** Returns the first offset from {@code start} on at which neither file has a valid record. */
+  private static int skipRecords(LogFormat format, int start, byte[] file, byte[] fallback) {
+    int offset = start;
+    while (true) {
+      int byteCount = format.measureRecord(file, offset);
+      byteCount = byteCount > 0 ? byteCount : format.measureRecord(fallback, offset);
+      if (byteCount == 0) {
+        return offset;
+      }
+      offset += byteCount;
     }
   }
 

@@ -193,6 +193,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         }
         // Without a local edit, nothing names the edits that any other log depends on.
         if (log.hasLocalEdit()
+            || (log.getStartDigest() != 0 && heldDigests.contains(log.getStartDigest()))
             || (isContinuation && (file.kind() == FileNames.Kind.MIRROR || log.hasSyncMarker()))) {
           if (log.isComplete() && !startsWithUncoveredBarrier(steps, salvage)) {
             addSteps.accept(steps);

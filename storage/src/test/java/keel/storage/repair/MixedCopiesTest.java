@@ -30,6 +30,8 @@ import keel.storage.directory.DataDirectory;
 import keel.storage.file.DiskFiles;
 import keel.storage.log.LogMirror;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases of a copy over a directory that the simulator reaches only in rare seeds. */
@@ -116,17 +118,34 @@ class MixedCopiesTest {
         .containsSubsequence(causes.getFirst(), effects.getFirst());
   }
 
-  @Test
-  void damagedRecordOfAMirrorWhoseLogIsOverwrittenIsReported() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"damaged", "Torque damaged"})
+  void damagedRecordOfAMirrorWhoseLogIsOverwrittenIsReported(String damagedWords)
+      throws IOException {
     saveInserts(runtime, replica, 1);
     MemoryDisk restarted = disk.copyAfterKill();
     runtime.await(submitInsert(open(runtime, restarted), "damaged", null));
     String mirror = LogMirror.listNames(restarted, 1).getFirst();
-    String content = new String(DiskFiles.readFile(restarted, mirror), StandardCharsets.ISO_8859_1);
-    restarted.flipBit(mirror, content.indexOf("damaged") * 8L);
+
+    for (String word : damagedWords.split(" ", -1)) {
+      flipBitInMirror(restarted, word);
+    }
 
     assertThat(openAfterCopy(disk, restarted).getRepairStatus().notes())
         .anyMatch(note -> note.startsWith(mirror) && note.contains("lost unless"));
+  }
+
+  @Test
+  void damagedRecordOfAMirrorIsTakenFromAnOldLogWithoutASyncMarker() throws IOException {
+    Replica colleague = join(runtime, replica, new MemoryDisk());
+    runtime.await(submitInsert(colleague, "received", null));
+    sendEdits(runtime, colleague, replica);
+    MemoryDisk restarted = disk.copyAfterKill();
+    EditReceipt receipt = runtime.await(submitInsert(open(runtime, restarted), "saved", null));
+    flipBitInMirror(restarted, "received");
+
+    assertThat(openAfterCopy(disk, restarted).getDocument().getVersion().contains(receipt.edit()))
+        .isTrue();
   }
 
   @Test
@@ -185,5 +204,11 @@ class MixedCopiesTest {
       mixed.copyFileFrom(source, name);
     }
     return new DataDirectory(mixed).openOrRepair(runtime.createEnvironment()).replica();
+  }
+
+  private static void flipBitInMirror(MemoryDisk target, String text) throws IOException {
+    String mirror = LogMirror.listNames(target, 1).getFirst();
+    String content = new String(DiskFiles.readFile(target, mirror), StandardCharsets.ISO_8859_1);
+    target.flipBit(mirror, content.indexOf(text) * 8L);
   }
 }
