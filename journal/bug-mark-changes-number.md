@@ -16,4 +16,3 @@
 - **Open.**
   - An API client that omits `marks` still gets 20⁶. One that saw the exponent sends the same request, so no rule on the peer can tell them apart. A revision that includes the
     marks would break the released protocol, in which `setMarks` brings no new revision. `TextMarkTest` has the expected failure.
-  - An undo of 0.2.0 removes a mark without a tombstone, so a concurrently shown side lacks it (the tester's reading). The merged state no longer has that mark. It has no test.

@@ -1,17 +1,23 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import keel.core.state.Entry;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.MarkBackups;
 import keel.core.text.MarkChange;
 import keel.core.text.Marks;
 import keel.core.text.Markups;
@@ -46,6 +52,34 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
                       each.generation() == covering.getLast().generation()
                           && each.isAddition() != isPresent)) {
         insertChange(family, markup, isPresent);
+      }
+    }
+    updateBackups(family);
+  }
+
+  /** Only a site's first edit after another's can meet a mark that needs a backup. */
+  private void updateBackups(Node family) {
+    List<Markup> remaining = new ArrayList<>(family.getList(EntryKind.MARK));
+    List<Markup> lost = MarkBackups.listLostMarks(family, edit.sites);
+    for (Markup backup : MarkBackups.listAll(family)) {
+      if (!remaining.removeIf(markup -> Markups.haveSameValue(markup, backup))
+          && !lost.contains(backup)) {
+        edit.removeEntry(family.id, backup.id());
+      }
+    }
+    List<Entry.TextHead> heads = edit.texts.listFormerHeads(family.id);
+    if (heads.size() == 1 && edit.isOwnSite(heads.getFirst().id())) {
+      return;
+    }
+    for (Markup markup : remaining) {
+      if (!edit.isOwnSite(markup.id())
+          && PackedIds.getSiteIndex(markup.id()) == OrderKeys.getSiteIndex(markup.first())
+          && OrderKeys.getSiteIndex(markup.first()) != SiteTable.INITIAL_SITE) {
+        Text word = findWord(family, markup.first());
+        if (Words.hasDigit(word.getCharacters())
+            && Markups.countCharacters(markup, word, edit.sites) < word.length()) {
+          edit.insertEntry(family.id, MarkBackups.createBackup(edit.createId(), markup));
+        }
       }
     }
   }

@@ -93,6 +93,7 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
       }
     }
     if (rules != MergeRules.FORMAT_2) {
+      MarkBackups.listLostMarks(family, sites).forEach(lost -> Markups.addIfAbsent(marks, lost));
       addHiddenMarks(family, branch, marks);
       DisputedMark.listAll(family, heads, sites)
           .forEach(mark -> mark.setPresent(marks, mark.isIn(branch)));

@@ -31,7 +31,7 @@ public record MarkChange(Markup markup, boolean isAddition, long generation) {
       if (matcher != null && matcher.matches()) {
         changes.add(
             new MarkChange(
-                copyWithType(Markups.getRemovedMarkup(tombstone), matcher.group(3)),
+                Markups.copyWithType(Markups.getRemovedMarkup(tombstone), matcher.group(3)),
                 matcher.group(2).equals("+"),
                 Long.parseLong(matcher.group(1))));
       }
@@ -58,11 +58,7 @@ public record MarkChange(Markup markup, boolean isAddition, long generation) {
 
   /** Returns the mark whose erasure records this change. */
   public Markup encodeMarkup() {
-    return copyWithType(
+    return Markups.copyWithType(
         markup, TYPE_PREFIX + generation + (isAddition ? "+" : "-") + markup.type());
-  }
-
-  private static Markup copyWithType(Markup markup, String type) {
-    return new Markup(markup.id(), markup.first(), markup.last(), type, markup.attributes());
   }
 }

@@ -15,24 +15,27 @@ final class MarkMerger {
   private final Heads heads;
   private final SiteTable sites;
   private final List<Entry.Markup> marks;
+  private final List<Entry.Markup> lostMarks;
 
   MarkMerger(Node family, Heads heads, SiteTable sites) {
     this.family = family;
     this.heads = heads;
     this.sites = sites;
     marks = new ArrayList<>(family.getList(EntryKind.MARK));
+    lostMarks = MarkBackups.listLostMarks(family, sites);
   }
 
   /** Brings back the marks that were removed with {@code text}, which is shown again. */
   void restoreMarks(Text text) {
     for (Entry.MarkTombstone tombstone : listDisputedTombstones()) {
       Entry.Markup markup = tombstone.markup();
-      if (!Markups.isErasure(tombstone)
-          && Markups.countCharacters(markup, text, sites) > 0
-          && marks.stream().noneMatch(other -> Markups.haveSameValue(other, markup))) {
-        marks.add(markup);
+      if (!Markups.isErasure(tombstone) && Markups.countCharacters(markup, text, sites) > 0) {
+        Markups.addIfAbsent(marks, markup);
       }
     }
+    lostMarks.stream()
+        .filter(markup -> Markups.countCharacters(markup, text, sites) > 0)
+        .forEach(markup -> Markups.addIfAbsent(marks, markup));
   }
 
   /** Gives the characters that {@code shown} shares with hidden versions only its own marks. */

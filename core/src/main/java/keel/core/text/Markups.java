@@ -30,6 +30,16 @@ public final class Markups {
     return new Markup(markup.id(), first, last, markup.type(), markup.attributes());
   }
 
+  static Markup copyWithType(Markup markup, String type) {
+    return new Markup(markup.id(), markup.first(), markup.last(), type, markup.attributes());
+  }
+
+  static void addIfAbsent(List<Markup> marks, Markup markup) {
+    if (marks.stream().noneMatch(other -> haveSameValue(other, markup))) {
+      marks.add(markup);
+    }
+  }
+
   public static boolean haveSameFormat(Markup first, Markup second) {
     return first.type().equals(second.type()) && first.attributes().equals(second.attributes());
   }

@@ -106,9 +106,13 @@ class FormatOneEditsTest {
     peer.receiveEdits(edits.subList(0, 2));
     peer.spliceText("p", 3, 0, "D4 ");
     peer.replaceText("p", "A1 ", "");
-    for (int count = 0; count < 120; count++) { // Prunes that tombstone.
-      peer.restart();
-      peer.undoEdit(peer.replaceText("p", "now", ""));
+    Peer typist = createPeer(2);
+    typist.spliceText("p", TEXT.length(), 0, " x".repeat(120));
+    peer.receiveEdits(typist.log);
+    for (String character : List.of("x", " ")) { // Prunes the tombstone of A1.
+      for (int count = 0; count < 120; count++) {
+        peer.spliceText("p", peer.getText("p").lastIndexOf(character), 1, "");
+      }
     }
     peer.receiveEdits(edits);
 
