@@ -88,6 +88,20 @@ KEY 2 times | 3 times | 40 3 times
   }
 
   @Test
+  void rareInlineElementsNeitherVanishNorExtendANumber() throws IOException {
+    assertThat(
+            SourceFixture.printText(
+                SourceFixture.importSources(
+                    directory,
+                    "a.dita",
+                    SourceFixture.formatTopic(
+                        "a",
+                        "<p>45<required-cleanup>50</required-cleanup><boolean state='no'/><state name='valve' value='open'/></p>"
+                            + "<p>Gap <math><mn>5</mn><mphantom><mn>0</mn></mphantom></math></p>"))))
+        .contains("45 [required cleanup: 50] no valve: open", "5 [invisible: 0");
+  }
+
+  @Test
   void splitOfASingleElementKeepsBothParagraphs() throws Exception {
     Document document =
         importSources(directory, "a.dita", formatTask("a", "<prereq>Close valve 240 bar</prereq>"));

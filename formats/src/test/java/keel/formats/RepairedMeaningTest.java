@@ -156,6 +156,19 @@ class RepairedMeaningTest {
     assertThat(evaluatePath(document, "//" + table + "/" + row + "[2]/*[2]")).isEqualTo("Oiled");
   }
 
+  @Test
+  void continuedDitaListStatesItsFirstNumber() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic("a", "<ol><li>Stop</li><li>Vent</li></ol><ol><li>Open</li></ol>"));
+    applyEdit(
+        document,
+        new Operation.SetAttribute(listIds(document, "ol").getLast(), "continuation", "continues"));
+    assertThat(printExport(document)).contains("Vent [The next list starts at number 3.]");
+  }
+
   private static void insertWarningAfter(Document document, Id step) {
     applyEdit(
         document,

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Mark;
@@ -316,6 +317,60 @@ class SourceScopeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceToDeletedContentShowsNoValueOfAnotherTopic(boolean isEarlierImport)
+      throws IOException {
+    String topic =
+        "<topic id='%1$s'><title>%1$s</title><body><p id='v'>%2$s</p></body>%3$s</topic>";
+    for (String deleted : List.of("tug", "50 Nm")) {
+      Document document =
+          importSources(
+              directory,
+              "a.ditamap",
+              formatMap(
+                  "<topicref keys='ferry' href='a.dita'/><keydef keys='tug' href='a.dita#tug'/><topicref href='b.dita'/>"),
+              "a.dita",
+              topic.formatted("ferry", "50 Nm", topic.formatted("tug", "85 Nm", "")),
+              "b.dita",
+              formatTopic(
+                  "b",
+                  "<p>Use</p><p conkeyref='ferry/v'/><p conkeyref='tug/v'/><p conref='a.dita#tug/v'/>"));
+      if (isEarlierImport) {
+        removeScopes(document);
+      }
+      applyEdit(document, new Operation.Delete(findNode(document, deleted).id()));
+      assertThat(printText(document))
+          .endsWith(
+              deleted.equals("tug")
+                  ? "Use 50 Nm [missing: tug/v] [missing: a.dita#tug/v]"
+                  : "Use [missing: ferry/v] 85 Nm 85 Nm");
+    }
+  }
+
+  @Test
+  void referenceFindsWhatAnEarlierReleasePastedIntoAnotherTopic() throws IOException {
+    Document imported =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref href='a.dita'/>"),
+            "a.dita",
+            "<topic id='a'><title>A</title><body><p id='v'>50 Nm</p></body><topic id='b'><title>B</title><body><p conref='a.dita#a/v'/></body></topic></topic>");
+    removeScopes(imported);
+    Document document = Document.copyOf(imported.createSnapshot(), new SplittableRandom(-1));
+    NodeView original = findNode(document, "50 Nm");
+    applyEdit(document, new Operation.Delete(original.id()));
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "body").getLast(),
+            Position.LAST,
+            new NodeContent(
+                "p", "", original.text(), original.attributes(), List.of(), List.of())));
+    assertThat(printText(document)).endsWith("B 50 Nm 50 Nm");
+  }
+
   @Test
   void replacedGraphicLeavesTheEntityThatItShared() throws IOException {
     Document document =
@@ -425,12 +480,16 @@ class SourceScopeTest {
             formatMap(entries),
             "a.dita",
             "<dita><topic id='ferry'><title>Ferry</title></topic><topic id='tug'><title>Tug</title></topic></dita>");
+    removeScopes(document);
+    return document;
+  }
+
+  private static void removeScopes(Document document) {
     for (NodeView node : XmlFixture.listNodes(document)) {
       Stream.of(Reserved.SCOPE, Reserved.UNSELECTED)
           .filter(node.attributes()::containsKey)
           .forEach(name -> applyEdit(document, new Operation.SetAttribute(node.id(), name, null)));
     }
-    return document;
   }
 
   private static Document createUnboundModules() {

@@ -159,10 +159,27 @@ final class ElementFactory {
     writeTargetId(node, element);
     element.setChildLoader(() -> loadChildren(node, element, context.override, spellsOutNotices));
     pictures.expandImage(element);
+    appendStartNumber(node, parent, siblings);
     siblings.addAll(
         targetVocabulary == Vocabulary.S1000D
             ? modules.addReference(node, element, parent)
             : List.of(element));
+  }
+
+  /**
+   * DITA and S1000D start each list at 1, so a paragraph states any other start of {@code list}.
+   */
+  private void appendStartNumber(NodeView list, XmlNode parent, List<XmlNode> siblings) {
+    if ((targetVocabulary == Vocabulary.DITA || targetVocabulary == Vocabulary.S1000D)
+        && ("continues".equals(list.attributes().get("continuation"))
+            || list.attributes().containsKey("startingnumber"))
+        && tree.findChild(list, type -> Role.fromType(type) == Role.ITEM)
+            instanceof NodeView item) {
+      String number = presenter.presentNode(item).number();
+      if (!number.matches("1?")) {
+        siblings.add(createParagraph("[The next list starts at number " + number + ".]", parent));
+      }
+    }
   }
 
   private void writeTargetId(NodeView node, XmlNode element) {

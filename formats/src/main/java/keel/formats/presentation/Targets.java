@@ -274,17 +274,33 @@ public final class Targets {
     String qualifier = topicId.equals(".") ? scope.qualifier() : topicId;
     String xmlId =
         definition != null && keyParts.length > 1 ? keyParts[1] : DitaReferences.getTargetId(uri);
-    // The other topics of the file may repeat the id, so they count only if the named one is
-    // absent.
-    Target target =
-        reference.attributes().containsKey(Reserved.SCOPE)
-                && index.get().findNode(TargetIndex.createIdKey(path, qualifier, qualifier)) != null
-            ? findElement(xmlId, TargetIndex.createIdKey(path, qualifier, xmlId))
-            : findInScope(path, qualifier, xmlId);
+    Target target = findInTopic(path, qualifier, xmlId);
     // The host of a joined element also has text that was never reused.
     return target != null && uriAttribute.equals("conref") && target.isJoinedId(xmlId)
         ? null
         : target;
+  }
+
+  /**
+   * An empty {@code topicId} names the root of the file {@code path}. Its other topics may repeat
+   * {@code xmlId}, so their imported elements never stand in for a deleted one.
+   */
+  private @Nullable Target findInTopic(String path, String topicId, String xmlId) {
+    NodeView root = tree.findNode(index.get().findNode(TargetIndex.createIdKey(path, "", "")));
+    String qualifier =
+        topicId.isEmpty() && root != null ? tree.getOrigin(root).source().qualifier() : topicId;
+    Target target = findInScope(path, qualifier, xmlId);
+    if (target == null || topicId.equals(xmlId)) { // A fragment of one id may name any element.
+      return target;
+    }
+    // An element that an earlier release pasted into another topic does not state its own.
+    boolean isUnboundCopy =
+        root != null
+            && root.id().site() != target.node().id().site()
+            && !SourceScope.listUnboundTypes(target.node()).isEmpty();
+    return isUnboundCopy
+        ? target
+        : findElement(xmlId, TargetIndex.createIdKey(path, qualifier, xmlId));
   }
 
   /** Returns the S1000D module, or the entry of a repository, that has the code of {@code link}. */
