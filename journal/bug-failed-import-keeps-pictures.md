@@ -13,5 +13,7 @@
 - **Second fix.** Without a running peer, the import stores its pictures under the directory's lock, and deletes the new ones if the edit is refused
   (`FailedSyncTest.importWhoseEditFailsLeavesNoPicture`, `importWhoseEditHasNoRoomLeavesNoPicture`).
 - **Why it stays open.** That deletion does not run after a crash (`importThatIsKilledBeforeItsEditLeavesNoPicture`, expected to fail). Beside a running peer it could
-  lose a picture, since a client may have stored the same file. Renaming after the edit was not tried: after a crash, a backup or export
-  of the stopped directory would lack pictures that the manual shows. The remaining pictures cost only space.
+  lose a picture, since a client may have stored the same file.
+- **Failed attempt.** `ImportCommand` stored the pictures after the edit. With the fault of that test, no picture remained. But with
+  `ENOSPC` at the pictures instead, the edit was saved without them, and the HTML export then failed. That loses content where the bug
+  only wastes space, so it was undone. Pending files that a start publishes if a saved edit names them were not built.

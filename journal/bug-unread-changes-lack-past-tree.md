@@ -10,6 +10,7 @@
   `ChangeFinder` names a child that a retained parent has gained or lost, and the origin of a new part that is hidden again.
 - **Test.** `ReviewPropertiesTest`: `earlierTextOmits…`, `unreadChangesCoverAPartThat…`, `unreadChangesCoverIndirectEffectsOfUndos`.
   `ChangeListingApiTest`: `splitThatIsRevertedWithAnotherEditIsListed`, `earlierTextOmitsAParagraphOfASectionThatWasDeleted`.
-- **Cost.** A listing also reads the edits of the ancestors. With a history gap, a node is also `unknown` if the gap affects a later
+- **Cost.** A listing also reads the edits of the ancestors. For 10,000 changed nodes of 400,000, a first listing took 0.6 to 1.0 s
+  against 0.4 to 0.8 s (three workloads, one run each, on a busy machine). With a history gap, a node is also `unknown` if the gap affects a later
   part, or an entry that an ancestor has lost since the mark. The test of gaps therefore now takes every node, and requires the exact
   changes or `unknown`.
