@@ -5,3 +5,4 @@
 - **Cause:** A listing took the clipboard's plain text.
 - **Fix:** If the HTML has removed text or scripts, the listing takes the text of the parsed HTML.
 - **Test:** `imported-blocks.spec.ts`.
+- **Later finds:** An independent tester of the fix (a model) found that it lost outer spaces, list numbers and spanned columns; `listing-text.ts` keeps them.

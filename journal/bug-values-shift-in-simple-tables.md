@@ -7,3 +7,5 @@
 - **Fix:** Such a paste is refused with a notice. `isListCell` nodes are neither split, joined nor removed by typing. A row stops at the heading row.
 - **Test:** `imported-blocks.spec.ts`.
 - **Cost:** The editor cannot add an omitted cell to such a row, and Enter adds no member to a list with columns.
+- **Later finds:** An independent tester of the fix (a model) found that a copy dropped empty values, and that Enter and pasted lines fused two.
+  Enter now selects the next value, and each line overwrites one.

@@ -76,18 +76,74 @@ test("a paste is refused if a row has no cell for a value", async ({ openImport 
   await expectPrinted(section, "A B x");
 });
 
+const formatSegmentedList = (dry: string) =>
+  "<segmentedlist><segtitle>Bolt</segtitle><segtitle>Dry</segtitle><segtitle>Oiled</segtitle>" +
+  `<seglistitem><seg>M10</seg><seg>${dry}</seg><seg>40</seg></seglistitem></segmentedlist>`;
+
 test("keys and pasted lines in a segmented list keep each value under its heading", async ({
   openImport,
 }) => {
+  const section = await openImport(createDocBook(formatSegmentedList("50")));
+  await section.selectText("M10|");
+  await pressKeys(section.page, "Enter", "Backspace", "Backspace", "Enter", "6", "Enter", "4");
+  await expectPrinted(section, "Bolt: M10 Dry: 6 Oiled: 4 ");
+  await pasteAt(section, "6|", { "text/plain": "120\n100" });
+  await expectPrinted(section, "Bolt: M10 Dry: 120 Oiled: 100");
+});
+
+test("a copy of a segmented list keeps an empty value", async ({ openImport }) => {
   const section = await openImport(
-    createDocBook(
-      "<segmentedlist><segtitle>Bolt</segtitle><segtitle>Dry</segtitle><segtitle>Oiled</segtitle><seglistitem><seg>M10</seg><seg>50</seg><seg>40</seg></seglistitem></segmentedlist>",
+    createDocBook(`${formatSegmentedList("")}<para>End</para><para>Target</para>`),
+  );
+  await pasteAt(section, "Target|", await copyText(section, "|Top", "End|"));
+  await expectPrinted(section, "Target Top Bolt Dry Oiled Bolt: M10 Dry: Oiled: 40");
+});
+
+test("a reuse keeps its text when a heading is pasted into its target", async ({ openImport }) => {
+  const section = await openImport(
+    createDita('<p>Reuse</p><p conref="#a/x"/><p>Source</p><p id="x">Open. Close.</p><p>Other</p>'),
+  );
+  await pasteAt(section, "Open. |Close.", { "text/html": "<h2>Seals</h2><p>Oil</p>" });
+  await expectPrinted(section, "Reuse Open. Close. Source");
+});
+
+test("a reuse has the copied paragraphs that are pasted over its target", async ({
+  openImport,
+}) => {
+  const section = await openImport(createDita(`<p>Wait.</p><p>Mid</p>${REUSED_PARAGRAPH}`));
+  const copy = await copyText(section, "|Top", "Wait.|");
+  await section.selectText("|Open. Close.", "Open. Close.|");
+  await sendClipboardEvent(section.page, "paste", copy);
+  await expectPrinted(section, "Reuse Top Wait. End");
+});
+
+test("an outdent keeps the parent's condition, and puts no warning under one", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita(
+      '<ol><li product="tug">Open<ol><li>Vent</li></ol></li><li>Stop<ol product="tug"><li>Drain</li></ol><note>Hot</note></li></ol>',
     ),
   );
-  await section.selectText("M10|");
-  await pressKeys(section.page, "Enter", "Backspace", "Backspace", "Backspace", "Enter");
-  await sendClipboardEvent(section.page, "paste", { "text/plain": "55\nNm" });
-  await expectPrinted(section, "Bolt: M10 Dry: 55 Nm Oiled: 40");
+  await section.selectText("|Vent");
+  await pressKeys(section.page, "Shift+Tab");
+  await expectPrinted(section, "2. Vent [product: tug]");
+  await section.selectText("|Drain");
+  await pressKeys(section.page, "Shift+Tab");
+  await expect(section.page.getByTestId("notices")).toContainText("not outdented");
+});
+
+test("a paste with exponents into a listing keeps spaces and numbering", async ({ openImport }) => {
+  const section = await openImport(createDocBook("<screen>5</screen><screen>Do:</screen>"));
+  await pasteAt(section, "5|", {
+    "text/html": "<span> 20 m<sup>3</sup></span>",
+    "text/plain": " 20 m3",
+  });
+  await pasteAt(section, "Do:|", {
+    "text/html": "<ol start=4><li>2 m<sup>3</sup><li>Stop</ol>",
+    "text/plain": "4. 2 m3\n5. Stop",
+  });
+  await expectPrinted(section, "5 20 m³ Do:4. 2 m³ 5. Stop");
 });
 
 test("Enter in a list with columns shifts no member", async ({ openImport }) => {
@@ -97,7 +153,7 @@ test("Enter in a list with columns shifts no member", async ({ openImport }) => 
   );
   await section.selectText("50|");
   await pressKeys(section.page, "Enter", "x");
-  await expectPrinted(section, "M12x");
+  await expectPrinted(section, " x ");
   await expectPrinted(section, "column 2] 85");
 });
 

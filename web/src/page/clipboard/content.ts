@@ -149,7 +149,7 @@ export function createTable(rows: CopiedNode[][]): CopiedNode {
   return { type: "table", children: rows.map((children) => ({ type: "row", children })) };
 }
 
-function listRows(node: CopiedNode): CopiedNode[][] {
+export function listRows(node: CopiedNode): CopiedNode[][] {
   const { children = [] } = node;
   return getCopiedRole(node) === "row" ? [children] : children.flatMap(listRows);
 }

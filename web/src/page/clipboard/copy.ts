@@ -22,7 +22,7 @@ import {
   type PageNode,
 } from "../model/page-model";
 import { findMarkPresentation, setMarkPresentation, type HtmlNode } from "../model/presentation";
-import { isGridPart, type FieldRange, type SelectionExtent } from "../model/selection";
+import { isGridPart, isListCell, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
 import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
@@ -150,6 +150,7 @@ class Copier {
     };
     if (role === "table") this.addRows(copy, readGrid(model, node));
     if (this.extent.coversBlock(node)) return [{ ...copy, original: { node: node.id } }];
+    if (isListCell(model, node)) return [copy];
     if (!label && !copy.text && children.length === 0) return [];
     const holdsOnlyItems =
       isItem(node) && !copy.text && children.every((child) => getCopiedRole(child) === "item");

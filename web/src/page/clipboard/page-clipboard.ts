@@ -11,8 +11,9 @@ import type { Editor } from "../view/editor";
 import { countFiles, createContent, listMarkIds, omitMarkIds, type CopiedNode } from "./content";
 import { copySelection, copySubtree, cutSelection } from "./copy";
 import { hasRemovedText, parseHtml } from "./html-parser";
+import { flattenNodes } from "./listing-text";
 import { pasteContent } from "./paste";
-import { flattenNodes, hasScripts } from "./scripts";
+import { hasScripts } from "./scripts";
 import { serializeCells, serializeSelection } from "./serialize";
 
 const NODES_MEDIA_TYPE = "application/x-keel-nodes+json";
@@ -137,7 +138,7 @@ export class PageClipboard {
       const content = createContent(pasted, text);
       // The plain text of another program has struck-out words, and 103 for 10³.
       if (!json && (hasRemovedText(html) || nodes.some(hasScripts)))
-        content.text = flattenNodes(nodes);
+        content.text = flattenNodes(content.nodes);
       pasteContent(draft, content, deleted);
       if (source && draft.hasChanges) this.pastedCut = { ...source, deleted: [], origins };
       if (cut && draft.hasChanges) this.setCut(null);

@@ -26,7 +26,7 @@ import { getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary
 import type { LocalNode } from "../sync/intents";
 import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
 import type { ClipboardContent, CopiedNode } from "./content";
-import { pasteCells, wouldFuseCellValues } from "./paste-cells";
+import { pasteCells, pasteListCells, wouldFuseCellValues } from "./paste-cells";
 import { flattenScripts } from "./scripts";
 
 /** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
@@ -46,13 +46,13 @@ export function pasteContent(
     return pasteCells(draft, [[{ ...content.nodes[0]!, type: "entry", isFragment: false }]]);
   const nodes = onlyEntry ? unwrapNode(onlyEntry) : content.nodes;
   if (nodes.length === 0) return;
+  if (nodes.length > 1 && nodes.every(isPlainText) && isListCell(draft.model, draft.node))
+    return pasteListCells(draft, nodes);
   if (
     nodes.every((node) => isPlainText(node) && !node.original) &&
-    (isLabel || nodes.length === 1 || isListCell(draft.model, draft.node))
+    (isLabel || nodes.length === 1)
   ) {
-    return isLabel || nodes.length > 1
-      ? insertText(draft, formatLabel(nodes, text))
-      : pasteLine(draft, nodes[0]!);
+    return isLabel ? insertText(draft, formatLabel(nodes, text)) : pasteLine(draft, nodes[0]!);
   }
   if (deleteSelection(draft, "replace")) new BlockPaster(draft, cutNodes).pasteNodes(nodes);
 }
@@ -117,7 +117,6 @@ class BlockPaster {
     if (
       isLine(node) &&
       isEmpty(draft, node) &&
-      !hasXmlId(node) &&
       node.parent === gap.parent &&
       draft.from.node !== id
     ) {
@@ -144,8 +143,10 @@ class BlockPaster {
     let blocks = item ? convertToItems(copies, item.type, inherited) : wrapItems(copies);
     const [first] = blocks;
     const reuseId = isLine(draft.node) && getReuseId(draft.node);
-    const isFrame = !isLine(draft.node) || hasXmlId(draft.node) || !!reuseId;
-    const fillsFrame = isFrame && !draft.node.text && !first?.original;
+    // An emptied line that others refer to takes the first pasted line, and so keeps its id.
+    const keepsLine =
+      (hasXmlId(draft.node) || !!reuseId) && first && !first.conditions && !this.findCutNode(first);
+    const fillsFrame = !draft.node.text && (isLine(draft.node) ? keepsLine : !first?.original);
     const isSameItem =
       item?.id === draft.node.id &&
       first?.type === item.type &&

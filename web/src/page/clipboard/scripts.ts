@@ -44,19 +44,6 @@ export function hasScripts(node: NewNode): boolean {
   return flattenScripts(node) !== (node.text ?? "") || !!node.children?.some(hasScripts);
 }
 
-/** Returns the text of `nodes` for a listing: a line for each block, and a tab between cells. */
-export function flattenNodes(nodes: NewNode[], separator = "\n"): string {
-  const flattenNode = (node: NewNode) =>
-    [
-      node.label,
-      flattenScripts(node),
-      flattenNodes(node.children ?? [], node.type === "row" ? "\t" : "\n"),
-    ]
-      .filter(Boolean)
-      .join("\n");
-  return nodes.map(flattenNode).join(separator);
-}
-
 /** Returns undefined if `text` reads the same after `prefix` without `mark`. */
 function formatMarkedText(mark: Mark, text: string, prefix: string): string | undefined {
   if ("keel-object" in mark.attributes) return undefined;

@@ -48,7 +48,20 @@ export function outdentItems(draft: Draft): void {
   }
   const afterList = parent === owner ? [] : listLaterSiblings(draft.model, parent);
   const later = listLaterSiblings(draft.model, last);
-  const conditions = parent === owner ? undefined : readConditions([parent]);
+  const conditions = readConditions([parent, owner]);
+  const hasOtherValue = (node: PageNode) =>
+    Object.entries(conditions ?? {}).some(
+      ([name, value]) => (node.attributes[name] ?? value) !== value,
+    );
+  if (
+    [owner, ...items, ...later].some(hasOtherValue) ||
+    (afterList.length > 0 && readConditions([last, parent])) ||
+    (later.length > 0 && readConditions([last]))
+  ) {
+    draft.refusal =
+      "This was not outdented, because conditions or flags would come to cover other text.";
+    return;
+  }
   for (const item of [...items, ...later]) draft.addMissingAttributes(item, conditions);
   // Each single move keeps the document order, so the peer lists any concurrent insert that it passes.
   if (later.length > 0) appendItems(draft, last, later);

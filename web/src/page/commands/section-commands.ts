@@ -4,6 +4,7 @@ import {
   getDepth,
   getReuseId,
   getSiblingId,
+  hasXmlId,
   listChildren,
   listChildrenAfter,
   listPath,
@@ -17,24 +18,12 @@ import { isList } from "./list-commands";
 
 /** Starts a subsection after the caret's block. */
 export const insertHeading: Command = (draft) => {
-  insertSections(draft, findHeadingGap(draft), Infinity, (gap, type) => {
+  insertSections(draft, { parent: draft.node.id, after: null }, Infinity, (gap, type) => {
     const { id } = draft.insertNode(gap.parent, gap.after, { type });
     draft.setCaret({ node: id, field: "label", offset: 0 });
     return id;
   });
 };
-
-/** A heading inside a block that DITA can reuse would shorten its reuses, so it follows the block. */
-function findHeadingGap({ model, node }: Draft): Gap {
-  const path = listPath(model, node.id);
-  const parentIndex = path.findIndex(canHoldSections);
-  const block = path[parentIndex - 1];
-  const reuseId = block && /^(p|ol|ul|sl)$/.test(block.type) && getReuseId(block);
-  if (!reuseId) return { parent: node.id, after: null };
-  const parent = path[parentIndex]!;
-  const last = listChildren(model, parent).findLast((child) => getReuseId(child) === reuseId)!;
-  return { parent: parent.id, after: last.id };
-}
 
 function canHoldSections({ isSection, type }: PageNode): boolean {
   return isSection || SECTION_PARENT_TYPES.has(type);
@@ -54,6 +43,12 @@ export function insertSections(
 ): void {
   const isBlock = (node: PageNode) => !node.isSection && getRole(node) !== "hidden";
   let { parent, after } = leaveBlocks(draft, gap);
+  // The parts of a reused text must stay siblings.
+  const reuseId = getReuseId(draft.model.nodes.get(after ?? ""));
+  if (reuseId)
+    after = listChildren(draft.model, parent).findLast(
+      (child) => getReuseId(child) === reuseId,
+    )!.id;
   // From a title, the section's own text stays where it is.
   if (draft.from.field === "label" && draft.node.parent !== parent.id && !parent.window) {
     after ??= listChildren(draft.model, parent).findLast(isBlock)?.id ?? null;
@@ -92,6 +87,8 @@ function leaveBlocks(draft: Draft, gap: Gap): { parent: PageNode; after: NodeId 
   if (!isList(block) || block.window || block.state !== "live" || draft.node.id === block.id)
     return { parent, after: block.id };
   if (lastKept === null) return { parent, after: getSiblingId(draft.model, block, -1) };
+  // A split would shorten the reuses of a DITA list.
+  if (/^(ol|ul|sl)$/.test(block.type) && hasXmlId(block)) return { parent, after: block.id };
   const rest = listChildrenAfter(draft.model, block, lastKept);
   if (rest.length > 0) {
     const attributes = omitIds(block.attributes);

@@ -1,8 +1,10 @@
 /** Typing, deleting, splitting and joining text. */
-import type { Mark, NodeId } from "../../api/types";
-import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
+import type { Mark, NewNode, NodeId } from "../../api/types";
+import { createAnchor, createTextPosition, isSameField, type Field } from "../model/anchors";
 import {
+  addReuseId,
   getParent,
+  getReuseId,
   getSiblingId,
   hasXmlId,
   isInside,
@@ -70,8 +72,7 @@ export const deleteForward: Command = (draft) => {
 /** Enter. */
 export const splitBlock: Command = (draft) => {
   if (isCellValue(draft)) return moveToCellBelow(draft);
-  if (isListCell(draft.model, draft.node))
-    return draft.setCaret(draft.getEnd(draft.fields[draft.indexOf(draft.from) + 1] ?? draft.from));
+  if (isListCell(draft.model, draft.node)) return leaveListCell(draft);
   if (!draft.isCollapsed && !deleteSelection(draft, "replace")) return;
   const { node, from, model } = draft;
   const role = getRole(node);
@@ -128,8 +129,32 @@ function insertLineAbove(draft: Draft): void {
   const line = findBlock(draft, draft.node.id);
   const block = line && isItem(line) ? line : draft.node;
   const type = isItem(block) || getRole(block) === "paragraph" ? block.type : "para";
-  draft.insertNode(block.parent!, getSiblingId(draft.model, block, -1), { type });
+  // A line above a later part of a reused text is reused too, wherever that part has moved.
+  const reuseId = !hasXmlId(block) && getReuseId(block);
+  draft.insertNode(
+    block.parent!,
+    getSiblingId(draft.model, block, -1),
+    reuseId ? addReuseId<NewNode>({ type }, reuseId) : { type },
+  );
   draft.setCaret(draft.from);
+}
+
+/** Selects the next value, as Enter does in a table, or starts a paragraph after the last. */
+function leaveListCell(draft: Draft): void {
+  const next = listFollowingCells(draft)[1];
+  if (!next) return insertBlock(draft, PARAGRAPH);
+  draft.setCaret(draft.getEnd(next));
+  draft.from = { ...draft.from, offset: 0 };
+}
+
+/** Returns the fields of a list with columns, from the caret's on. */
+export function listFollowingCells(draft: Draft): Field[] {
+  const fields = draft.fields.slice(draft.indexOf(draft.from));
+  const list = listPath(draft.model, draft.from.node).find(({ type }) => type.endsWith("list"));
+  return fields.filter(
+    ({ node }) =>
+      list && isInside(draft.model, node, list.id) && isListCell(draft.model, draft.getNode(node)),
+  );
 }
 
 function leaveLabel(draft: Draft): void {

@@ -131,11 +131,12 @@ export function getReuseId(node: PageNode | undefined): string | undefined {
   return node?.attributes.id ?? node?.attributes["keel-split-from"];
 }
 
-/** Returns `node` as a further part of the element with the id `reuseId`. */
-export function addReuseId<Node extends { attributes?: Attributes }>(
+/** Returns `node` as a further part of the element with the id `reuseId`. A section is never one. */
+export function addReuseId<Node extends { type: string; attributes?: Attributes }>(
   node: Node,
   reuseId: string,
 ): Node {
+  if (node.type === "section") return node;
   return { ...node, attributes: { ...node.attributes, "keel-split-from": reuseId } };
 }
 

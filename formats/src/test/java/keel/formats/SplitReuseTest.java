@@ -79,4 +79,17 @@ class SplitReuseTest {
 
     assertThat(printText(document)).endsWith("Reuse Vent. Stop.");
   }
+
+  @Test
+  void rangeDoesNotGrowWithAPartThatIsMovedOutOfIt() throws IOException {
+    String body =
+        "<p>Other</p><p id='x'>Stop. Vent.</p><p id='y'>Lock.</p><p>Reuse</p>"
+            + "<p conref='#a/x' conrefend='#a/y'/>";
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+    applyEdit(document, new Operation.SplitText(listIds(document, "p").get(1), 6, null));
+    Id parent = listIds(document, "body").getFirst();
+    applyEdit(document, new Operation.Move(listIds(document, "p").get(2), parent, Position.FIRST));
+
+    assertThat(printText(document)).endsWith("Reuse Stop. Lock.");
+  }
 }

@@ -543,9 +543,11 @@ public final class Presenter {
     Markup element = new Markup(node.type(), node.attributes(), node, true);
     if (ReferencePresenter.isReuse(element)) {
       Targets.Target target = targets.findReused(element);
-      return target == null || target.mark() != null
-          ? null
-          : tree.listParts(target).getFirst().node();
+      if (target == null || target.mark() != null) {
+        return null;
+      }
+      boolean isRange = node.attributes().containsKey("conrefend");
+      return (isRange ? target : tree.listParts(target).getFirst()).node();
     }
     // A topic is printed where it stands, unless that is only a key definition or the like.
     NodeView topic = tree.getOrigin(node).isPrinted() ? findRemoteTopic(node) : null;
