@@ -14,6 +14,7 @@ public final class ColumnPins {
     if (name.equals(SpanIds.SPAN)
         || name.startsWith(TableAttributes.ORIGINAL)
         || name.startsWith(SpanRows.SPANNED_BY)
+        || name.startsWith(SpanRows.COPY_PIN)
         || name.equals(SpanRows.MOVED)) {
       return true;
     }

@@ -27,6 +27,12 @@ final class SpanIds {
    */
   static final String SPANS = TableAttributes.PREFIX + "spans-";
 
+  /**
+   * On the row of a copy of format 2, followed by the id of its source: the copy's {@link
+   * #COLUMNS}, which the source has after a revert.
+   */
+  static final String COPY_COLUMNS = TableAttributes.PREFIX + "copy-columns-";
+
   private SpanIds() {}
 
   static boolean hasSpanId(NodeView entry) {

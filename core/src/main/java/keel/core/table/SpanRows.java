@@ -3,11 +3,15 @@ package keel.core.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.table.TableSource.SourceEntry;
 import keel.core.table.TableSource.SourceRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one entry covers. Table commands leave {@code morerows} unchanged and mark the rows
@@ -32,6 +36,14 @@ final class SpanRows {
 
   /** On a row, followed by a {@link PinKey}: "true" or "false", which overrides its pin. */
   private static final String MERGED = TableAttributes.PREFIX + "merged-";
+
+  /**
+   * On the row of a copy of format 2, followed by the id of its source: the name of the copy's pin.
+   * Such a copy has a span id of its own, and a revert can bring the source back.
+   */
+  static final String COPY_PIN = TableAttributes.PREFIX + "copy-pin-";
+
+  private static final Pattern PIN_NAME = Pattern.compile(SPANNED_BY + "(.+)-([0-9]+)");
 
   private record PinKey(String spanId, int moreRows) {
     String formatName(String prefix) {
@@ -103,6 +115,13 @@ final class SpanRows {
         pins.add(new Operation.SetAttribute(row.node().id(), getPinName(entry), "true"));
       }
     }
+    if (EntryCopies.isFormatTwoCopy(entry)) {
+      pins.add(
+          new Operation.SetAttribute(
+              rows.get(rowIndex).node().id(),
+              COPY_PIN + EntryCopies.getSourceId(entry),
+              getPinName(entry)));
+    }
     pins.add(new Operation.SetAttribute(entry.id(), getPinName(entry), "true"));
     return pins;
   }
@@ -161,7 +180,22 @@ final class SpanRows {
         }
       }
     }
-    return currentKey;
+    return hasPinnedRows(entry) ? currentKey : findPinKeyOfCopy();
+  }
+
+  private PinKey findPinKeyOfCopy() {
+    Matcher name = PIN_NAME.matcher(Objects.requireNonNullElse(findCopyValue(COPY_PIN), ""));
+    return name.matches()
+        ? new PinKey(name.group(1), TableAttributes.parseNumber(name.group(2)))
+        : currentKey;
+  }
+
+  /** Returns what the row of the entry's copy has under {@code prefix}: its own, or the next. */
+  @Nullable String findCopyValue(String prefix) {
+    String value = getAttributes(rowIndex).get(prefix + entry.id());
+    return value == null && rowIndex + 1 < rows.size()
+        ? getAttributes(rowIndex + 1).get(prefix + entry.id())
+        : value;
   }
 
   /**

@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -125,7 +124,7 @@ public final class TablePlanner {
         Set<String> ids = new HashSet<>(entry.getNamedColumns());
         if (entry.hasColumnSpan() && ids.addAll(listIds(columns))) {
           pins.addAll(tablePins.pinColumns(rowIndex));
-          operations.add(setColumns(entry, ids));
+          operations.addAll(entry.setColumns(ids));
         }
       }
     }
@@ -333,10 +332,9 @@ public final class TablePlanner {
     }
     NodeView entry = anchor.entries().getFirst();
     SpanRows spanRows = new SpanRows(source.rows, entry, rowIndex);
-    operations.add(
-        setColumns(
-            findEntry(rowIndex, entry),
-            listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
+    operations.addAll(
+        findEntry(rowIndex, entry)
+            .setColumns(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(spanRows.setRowSpan(rowSpan));
     for (int index = columnIndex + columnSpan; index < columnIndex + anchor.columnSpan(); index++) {
       if (isOnlyCellOfColumn(anchor, index)) { // A plain table needs an entry to keep the column.
@@ -436,11 +434,6 @@ public final class TablePlanner {
 
   private static List<String> listIds(List<Grid.Column> columns) {
     return columns.stream().map(Grid.Column::id).toList();
-  }
-
-  private static Operation setColumns(SourceEntry entry, Collection<String> ids) {
-    return new Operation.SetAttribute(
-        entry.node().id(), SpanIds.COLUMNS + entry.lastColumn(), SpanIds.formatIds(ids));
   }
 
   private NodeContent createEntry(int columnIndex, String text) {

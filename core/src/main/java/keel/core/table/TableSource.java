@@ -1,6 +1,7 @@
 package keel.core.table;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import keel.core.Id;
 import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.Operation;
 import keel.core.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,19 @@ import org.jspecify.annotations.Nullable;
  * entry's span displaces no other entry, so a span that a command creates cannot shift a value.
  */
 final class TableSource {
-  /** An entry and the ids of its first and last column. */
+  /**
+   * An entry and the ids of its first and last column.
+   *
+   * @param copyColumns the value of {@link SpanIds#COPY_COLUMNS} for it
+   */
   record SourceEntry(
       NodeView node,
       String column,
       String lastColumn,
       int moreRows,
       boolean isPinned,
-      boolean isEmpty) {
+      boolean isEmpty,
+      @Nullable String copyColumns) {
     boolean hasSpan() {
       return moreRows > 0 || hasColumnSpan();
     }
@@ -39,7 +46,18 @@ final class TableSource {
 
     /** Returns no ids if the entry covers all up to {@link #lastColumn}. */
     Set<String> getNamedColumns() {
-      return SpanIds.parseIds(node.attributes().get(SpanIds.COLUMNS + lastColumn));
+      return SpanIds.parseIds(
+          node.attributes().getOrDefault(SpanIds.COLUMNS + lastColumn, copyColumns));
+    }
+
+    List<Operation> setColumns(Collection<String> ids) {
+      String value = SpanIds.formatIds(ids);
+      Operation own = new Operation.SetAttribute(node.id(), SpanIds.COLUMNS + lastColumn, value);
+      String name = SpanIds.COPY_COLUMNS + EntryCopies.getSourceId(node);
+      return EntryCopies.isFormatTwoCopy(node)
+          ? List.of(
+              own, new Operation.SetAttribute(Objects.requireNonNull(node.parent()), name, value))
+          : List.of(own);
     }
   }
 
@@ -100,13 +118,15 @@ final class TableSource {
         && !(entry.isPinned && entry.moreRows > 0)) {
       return entry;
     }
+    SpanRows spanRows = new SpanRows(rows, entry.node, rowIndex);
     return new SourceEntry(
         entry.node,
         entry.column,
         entry.lastColumn,
-        new SpanRows(rows, entry.node, rowIndex).countRows(),
+        spanRows.countRows(),
         entry.isPinned,
-        entry.isEmpty);
+        entry.isEmpty,
+        spanRows.findCopyValue(SpanIds.COPY_COLUMNS));
   }
 
   int getOriginalColumnCount() {
@@ -208,7 +228,8 @@ final class TableSource {
       if (hiddenNodes.contains(node.id())) {
         continue;
       }
-      entries.add(new SourceEntry(node, column, lastColumn, moreRows, isPinned, isEmpty(node)));
+      entries.add(
+          new SourceEntry(node, column, lastColumn, moreRows, isPinned, isEmpty(node), null));
     }
     originalColumnCount = Math.max(originalColumnCount, lastNumber);
     if (!hiddenNodes.contains(row.id())) {

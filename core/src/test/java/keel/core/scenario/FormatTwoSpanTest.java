@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
@@ -279,15 +280,24 @@ class FormatTwoSpanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rows name the span of the copy, which the revert deletes",
-      withExceptions = AssertionError.class)
   void revertedDeletionOfTheFirstRowKeepsALaterResize() {
-    Peer peer = createPeer();
-    Id edit = FormatTwo.deleteFirstRow(peer);
-    setSpans(3, 2).accept(peer);
-    peer.revertEdits(edit);
-    assertThat(describeSpan(peer)).isEqualTo("bolt nut stud pin B C");
+    assertRevertKeeps(setSpans(3, 2), "bolt nut stud pin B C");
+    assertRevertKeeps(setSpans(4, 2), "bolt nut stud pin cap B C");
+    assertRevertKeeps(setSpans(1, 2), "bolt nut B C");
+    assertRevertKeeps(setSpans(3, 2).andThen(setSpans(2, 2)), "bolt nut stud B C");
+    assertRevertKeeps(setSpans(3, 2).andThen(insertRow(3)), "bolt nut stud _ pin B C");
+    assertRevertKeeps(deleteRow(2), "bolt nut B C");
+    assertRevertKeeps(setSpans(2, 1), "bolt nut stud B");
+    assertRevertKeeps(setSpans(2, 3), "bolt nut stud B C D");
+  }
+
+  private static void assertRevertKeeps(Consumer<Peer> command, String expected) {
+    List<Edit> edits = FormatTwoEditsTest.readEdits("deleted first row");
+    Peer peer = new Peer(Map.of(), 0);
+    peer.receiveEdits(edits);
+    command.accept(peer);
+    peer.revertEdits(edits.getLast().getId());
+    assertThat(describeSpan(peer)).isEqualTo(expected);
   }
 
   @Test
