@@ -38,4 +38,4 @@ Each was shown by a minimized history from the authors of the merge rules, and j
 | Exemption | Without it | Why it stays |
 | --- | --- | --- |
 | `History.separatedWords` | 9 of 8,000 histories fail | The checker records no view between the keys of one action. The exempted word is one that its author saw whole between two keys. |
-| Text that a resolution typed again may show twice. | 2 of 16,000 fail | Not examined. |
+| Text that a resolution typed again may show twice. | 2 of 16,000 fail | In the one that was examined, seed 3471 of `traced characters`, a choice typed a side again because its paragraph had moved, and a stale splice then brought the first copy back. That copy is in a listed conflict. |

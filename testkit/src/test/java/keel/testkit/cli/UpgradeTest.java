@@ -4,6 +4,7 @@ import static keel.testkit.cli.Workspace.KEEL;
 import static keel.testkit.cli.Workspace.createInsert;
 import static keel.testkit.cli.Workspace.queryPeer;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -29,6 +30,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs this build on the data that the first release wrote; see testkit/fixtures/README.md. */
 class UpgradeTest {
+  /** By the release's id. The id of a text conflict now also covers the values of its sides. */
+  private static final Map<String, String> TEXT_CONFLICT_IDS =
+      Map.of(
+          "y7ep7gxv17ey-1d_1h2yyw7fggx3f",
+          "y7ep7gxv17ey-1d_1erhfsf92k721",
+          "y7ep7gxv17ey-83_10ts60q3yqpi9",
+          "y7ep7gxv17ey-83_yiamwxxktzgv");
+
   private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures/format-1");
 
   @TempDir Path directory;
@@ -102,12 +111,16 @@ class UpgradeTest {
   void textConflictOfTheReleaseKeepsItsSidesThroughAnEditAndCanBeResolved() throws Exception {
     PeerClient client = workspace.startPeer(copyFixture("workstation")).createClient();
     String node = "y7ep7gxv17ey-1d";
-    String conflict = client.getJson("/nodes/" + node + "/conflicts").at("/items/0/id").asText();
+    String formerId = node + "_1h2yyw7fggx3f";
     client.postEdit(Map.of("op", "text", "node", node, "offset", 0, "delete", 6, "insert", "Turn"));
     assertThat(client.getJson("/nodes/" + node).get("text").asText())
         .isEqualTo("Turn the bolts to 60 Nm.");
 
-    client.postEdit(Map.of("op", "resolve", "conflict", conflict, "side", 1));
+    assertThatThrownBy(
+            () -> client.postEdit(Map.of("op", "resolve", "conflict", formerId, "side", 1)))
+        .hasMessageContaining("unknown_conflict");
+    client.postEdit(
+        Map.of("op", "resolve", "conflict", TEXT_CONFLICT_IDS.get(formerId), "side", 1));
     assertThat(client.getJson("/nodes/" + node).get("text").asText())
         .isEqualTo("Turn the bolts to 55 Nm.");
   }
@@ -204,10 +217,10 @@ class UpgradeTest {
         .hasContent(client.getStatus().get("version").asText());
     assertExport(name, client.getExport("all"));
     List<JsonNode> conflicts = readExpected(name, "conflicts");
-    // The id of a text conflict now depends on the values of its sides.
-    conflicts.stream()
-        .filter(item -> item.get("kind").asText().equals("concurrent_text"))
-        .forEach(item -> ((ObjectNode) item).remove("id"));
+    for (JsonNode item : conflicts) {
+      String id = item.get("id").asText();
+      ((ObjectNode) item).put("id", TEXT_CONFLICT_IDS.getOrDefault(id, id));
+    }
     assertFields(
         Json.MAPPER.valueToTree(conflicts),
         omitCrossingMoves(client.getJson("/conflicts").get("items")));
