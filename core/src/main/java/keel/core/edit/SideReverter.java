@@ -117,6 +117,7 @@ record SideReverter(
       if (!open.side.hasBase(shown, edit.sites)
           || !isPartOfWinner(reverted, open)
           || !hasOrderedKeys(open)
+          || UndoRecords.hasWithdrawnText(family, open.side, edit.sites)
           || !hasWholeWords(open.getRange(), shown)) {
         continue;
       }
@@ -232,6 +233,9 @@ record SideReverter(
       int start = text.getRank(range.first(), edit.sites);
       int end = text.getRankAfter(range.last(), edit.sites);
       if (EqualChanges.isTypedByOthers(open.family, text.slice(start, end))
+          || (!isMarkChange(splice)
+              && !TextDifference.findCommonParts(open.family.text, splice.inserted(), edit.sites)
+                  .isEmpty())
           || !TextDifference.compute(text.slice(start, end), splice.inserted(), edit.sites)
               .isEmpty()) {
         return false;

@@ -150,6 +150,7 @@ final class SideBuilder {
       boolean isInBase = !inherited.contains(cell) && cell.isInBase(branch, winner);
       if ((cell.text.length() == 0 && (isInBase || cell.isIn(branch)))
           || cell.hasEqualRemovalsIn(branch)
+          || (isInBase && cell.isHiddenByMerge(winner, branch))
           || (!inherited.contains(cell) && cell.isChangedByMergeIn(winner))) {
         return 0;
       }
@@ -216,7 +217,16 @@ final class SideBuilder {
     }
     return candidates.stream()
         .mapToObj(head -> Branch.ofHead(head, 0))
-        .anyMatch(branch -> !side.text().equals(Cell.renderView(listSideCells(branch), branch)));
+        .map(branch -> Cell.renderView(listSideCells(branch), branch))
+        .anyMatch(text -> !side.text().equals(text) && !isClosedVersion(side.author(), text));
+  }
+
+  /** An undo inside a side closes its former text, which is therefore no later version. */
+  private boolean isClosedVersion(long author, String text) {
+    return family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(Entry.TextSides::isClosed)
+        .flatMap(entry -> entry.sides().stream())
+        .anyMatch(closed -> closed.author() == author && closed.text().equals(text));
   }
 
   private BitSet getViewers(long changeId) {

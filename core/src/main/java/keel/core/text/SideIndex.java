@@ -13,9 +13,9 @@ import keel.core.state.Node;
 /** Matches the copies of a side, of which each peer that stores the same merge writes one. */
 public final class SideIndex {
   /** A resolution closes only a text that its author saw, and only against the same winner. */
-  private record ClosedKey(long author, long winner, String text) {
+  private record ClosedKey(long author, long winner, String text, long baseDelta) {
     ClosedKey(TextSides entry, HiddenSide side) {
-      this(side.author(), entry.winner(), side.text());
+      this(side.author(), entry.winner(), side.text(), side.baseDelta());
     }
   }
 

@@ -1,6 +1,10 @@
 package keel.core.text;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
@@ -14,7 +18,8 @@ import keel.core.state.Text;
 /**
  * The closed sides that an undo writes. A <i>promotion</i> closes a hidden side that is shown
  * because the shown one was undone. A <i>withdrawal</i> closes a hidden side that was undone, and
- * has its base as the second side. A merge reverts a promotion of a concurrently withdrawn side.
+ * has its base as the second side. A merge reverts a withdrawn side that a concurrent version
+ * shows.
  */
 public final class UndoRecords {
   // The text of a last side without keys; see Confirmations.
@@ -63,34 +68,51 @@ public final class UndoRecords {
             .mapToLong(entry -> entry.sides().getFirst().author()));
   }
 
+  /** Returns whether {@code side} has a character that its author has withdrawn from another. */
+  public static boolean hasWithdrawnText(Node family, HiddenSide side, SiteTable sites) {
+    Text text = side.toText(sites);
+    return listEntries(family, WITHDRAWAL_FLAG).stream()
+        .anyMatch(
+            withdrawal ->
+                IntStream.range(0, text.length())
+                    .mapToObj(text::getKey)
+                    .anyMatch(createWithdrawnKeyFilter(withdrawal, sites)));
+  }
+
   static boolean hasFlag(TextSides entry, String flag) {
     HiddenSide last = entry.sides().getLast();
     return last.text().equals(flag) && last.sources().isEmpty();
   }
 
-  /** Shows the base of each such side, or lists it if the promoted text has changed. */
+  /** Shows the base of each such side, or lists it if the shown text has changed. */
   static void revertWithdrawnPromotions(
       Node family, List<Cell> cells, Heads heads, SiteTable sites, Patch patch) {
     for (TextSides withdrawal : listEntries(family, WITHDRAWAL_FLAG)) {
-      Change change = heads.getChange(family, withdrawal.id());
+      BitSet viewers = heads.getChange(family, withdrawal.id()).getViewers(heads.size());
       HiddenSide base = withdrawal.sides().get(1);
+      List<TextSides> reverted = new ArrayList<>(0);
       for (TextSides promotion : listEntries(family, PROMOTION_FLAG)) {
         HiddenSide promoted = promotion.sides().getFirst();
         if (PackedIds.getSiteIndex(promoted.author()) == PackedIds.getSiteIndex(base.author())
             && promoted.author() <= base.author()
             && OrderKeys.compare(promotion.lower(), withdrawal.upper(), sites) < 0
             && OrderKeys.compare(withdrawal.lower(), promotion.upper(), sites) < 0
-            && !heads.getChange(family, promotion.id()).isSeenByAny(change.getViewers(heads.size()))
-            && !tryShowBase(
-                cells,
-                Confirmations.listCells(promotion, family, cells, sites),
-                promoted,
-                base,
-                sites)) {
+            && !heads.getChange(family, promotion.id()).isSeenByAny(viewers)) {
+          reverted.add(promotion);
+        }
+      }
+      if (reverted.isEmpty()
+          && viewers.cardinality() < heads.size()
+          && showsWithdrawnWord(withdrawal, family, cells, viewers, sites)) {
+        reverted.add(withdrawal);
+      }
+      for (TextSides entry : reverted) {
+        List<Cell> range = Confirmations.listCells(entry, family, cells, sites);
+        if (!tryShowBase(cells, range, entry.sides().getFirst(), base, sites)) {
           TextSides opened =
               new TextSides(
-                  promotion.id(),
-                  promotion.id(),
+                  entry.id(),
+                  entry.id(),
                   withdrawal.lower(),
                   family.id,
                   withdrawal.upper(),
@@ -102,16 +124,33 @@ public final class UndoRecords {
     }
   }
 
+  /**
+   * Returns whether the merge shows a word that {@code withdrawal} took back, and that none of its
+   * {@code viewers} has.
+   */
+  private static boolean showsWithdrawnWord(
+      TextSides withdrawal, Node family, List<Cell> cells, BitSet viewers, SiteTable sites) {
+    return Confirmations.listCells(withdrawal, family, cells, sites).stream()
+        .filter(cell -> cell.isShown && cell.kind == Cell.Kind.WORD && !cell.isInAny(viewers))
+        .map(Cell::getFirstKey)
+        .anyMatch(createWithdrawnKeyFilter(withdrawal, sites));
+  }
+
+  private static Predicate<int[]> createWithdrawnKeyFilter(TextSides withdrawal, SiteTable sites) {
+    Text side = withdrawal.sides().getFirst().toText(sites);
+    Text base = withdrawal.sides().get(1).toText(sites);
+    return key -> hasKey(side, key, sites) && !hasKey(base, key, sites);
+  }
+
+  private static boolean hasKey(Text text, int[] key, SiteTable sites) {
+    return text.getRank(key, sites) < text.getRankAfter(key, sites);
+  }
+
   private static boolean tryShowBase(
       List<Cell> cells, List<Cell> range, HiddenSide promoted, HiddenSide base, SiteTable sites) {
     Text text = base.toText(sites);
     List<Cell> baseCells =
-        range.stream()
-            .filter(
-                cell ->
-                    text.getRank(cell.getFirstKey(), sites)
-                        < text.getRankAfter(cell.getFirstKey(), sites))
-            .toList();
+        range.stream().filter(cell -> hasKey(text, cell.getFirstKey(), sites)).toList();
     if (promoted.author() != base.author()
         || promoted.hasMarkChange()
         || !promoted.hasBase(text, sites)

@@ -33,6 +33,7 @@ final class Peer {
   final List<Edit> log = new ArrayList<>();
   final Random random;
   Document document;
+  long clockMillis = 1000;
 
   /** A change takes effect at the next restart. */
   int deviceId;
@@ -86,7 +87,7 @@ final class Peer {
   }
 
   PendingEdit commitEdit(String author, List<Operation> operations) {
-    PendingEdit pending = document.prepareEdit(author, operations, 1000);
+    PendingEdit pending = document.prepareEdit(author, operations, clockMillis);
     pending.commit();
     log.add(pending.getEdit());
     heldEdits.add(pending.getEdit().getId());
