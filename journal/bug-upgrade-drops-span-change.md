@@ -19,7 +19,7 @@
 - **Open:** An earlier release shortens a span by some rows while an upgraded peer deletes one of the remaining rows. The span then
   keeps one of its former rows too many (`reducedCountIncludesAConcurrentlyDeletedRow`). The visible nodes equal those after both
   deleted that row, where the longer span is right, so no rule that reads only them can decide both.
-  Only the deleted row's markers differ, and a grid must follow from a JSON Lines export, which lacks them.
+  Only the deleted row's markers differ. A JSON Lines export lacks those, so a rule that read them would give its import another grid.
 - **Later:** Reverting 0.2.0's deletion of a span's first row dropped a later resize, because that copy has a span id of its own and the revert deletes it.
   A command on such a copy now also writes its pin and columns on its row, where the source finds them. `revertedDeletionOfTheFirstRowKeepsALaterResize`
   uses edits that 0.2.0 made.
