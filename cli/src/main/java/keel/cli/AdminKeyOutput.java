@@ -36,11 +36,7 @@ final class AdminKeyOutput {
       System.err.println(ADVICE);
       return nodeCount;
     }
-    if (resolveLinks(keyFile).startsWith(resolveLinks(dataDirectory))) {
-      throw new IOException(
-          "--admin-key %s is inside %s, expected a path that is not lost with the data directory"
-              .formatted(keyFile, dataDirectory));
-    }
+    OutputPaths.requireOutside("--admin-key", keyFile, dataDirectory);
     createPrivateFile(keyFile);
     try {
       // The key is durable first, so that no manual exists without it.
@@ -55,15 +51,6 @@ final class AdminKeyOutput {
       }
       throw e;
     }
-  }
-
-  /** Resolves the symbolic links in the part of {@code path} that exists. */
-  private static Path resolveLinks(Path path) throws IOException {
-    Path absolute = path.toAbsolutePath();
-    Path parent = absolute.getParent();
-    return parent == null || Files.exists(absolute)
-        ? absolute.toRealPath()
-        : resolveLinks(parent).resolve(absolute.getFileName()).normalize();
   }
 
   private static void createPrivateFile(Path file) throws IOException {

@@ -2,9 +2,12 @@ package keel.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import keel.peer.Manuals;
 import keel.storage.VerificationReport;
+import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,8 +39,17 @@ final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
-      return printReport(
+      OutputPaths.requireOutside("--to", backupDirectory, data.directory);
+      Set<String> omittedHashes = new TreeSet<>(new BlobStore(data.directory).listBlobs().hashes());
+      printReport(
           data.directory, backupDirectory, Manuals.copyManual(data.directory, backupDirectory));
+      new BlobStore(backupDirectory).listBlobs().hashes().forEach(omittedHashes::remove);
+      for (String hash : omittedHashes) {
+        System.err.printf(
+            "keel: %s/%s is corrupt, so the backup lacks that picture; it holds everything else%n",
+            BlobStore.DIRECTORY_NAME, hash);
+      }
+      return omittedHashes.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
@@ -62,12 +74,14 @@ final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
-      return printReport(
+      OutputPaths.requireOutside("--data", data.directory, backupDirectory);
+      printReport(
           backupDirectory, data.directory, Manuals.restoreManual(backupDirectory, data.directory));
+      return ExitCode.OK;
     }
   }
 
-  private static int printReport(Path source, Path target, VerificationReport report)
+  private static void printReport(Path source, Path target, VerificationReport report)
       throws IOException {
     System.out.printf(
         "Copied %s to %s and verified it (edits: %d, visible nodes: %d)%n",
@@ -79,6 +93,5 @@ final class BackupCommands {
     for (String problem : VerifyCommand.verifySideFiles(target, report)) {
       System.err.println("warning: in " + source + " and its copy, " + problem);
     }
-    return ExitCode.OK;
   }
 }

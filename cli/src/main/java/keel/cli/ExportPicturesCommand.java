@@ -36,6 +36,7 @@ final class ExportPicturesCommand implements Callable<Integer> {
     if (!InitCommand.holdsManual(data.directory)) {
       throw new IOException(data.directory + " holds no manual");
     }
+    OutputPaths.requireOutsideCache("--to", outputDirectory);
     BlobStore store = new BlobStore(data.directory);
     List<String> hashes = store.listBlobs().hashes();
     Files.createDirectories(outputDirectory);

@@ -1,6 +1,7 @@
 package keel.cli;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import keel.replication.PeerAddress;
 import picocli.CommandLine;
@@ -104,6 +105,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(String.class, Main::requireDecoded)
+        .registerConverter(Path.class, Main::parsePath)
         .registerConverter(InetSocketAddress.class, Main::parseAddress)
         .setParameterExceptionHandler((error, _) -> Failures.reportUsageError(error))
         .setExecutionExceptionHandler((error, _, _) -> Failures.reportFailure(error));
@@ -127,6 +129,14 @@ public final class Main {
               .formatted(System.getProperty("native.encoding")));
     }
     return text;
+  }
+
+  /** An empty path, usually an unset shell variable, would name the working directory. */
+  private static Path parsePath(String text) {
+    if (text.isEmpty()) {
+      throw new TypeConversionException("the path is empty; use . for the working directory");
+    }
+    return Path.of(text);
   }
 
   private static InetSocketAddress parseAddress(String text) {

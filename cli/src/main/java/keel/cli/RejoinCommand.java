@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import keel.peer.Manuals;
 import keel.peer.access.Device;
+import keel.peer.link.Exclusion;
 import keel.peer.past.StateReader;
 import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
@@ -29,6 +30,10 @@ final class RejoinCommand implements Callable<Integer> {
                     device.status() == Device.Status.MEMBER
                         || device.status() == Device.Status.LINKED)) {
       throw new IOException(data.directory + " knows no other peer to fetch the manual from");
+    }
+    if (Manuals.readExclusion(data.directory) == Exclusion.REVOKED) {
+      throw new IOException(
+          data.directory + " has been revoked, so no member would send it the manual");
     }
     directory.prepareRejoin(StateReader.createReadOnly(data.directory)::discardStates);
     System.out.println(

@@ -143,6 +143,9 @@ final class ReviewCommands {
       name = "changes",
       description = "List what others changed since you last marked the list as read.")
   static final class Changes implements Callable<Integer> {
+    /** The value of {@code --mark-read} without an argument; no token has a space. */
+    private static final String ALL_CHANGES = "all changes";
+
     @Mixin DataOption data;
 
     @Option(
@@ -154,6 +157,7 @@ final class ReviewCommands {
     @Option(
         names = "--mark-read",
         arity = "0..1",
+        fallbackValue = ALL_CHANGES,
         paramLabel = "TOKEN",
         description = "Mark the listing with this \"readToken\" as read. Default: everything.")
     @Nullable String readToken;
@@ -178,7 +182,7 @@ final class ReviewCommands {
       JsonFields body =
           json -> {
             json.writeStringField("reader", reader);
-            if (!token.isEmpty()) {
+            if (!token.equals(ALL_CHANGES)) {
               json.writeStringField("readToken", token);
             }
           };

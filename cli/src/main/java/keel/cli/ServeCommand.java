@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import keel.peer.Endpoint;
@@ -14,6 +15,7 @@ import keel.peer.Peer;
 import keel.peer.PeerOptions;
 import keel.peer.RepairNeededException;
 import keel.peer.link.Invitation;
+import keel.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,6 +38,7 @@ final class ServeCommand implements Callable<Integer> {
 
   private static final String TOKEN_PATTERN = "[A-Za-z0-9_-]{32,255}";
   private static final int MAX_REPAIR_COUNT = 10;
+  private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(200);
 
   @Mixin DataOption data;
 
@@ -100,7 +103,7 @@ final class ServeCommand implements Callable<Integer> {
             tokenFile == null ? null : readToken(tokenFile));
     for (int repairCount = 0; ; repairCount++) {
       try {
-        runPeer(options);
+        runPeer(repairCount == 0 ? startPeer(options) : restartPeer(options));
         return ExitCode.OK;
       } catch (RepairNeededException e) {
         if (repairCount == MAX_REPAIR_COUNT) {
@@ -112,12 +115,32 @@ final class ServeCommand implements Callable<Integer> {
     }
   }
 
-  private void runPeer(PeerOptions options) throws IOException, InterruptedException {
-    try (Peer peer = startPeer(options)) {
+  private void runPeer(Peer peer) throws IOException, InterruptedException {
+    try (peer) {
       Runtime.getRuntime().addShutdownHook(new Thread(peer::close, "keel-shutdown"));
 
       printEndpoint(peer.getEndpoint());
       peer.awaitTermination();
+    }
+  }
+
+  /**
+   * A command such as {@code keel import} may have locked the directory since the peer released it.
+   * Waits for that, but not for another peer.
+   */
+  private static Peer restartPeer(PeerOptions options) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return startPeer(options);
+      } catch (IOException e) {
+        boolean isLocked =
+            e.getCause() instanceof StorageException cause
+                && cause.getCode() == StorageException.Code.LOCKED;
+        if (!isLocked || VerifiedPeer.findPeer(options.dataDirectory()) != null) {
+          throw e;
+        }
+      }
+      Thread.sleep(LOCK_RETRY_INTERVAL);
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import keel.peer.access.StoredAccess;
+import keel.peer.link.DeviceKey;
+import keel.peer.link.NettyTransport;
 import keel.peer.past.StateReader;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
@@ -32,6 +34,11 @@ final class VerifyCommand implements Callable<Integer> {
     List<String> problems = new ArrayList<>(report.problems());
     problems.addAll(new BlobStore(data.directory).verifyBlobs());
     problems.addAll(verifySideFiles(data.directory, report));
+    String keyDamage =
+        DeviceKey.findDamage(data.directory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME));
+    if (keyDamage != null) {
+      problems.add(keyDamage);
+    }
     if (!problems.isEmpty()) {
       problems.forEach(System.err::println);
       throw new IOException(data.directory + " failed verification");

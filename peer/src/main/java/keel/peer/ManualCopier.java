@@ -24,7 +24,7 @@ import keel.storage.file.Quarantine;
 record ManualCopier(Path source, Path target) {
   /** Implements {@link Manuals#copyManual}. */
   VerificationReport copyManual() {
-    return copyFiles(new DataDirectory(source), listSideFileNames(), false);
+    return copyFiles(new DataDirectory(source), listSideFileNames());
   }
 
   /** Implements {@link Manuals#restoreManual}. */
@@ -59,7 +59,7 @@ record ManualCopier(Path source, Path target) {
       repaired.listSideFiles(Quarantine.COPY_NAME_PATTERN).stream()
           .filter(notes::contains)
           .forEach(sideFileNames::add);
-      return copyFiles(repaired, sideFileNames, true);
+      return copyFiles(repaired, sideFileNames);
     } finally {
       deleteDirectory(path);
     }
@@ -95,17 +95,14 @@ record ManualCopier(Path source, Path target) {
     return sideFileNames;
   }
 
-  private VerificationReport copyFiles(
-      DataDirectory directory, List<String> sideFileNames, boolean skipsDamagedBlobs) {
+  private VerificationReport copyFiles(DataDirectory directory, List<String> sideFileNames) {
     DataDirectory copy = new DataDirectory(target);
     return directory.copyTo(
         copy,
         sideFileNames,
         manual -> {
           Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
-          // A damaged blob must leave no stored state, or the second attempt finds the target in
-          // use.
-          new BlobStore(source).copyTo(new BlobStore(target), skipsDamagedBlobs);
+          new BlobStore(source).copyTo(new BlobStore(target), /* skipsDamaged= */ true);
           if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
             StateReader.createReadOnly(source).copyReleases(target);
           }

@@ -24,7 +24,9 @@ import keel.peer.access.Device;
 import keel.peer.access.StoredAccess;
 import keel.peer.api.admin.StatusJson;
 import keel.peer.link.Addresses;
+import keel.peer.link.DeviceId;
 import keel.peer.link.DeviceKey;
+import keel.peer.link.Exclusion;
 import keel.peer.link.Invitation;
 import keel.peer.link.NettyTransport;
 import keel.peer.sync.Synchronizer;
@@ -172,6 +174,7 @@ public final class Manuals {
   public static String createInvitation(Path dataDirectory) throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
     Manifest manifest = directory.requireManifest();
+    StoredAccess.requireNotRevoked(directory, findOwnId(dataDirectory));
     LastRun lastRun = LastRun.read(directory);
     return encodeInvitation(
         manifest.manualId(),
@@ -182,16 +185,13 @@ public final class Manuals {
 
   /**
    * Copies a manual, whose peer may be running, to an empty directory. The copy is a new device:
-   * the private key, the HTTP token and the ports are not copied.
+   * the private key, the HTTP token and the ports are not copied. Nor is a damaged picture.
    */
   public static VerificationReport copyManual(Path source, Path target) {
     return new ManualCopier(source, target).copyManual();
   }
 
-  /**
-   * As {@link #copyManual}, but repairs a copy of a damaged {@code backup}, and omits its damaged
-   * pictures.
-   */
+  /** As {@link #copyManual}, but repairs a copy of a damaged {@code backup}. */
   public static VerificationReport restoreManual(Path backup, Path target) throws IOException {
     return new ManualCopier(backup, target).restoreManual();
   }
@@ -200,9 +200,16 @@ public final class Manuals {
   public static List<Device> listDevices(Path dataDirectory) throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
     return StoredAccess.readDevices(
-        directory,
-        directory.requireManifest(),
-        DeviceKey.findId(dataDirectory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME)));
+        directory, directory.requireManifest(), findOwnId(dataDirectory));
+  }
+
+  /** Returns why the peer was last refused, or null if another has admitted it since. */
+  public static @Nullable Exclusion readExclusion(Path dataDirectory) throws IOException {
+    return StoredAccess.readExclusion(new DataDirectory(dataDirectory), findOwnId(dataDirectory));
+  }
+
+  private static @Nullable DeviceId findOwnId(Path dataDirectory) throws IOException {
+    return DeviceKey.findId(dataDirectory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME));
   }
 
   /** Writes the status as one JSON object, with the field names of {@code GET /status}. */
@@ -230,6 +237,7 @@ public final class Manuals {
           json, manual.manifest(), manual.document(), manual.hasMemoryArea(), manual.hasHistory());
       json.writeNumberField("connectedPeerCount", 0);
       json.writeBooleanField("online", false);
+      StatusJson.writeExclusion(json, readExclusion(dataDirectory));
       StatusJson.writeRepairNotes(json, directory.readRepairNotes());
       StatusJson.writeSizes(json, manual.sizes());
       json.writeNumberField("missingBlobCount", missingHashes.size());

@@ -199,7 +199,9 @@ public final class Peer implements AutoCloseable {
     Endpoint started =
         new Endpoint(
             ProcessHandle.current().pid(), http.toString(), listen.toString(), token, editorUrl);
-    if (!isJoin) {
+    if (isJoin) {
+      links.getAccessControl().writeFiles(); // The roster with the join's source.
+    } else {
       threads.execute(() -> links.startLinks(seeds));
     }
     endpoint = started;

@@ -223,6 +223,11 @@ final class PeerNetwork implements NetworkControl {
   }
 
   @Override
+  public List<String> listRepairNotes() {
+    return transport.listRepairNotes();
+  }
+
+  @Override
   public void setOnline(boolean isOnline) {
     if (!isClosed) {
       replicator.setOnline(isOnline);

@@ -15,6 +15,9 @@ public interface BlobStorage {
   /** Stores a received blob durably. One that is not urgent must leave space for edits. */
   CompletableFuture<Void> writeReceivedBlob(Blob blob, boolean isUrgent);
 
+  /** Returns whether there is space for a blob that is not urgent. */
+  boolean hasFreeSpace();
+
   /** Returns the executor that computes hashes, so that they delay no merge. */
   Executor getWorker();
 }

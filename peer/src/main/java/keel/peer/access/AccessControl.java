@@ -15,6 +15,7 @@ import keel.core.ByteReader;
 import keel.peer.access.Roster.Enrollment;
 import keel.peer.link.AccessPolicy;
 import keel.peer.link.DeviceId;
+import keel.peer.link.Exclusion;
 import keel.peer.link.NettyTransport;
 import keel.replication.Link;
 import keel.replication.LinkListener;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * admitted by the state, and the secrets, that it may be sent.
  */
 public final class AccessControl {
+  static final String REVOKED_MESSAGE =
+      "this device has been revoked, so no member accepts its invitations or revocations; use another peer";
+
   private final AccessFiles files;
+  private final ExclusionFile exclusionFile;
   private final Roster roster;
   private final byte @Nullable [] invitationSecret;
   private final Scheduler scheduler;
@@ -63,6 +68,7 @@ public final class AccessControl {
     this.scheduler = scheduler;
     this.worker = worker;
     files = new AccessFiles(directory, manualId);
+    exclusionFile = new ExclusionFile(directory);
     state = files.readState(secret, invitationSecret);
     roster = files.readRoster(state);
     policy = state.createPolicy(invitationSecret);
@@ -91,6 +97,11 @@ public final class AccessControl {
         .getOwnDevice()
         .thenAccept(id -> enrollSelf(id, Roster.sanitizeName(deviceName)))
         .thenRunAsync(() -> keyReadiness.complete(null), scheduler);
+    links.setExclusionListener(
+        () -> {
+          exclusionFile.setExclusion(getOwnEnrollment().id(), links.getExclusion());
+          worker.execute(this::writeFiles);
+        });
     links.start(started, started::exchangeRevocations);
     if (state.hasRevocations()) {
       // Restores a copy that is missing, older or damaged.
@@ -101,7 +112,19 @@ public final class AccessControl {
   }
 
   public byte[] requireCurrentSecret() throws AccessException {
+    requireNotRevoked();
     return state.requireCurrentSecret();
+  }
+
+  /**
+   * A refusal is unsigned and may come from the lost device, so it counts only without any link.
+   */
+  private void requireNotRevoked() throws AccessException {
+    if (transport != null
+        && transport.getExclusion() == Exclusion.REVOKED
+        && !transport.hasAdmittedLink()) {
+      throw new AccessException(REVOKED_MESSAGE);
+    }
   }
 
   public List<Device> listDevices() {
@@ -144,6 +167,7 @@ public final class AccessControl {
       if (isRetry) {
         return CompletableFuture.completedFuture(outcome);
       }
+      requireNotRevoked();
       AccessState revoked =
           state.revokeDevices(
               request, collectIds(outcome.revoked()), collectIds(outcome.retained()));
@@ -222,9 +246,11 @@ public final class AccessControl {
     Objects.requireNonNull(gossip).addDevice(ownEnrollment, scheduler.getWallClockMillis());
   }
 
-  private void writeFiles() {
+  /** Blocks until the pending files are stored, or logs the failure. Callable on any thread. */
+  public void writeFiles() {
     try {
       files.writePending();
+      exclusionFile.writePending();
     } catch (StorageException e) {
       AccessFiles.logWarning("cannot save the devices and revocations: " + e.getMessage());
     }

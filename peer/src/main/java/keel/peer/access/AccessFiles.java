@@ -1,10 +1,7 @@
 package keel.peer.access;
 
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,10 +11,10 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
+import keel.peer.link.RedundantRecords;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
@@ -205,7 +202,7 @@ final class AccessFiles {
     if (file == null) {
       return null;
     }
-    ByteReader reader = new ByteReader(selectIntactHalf(file));
+    ByteReader reader = new ByteReader(RedundantRecords.selectIntactRecord(file, MAGIC));
     reader.advance(Long.BYTES);
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
@@ -214,23 +211,5 @@ final class AccessFiles {
               .formatted(name, version, FORMAT_VERSION));
     }
     return Encodings.readUuid(reader).equals(manualId) ? reader : null;
-  }
-
-  /** Searches by magic number and checksum, because damage may have changed the file's length. */
-  private static byte[] selectIntactHalf(byte[] file) {
-    ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
-    int maxOffset = file.length - Long.BYTES;
-    for (int start = 0; start <= maxOffset; start++) {
-      if (buffer.getLong(start) == MAGIC) {
-        CRC32C checksum = new CRC32C();
-        for (int end = start + 1; end <= maxOffset; end++) {
-          checksum.update(file[end - 1]);
-          if (buffer.getLong(end) == checksum.getValue()) {
-            return Arrays.copyOfRange(file, start, end);
-          }
-        }
-      }
-    }
-    throw new MalformedDataException("both halves are damaged");
   }
 }

@@ -218,7 +218,11 @@ final class AccessGossip implements LinkListener {
   private void handleHello(Link link, ByteReader reader) {
     long stateDigest = reader.readLong();
     long rosterDigest = reader.readLong();
+    long previousDigest = roster.getDigest();
     addDevice(Enrollment.read(reader), scheduler.getWallClockMillis());
+    if (roster.getDigest() != previousDigest) {
+      control.saveRoster(); // Without a delay, since no other peer may know this device yet.
+    }
     if (stateDigest != control.getState().computeDigest() && control.getState().hasRevocations()) {
       // Without this state, the receiver has rejected each enrollment under the new secret.
       sendRoster(link);

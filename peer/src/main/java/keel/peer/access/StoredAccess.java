@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import keel.peer.link.DeviceId;
+import keel.peer.link.Exclusion;
 import keel.storage.Manifest;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,23 @@ public final class StoredAccess {
             .toList();
   }
 
+  public static void requireNotRevoked(DataDirectory directory, @Nullable DeviceId self)
+      throws AccessException {
+    if (readExclusion(directory, self) == Exclusion.REVOKED) {
+      throw new AccessException(AccessControl.REVOKED_MESSAGE);
+    }
+  }
+
   public static byte[] readCurrentSecret(DataDirectory directory, Manifest manifest)
       throws AccessException {
     AccessFiles files = new AccessFiles(directory, manifest.manualId());
     return files.readState(manifest.secret(), null).requireCurrentSecret();
+  }
+
+  /** Returns why {@code self} was last refused, or null if a peer has admitted it since. */
+  public static @Nullable Exclusion readExclusion(
+      DataDirectory directory, @Nullable DeviceId self) {
+    return self == null ? null : new ExclusionFile(directory).readExclusion(self);
   }
 
   public static List<Device> readDevices(

@@ -22,15 +22,13 @@ import keel.storage.blob.BlobStore;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.file.Quarantine;
+import keel.storage.file.SpaceReserve;
 
 /**
  * The blobs of a running peer: stores, reads, fetches and repairs them. Called on the event loop,
  * where every future completes too.
  */
 public final class BlobService implements BlobStorage {
-  /** Background downloads stop at this much free space, so that they never cause a refused save. */
-  private static final long MIN_FREE_BYTES = 256 << 20;
-
   /** The download goes on after this time, so a later request succeeds. */
   static final Duration FETCH_TIMEOUT = Duration.ofSeconds(25);
 
@@ -177,15 +175,22 @@ public final class BlobService implements BlobStorage {
   public CompletableFuture<Void> writeReceivedBlob(Blob blob, boolean isUrgent) {
     return CompletableFuture.runAsync(
         () -> {
-          if (!isUrgent && dataDirectory.toFile().getUsableSpace() < MIN_FREE_BYTES) {
+          if (!isUrgent && !hasFreeSpace()) {
             throw new StorageException(
                 StorageException.Code.DISK_FULL,
-                "the disk has less than " + (MIN_FREE_BYTES >> 20) + " MB of free space");
+                "the disk has less than "
+                    + (SpaceReserve.MIN_FREE_BYTES >> 20)
+                    + " MB of free space");
           }
           store.recordOwner(manualId);
           store.writeReceivedBlob(blob);
         },
         worker);
+  }
+
+  @Override
+  public boolean hasFreeSpace() {
+    return SpaceReserve.isAvailable(dataDirectory);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -18,13 +19,20 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The P-256 key pair with which one data directory authenticates its links. Immutable. */
+/**
+ * The P-256 key pair with which one data directory authenticates its links. Immutable.
+ *
+ * <p>Its file is two equal records, so that the device keeps its id if one is damaged. Formats 1
+ * and 2 stored one record.
+ */
 public final class DeviceKey {
   /** "KEELDKEY" in little-endian byte order. */
   private static final long MAGIC = 0x59454b444c45454bL;
@@ -51,29 +59,48 @@ public final class DeviceKey {
   }
 
   /**
-   * Reads {@code file}, or stores a new key there if it is absent. A damaged file is kept aside and
-   * replaced, because a peer without links could never deliver its saved edits.
+   * Reads {@code file} and restores a damaged record, or stores a new key there if it is absent. A
+   * file without an intact record is kept aside and replaced, because a peer without links could
+   * never deliver its saved edits.
+   *
+   * @param noteConsumer receives a note about each repair
    */
-  public static DeviceKey loadOrCreate(Path file) throws IOException {
+  public static DeviceKey loadOrCreate(Path file, Consumer<String> noteConsumer)
+      throws IOException {
     if (Files.exists(file)) {
       try {
-        return decode(file, readFile(file));
+        byte[] content = readFile(file);
+        DeviceKey key = decode(file, content);
+        key.restoreRecords(file, content, noteConsumer);
+        return key;
       } catch (MalformedDataException | GeneralSecurityException e) {
         Path damagedFile = createTemporarySibling(file, ".damaged");
         Files.move(file, damagedFile, ATOMIC_MOVE);
-        System.getLogger(DeviceKey.class.getName())
-            .log(Level.WARNING, file + " is damaged; moved it to " + damagedFile);
+        noteConsumer.accept(
+            "%s is corrupt, and is kept in %s; this peer is now a new device, and needs a new invitation if it has missed a revocation"
+                .formatted(file.getFileName(), damagedFile.getFileName()));
       }
     }
     DeviceKey key = generate();
-    Path temporaryFile = createTemporarySibling(file, ".tmp");
-    try {
-      Files.write(temporaryFile, key.encode(), WRITE, SYNC);
-      Files.move(temporaryFile, file, ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
+    key.writeFile(file);
     return key;
+  }
+
+  /**
+   * Returns a message if {@code file} is damaged, or null if it is intact or absent. Writes
+   * nothing.
+   */
+  public static @Nullable String findDamage(Path file) throws IOException {
+    try {
+      byte[] content = readFile(file);
+      return decode(file, content).isIntactFile(content)
+          ? null
+          : file.getFileName() + " is corrupt; the next start restores it from its second copy";
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (MalformedDataException | GeneralSecurityException e) {
+      return file.getFileName() + " is corrupt; the next start makes this peer a new device";
+    }
   }
 
   /**
@@ -99,6 +126,39 @@ public final class DeviceKey {
   /** Returns the DER of the X.509 SubjectPublicKeyInfo. */
   byte[] getEncodedPublicKey() {
     return encodedPublicKey.clone();
+  }
+
+  private boolean isIntactFile(byte[] content) {
+    return Arrays.equals(content, encodeFile()) || Arrays.equals(content, encode());
+  }
+
+  private void restoreRecords(Path file, byte[] content, Consumer<String> noteConsumer) {
+    try {
+      if (!Arrays.equals(content, encodeFile())) {
+        writeFile(file);
+      }
+      if (!isIntactFile(content)) {
+        noteConsumer.accept(file.getFileName() + " is corrupt; restored from its second copy");
+      }
+    } catch (IOException e) { // A peer with a full disk still links.
+      System.getLogger(DeviceKey.class.getName())
+          .log(Level.WARNING, "cannot store a second copy in " + file + ": " + e.getMessage());
+    }
+  }
+
+  private void writeFile(Path file) throws IOException {
+    Path temporaryFile = createTemporarySibling(file, ".tmp");
+    try {
+      Files.write(temporaryFile, encodeFile(), WRITE, SYNC);
+      Files.move(temporaryFile, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private byte[] encodeFile() {
+    byte[] record = encode();
+    return ByteBuffer.allocate(2 * record.length).put(record).put(record).array();
   }
 
   /**
@@ -139,13 +199,8 @@ public final class DeviceKey {
 
   private static DeviceKey decode(Path file, byte[] bytes)
       throws IOException, GeneralSecurityException {
-    int checksumOffset = Math.max(0, bytes.length - Long.BYTES);
-    ByteReader reader = new ByteReader(bytes, 0, checksumOffset);
-    if (reader.readLong() != MAGIC
-        || new ByteReader(bytes, checksumOffset, bytes.length).readLong()
-            != computeChecksum(bytes, checksumOffset)) {
-      throw new MalformedDataException("wrong magic number or checksum");
-    }
+    ByteReader reader = new ByteReader(RedundantRecords.selectIntactRecord(bytes, MAGIC));
+    reader.advance(Long.BYTES);
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
       throw new IOException(

@@ -161,6 +161,10 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     return device == null ? 0 : device.high();
   }
 
+  boolean hasReceivedFrame() {
+    return hasReceivedFrame;
+  }
+
   boolean hasConnected() {
     return state != State.CONNECTING;
   }

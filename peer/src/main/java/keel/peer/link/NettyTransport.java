@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,8 @@ import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.PeerAddress;
 import keel.replication.Transport;
+import keel.storage.disk.Disk;
+import keel.storage.file.Quarantine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +86,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Set<NettyLink> links = new LinkedHashSet<>();
   private final CompletableFuture<Void> tlsReadiness = new CompletableFuture<>();
   private final CompletableFuture<DeviceId> ownDevice = new CompletableFuture<>();
+  private final List<String> repairNotes = new CopyOnWriteArrayList<>();
+
+  /** Guarded by this. Read once, so that a new policy cannot change {@link #ownDevice}. */
+  private @Nullable DeviceKey deviceKey;
+
   private AccessPolicy accessPolicy;
   private @Nullable LinkListener listener;
   private RevocationExchange revocationExchange = _ -> null;
@@ -174,6 +182,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return refusalMonitor.getExclusion();
   }
 
+  /** Runs {@code exclusionListener} after each admission and each refusal by a revocation. */
+  public void setExclusionListener(Runnable exclusionListener) {
+    refusalMonitor.setExclusionListener(exclusionListener);
+  }
+
+  /** Returns a note if the device key was found damaged in this run. */
+  public List<String> listRepairNotes() {
+    return List.copyOf(repairNotes);
+  }
+
   @Override
   public Link connect(PeerAddress address, int timeoutMillis) {
     NettyLink link = new NettyLink(this, getListener(), address);
@@ -226,6 +244,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
       }
     }
     return devices;
+  }
+
+  /** Returns whether the other side of an open link has admitted this peer. */
+  public boolean hasAdmittedLink() {
+    return links.stream().anyMatch(NettyLink::hasReceivedFrame);
   }
 
   /** Applies {@code policy} to new links, and closes the open links that it does not admit. */
@@ -323,9 +346,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
       throw new IllegalStateException("the transport is closed");
     }
     try {
-      return DeviceKey.loadOrCreate(deviceKeyFile);
+      if (deviceKey == null) {
+        deviceKey = DeviceKey.loadOrCreate(deviceKeyFile, this::addRepairNote);
+      }
+      return deviceKey;
     } catch (IOException e) {
       throw new CompletionException(e);
+    }
+  }
+
+  private void addRepairNote(String note) {
+    repairNotes.add(note);
+    getLogger().log(Level.WARNING, note);
+    try {
+      new Quarantine(Disk.forDirectory(deviceKeyFile.resolveSibling(""))).addNote(note);
+    } catch (IOException e) {
+      getLogger().log(Level.WARNING, "cannot save the repair note: " + e.getMessage());
     }
   }
 

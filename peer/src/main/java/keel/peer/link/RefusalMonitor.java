@@ -32,6 +32,7 @@ final class RefusalMonitor {
   private final Set<PeerAddress> backoffAddresses = new HashSet<>();
   private final CompletableFuture<Void> firstAdmission = new CompletableFuture<>();
   private @Nullable Exclusion exclusion;
+  private Runnable exclusionListener = () -> {};
 
   /** {@code hasConnectionOutside} tells whether an address outside a set is connected. */
   RefusalMonitor(
@@ -51,7 +52,7 @@ final class RefusalMonitor {
   }
 
   void recordAdmission() {
-    exclusion = null;
+    setExclusion(null);
     firstAdmission.complete(null);
   }
 
@@ -59,12 +60,21 @@ final class RefusalMonitor {
     return exclusion;
   }
 
+  void setExclusionListener(Runnable listener) {
+    exclusionListener = listener;
+  }
+
+  private void setExclusion(@Nullable Exclusion value) {
+    exclusion = value;
+    exclusionListener.run();
+  }
+
   /** Records that a member of the manual has refused this peer. */
   void recordReceivedRefusal(Refusal refusal) {
     if (refusal == Refusal.REVOKED_DEVICE) {
-      exclusion = Exclusion.REVOKED;
+      setExclusion(Exclusion.REVOKED);
     } else if (refusal == Refusal.RETIRED_SECRET) {
-      exclusion = Exclusion.NEEDS_INVITATION;
+      setExclusion(Exclusion.NEEDS_INVITATION);
     }
   }
 

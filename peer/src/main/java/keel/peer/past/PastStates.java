@@ -27,6 +27,7 @@ import keel.storage.Replica;
 import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.file.Quarantine;
+import keel.storage.file.SpaceReserve;
 import keel.storage.past.History;
 import keel.storage.past.PastState;
 
@@ -44,6 +45,8 @@ public final class PastStates extends StateReader {
   /** While the history has gaps, a release is attempted once in this many maintenance calls. */
   private static final int GAP_RETRY_INTERVAL = 30;
 
+  private static final int MAX_RETRY_DELAY_SECONDS = 600;
+
   private static final int SCRUB_INTERVAL_SECONDS = 6 * 60 * 60;
 
   /** Queries can occupy every worker while they wait for a build, so that has its own thread. */
@@ -55,6 +58,7 @@ public final class PastStates extends StateReader {
     void sendReply(History history) throws IOException;
   }
 
+  private final Path dataDirectory;
   private final Replica replica;
   private final Executor worker;
   private final ReleasePictures pictures = new ReleasePictures(this);
@@ -66,19 +70,26 @@ public final class PastStates extends StateReader {
   private CompletableFuture<?> lastBuild = CompletableFuture.completedFuture(null);
 
   /**
-   * The releases that are stored, or whose preparation has failed for another reason than a gap.
+   * The releases that are stored, or whose preparation has failed for another reason than a gap or
+   * the disk.
    */
   private final Set<Id> settledReleases = ConcurrentHashMap.newKeySet();
+
+  /** Set when the disk fails a preparation, and cleared when the retry is due. */
+  private volatile boolean hasDiskFailure;
 
   // Owned by the event loop.
   private CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
   private long settledDigest;
   private int skippedMaintenanceCount;
   private int secondsUntilScrub;
+  private int secondsSinceFailure;
+  private int retryDelaySeconds = 1;
 
   /** {@code worker} may block, and has several threads. */
   public PastStates(Path dataDirectory, Replica replica, Executor worker) {
     super(dataDirectory);
+    this.dataDirectory = dataDirectory;
     this.replica = replica;
     this.worker = worker;
     scrubber = new ReleaseScrubber(cache, new Quarantine(Disk.forDirectory(dataDirectory)));
@@ -128,13 +139,14 @@ public final class PastStates extends StateReader {
       startScrub(replica.getDocument().getReleases().listAll());
     }
     long digest = replica.getDocument().getVersion().getDigest();
-    if (digest == settledDigest || !preparation.isDone()) {
+    if (digest == settledDigest || !preparation.isDone() || postponeRetry()) {
       return;
     }
     List<Release> releases = new ArrayList<>(listPrepared(replica.getDocument().getReleases()));
     releases.removeIf(release -> settledReleases.contains(release.id()));
     if (releases.isEmpty()) {
       settledDigest = digest;
+      retryDelaySeconds = 1;
     } else if (replica.hasHistory() || ++skippedMaintenanceCount % GAP_RETRY_INTERVAL == 0) {
       History history = captureHistory();
       preparation =
@@ -142,6 +154,18 @@ public final class PastStates extends StateReader {
               .thenRunAsync(
                   () -> releases.forEach(release -> prepareRelease(release, history)), worker);
     }
+  }
+
+  /** Counts one second after a disk failure, and returns whether the retry must still wait. */
+  private boolean postponeRetry() {
+    if (hasDiskFailure
+        && ++secondsSinceFailure >= retryDelaySeconds
+        && SpaceReserve.isAvailable(dataDirectory)) {
+      hasDiskFailure = false;
+      secondsSinceFailure = 0;
+      retryDelaySeconds = Math.min(2 * retryDelaySeconds, MAX_RETRY_DELAY_SECONDS);
+    }
+    return hasDiskFailure;
   }
 
   /** Completes once the latest releases are stored, if they can be. Call it on the event loop. */
@@ -204,6 +228,12 @@ public final class PastStates extends StateReader {
       System.getLogger("keel.peer")
           .log(
               System.Logger.Level.WARNING, "cannot prepare release " + release.id() + ": " + cause);
+      if (cause instanceof StorageException failure
+          && (failure.getCode() == StorageException.Code.DISK_FULL
+              || failure.getCode() == StorageException.Code.IO_ERROR)) {
+        hasDiskFailure = true;
+        return;
+      }
     }
     settledReleases.add(release.id());
   }

@@ -240,8 +240,8 @@ class NettyTransportTest {
 
   @Test
   void revocationExcludesTheLostDeviceAndKeepsAnOfflineMember() throws Exception {
-    DeviceId lostId = DeviceKey.loadOrCreate(directory.resolve("lost")).getId();
-    DeviceId offlineId = DeviceKey.loadOrCreate(directory.resolve("offline")).getId();
+    DeviceId lostId = DeviceKey.loadOrCreate(directory.resolve("lost"), _ -> {}).getId();
+    DeviceId offlineId = DeviceKey.loadOrCreate(directory.resolve("offline"), _ -> {}).getId();
     TestPeer server = startPeer("server", POLICY);
     TestPeer lost = startPeer("lost", POLICY);
     Link lostLink = openLink(lost, server);

@@ -35,6 +35,7 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
   private long pacedMillis;
 
   private long retryMillis;
+  private boolean isAwaitingSpace;
 
   BackgroundFetcher(
       Context context, Transfers transfers, Inventory inventory, BlobStorage storage) {
@@ -48,7 +49,8 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
   }
 
   void updateDownloads(boolean isPaused) {
-    boolean isStopped = isPaused || context.getMillis() < retryMillis;
+    isAwaitingSpace = isAwaitingSpace && !storage.hasFreeSpace();
+    boolean isStopped = isPaused || isAwaitingSpace || context.getMillis() < retryMillis;
     fallbacks.updateOffers(isStopped);
     Predicate<Connection> isSource =
         connection ->
@@ -80,7 +82,10 @@ final class BackgroundFetcher implements BlobDownloads.Listener {
         },
         failure -> {
           context.reportWarning("cannot store a picture: " + failure.getMessage());
-          retryMillis = context.getMillis() + WRITE_RETRY_MILLIS;
+          isAwaitingSpace = !storage.hasFreeSpace();
+          if (!isAwaitingSpace) {
+            retryMillis = context.getMillis() + WRITE_RETRY_MILLIS;
+          }
           downloads.cancelDownloads(_ -> true);
           consumed.complete(null);
         });

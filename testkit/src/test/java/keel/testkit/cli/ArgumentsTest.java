@@ -7,6 +7,8 @@ import static keel.testkit.cli.Workspace.queryPeer;
 import static keel.testkit.cli.Workspace.runServe;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
@@ -54,6 +56,45 @@ class ArgumentsTest extends ProcessFixture {
       Object[] arguments = (line + " --data=absent").split(" ", -1);
       assertFailure(KEEL.runCommand(arguments), 2, "--help");
     }
+  }
+
+  @Test
+  void emptyPathIsNotTheWorkingDirectory() throws Exception {
+    assertFailure(KEEL.runCommand("backup", "--data", data, "--to", ""), 2, "path is empty");
+    assertFailure(KEEL.runCommand("status", "--data", ""), 2, "path is empty");
+  }
+
+  @Test
+  void emptyReadTokenMarksNothingAsRead() throws Exception {
+    PeerClient client = workspace.startPeer(data).createClient();
+    client.postEdit(createInsert("root", "unread edit"));
+
+    assertFailure(
+        KEEL.runCommand("changes", "--data", data, "--reader=Ben", "--mark-read", ""),
+        1,
+        "readToken is malformed");
+    assertFailure(
+        KEEL.runCommand("changes", "--data", data, "--reader=Ben", "--mark-read="),
+        1,
+        "readToken is malformed");
+    assertThat(client.getJson("/changes?reader=Ben").get("editCount").asInt()).isEqualTo(1);
+
+    KEEL.runCommand("changes", "--data", data, "--mark-read", "--reader=Ben").requireSuccess();
+    assertThat(client.getJson("/changes?reader=Ben").get("editCount").asInt()).isZero();
+  }
+
+  @Test
+  void outputInsideADataDirectoryIsRefused() throws Exception {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), data);
+    Path otherCache = workspace.createManual("other").resolve("states");
+
+    for (Path target : List.of(data.resolve("states"), link.resolve("new/backup"), otherCache)) {
+      assertFailure(KEEL.runCommand("backup", "--data", data, "--to", target), 1, "is inside");
+      assertFailure(KEEL.runCommand("restore", "--data", target, "--from", data), 1, "is inside");
+      assertThat(target).doesNotExist();
+    }
+    assertFailure(
+        KEEL.runCommand("export-pictures", "--data", data, "--to", otherCache), 1, "is inside");
   }
 
   @Test

@@ -142,8 +142,14 @@ class PictureCommandsTest {
 
       Files.writeString(data.resolve(name), "x", StandardOpenOption.APPEND);
       Workspace.assertFailure(KEEL.runCommand("verify", "--data", data), 1, name + " is corrupt");
-      Workspace.assertFailure(
-          KEEL.runCommand("backup", "--data", data, "--to", directory.resolve("backup")), 1, name);
+      Path backup = directory.resolve("backup");
+      CommandResult result = KEEL.runCommand("backup", "--data", data, "--to", backup);
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.errorOutput()).contains(name, "holds everything else");
+      assertThat(backup.resolve(name)).doesNotExist();
+      assertThat(Workspace.queryPeer("verify", backup)).contains("is valid");
+      assertThat(Workspace.queryPeer("export", backup))
+          .isEqualTo(Workspace.queryPeer("export", data));
 
       Files.delete(data.resolve(name));
       assertThat(KEEL.runCommand("verify", "--data", data).errorOutput())

@@ -13,6 +13,19 @@ class RejoinCommandTest {
   @TempDir Path directory;
 
   @Test
+  void peerThatIsKilledDirectlyAfterItsJoinCanRejoin() throws Exception {
+    try (Workspace workspace = new Workspace(directory)) {
+      Path officeData = workspace.createManual("office");
+      Path laptopData = directory.resolve("laptop");
+      workspace.startPeer(officeData);
+      String invitation = Workspace.queryPeer("invite", officeData).strip();
+      workspace.startPeer(laptopData, "--join", invitation).kill();
+
+      assertThat(Workspace.queryPeer("rejoin", laptopData)).contains("Run `keel serve`");
+    }
+  }
+
+  @Test
   void rejoinIsRefusedIfTheOnlyOtherDeviceIsRevoked() throws Exception {
     Path data = directory.resolve("office");
     Path key = directory.resolve("admin.key");

@@ -55,15 +55,31 @@ class ReleaseCommandsTest extends ProcessFixture {
     client.postEdit(Workspace.createInsert("root", "Later"));
 
     PeerProcess joiner = joinPeer("joiner");
-    File states = directory.resolve("joiner/states").toFile();
+    awaitPreparedRelease(joiner.getDataDirectory());
+    assertThat(runCommand("export", directory.resolve("joiner"), "--release", "A"))
+        .isEqualTo(expected);
+    assertThat(joiner.readLog()).doesNotContain("child process");
+  }
+
+  @Test
+  void releaseIsPreparedAgainAfterAFullDisk() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    try (var _ = SystemCallFault.inject(peer, "?mkdir,mkdirat", "ENOSPC", data.resolve("states"))) {
+      runCommand("release", data, "A");
+      Polling.waitUntil(
+          "a failed preparation", () -> peer.readLog().contains("cannot prepare release"));
+    }
+
+    awaitPreparedRelease(data);
+  }
+
+  private static void awaitPreparedRelease(Path dataDirectory) throws Exception {
+    File states = dataDirectory.resolve("states").toFile();
     Polling.waitUntil(
         "a prepared release",
         () ->
             states.exists()
                 && Stream.of(states.list()).anyMatch(name -> name.matches("release-.*state")));
-    assertThat(runCommand("export", directory.resolve("joiner"), "--release", "A"))
-        .isEqualTo(expected);
-    assertThat(joiner.readLog()).doesNotContain("child process");
   }
 
   private static List<String> queryRelease(Path source) throws Exception {

@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.LocalDisk;
 import keel.storage.file.FileFormat;
@@ -38,6 +42,47 @@ class RepairOnProcessTest extends ProcessFixture {
     damageFiles(data, "*.live");
     awaitRepair(peer, expected);
     assertThat(peer.readLog()).contains(".live is corrupt", "rebuilt from the edit archive");
+  }
+
+  @Test
+  void repairWaitsForACommandThatHasLockedTheDirectory() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    PeerClient client = peer.createClient();
+    String expected = client.getExport("all");
+    try (var executor = Executors.newSingleThreadExecutor();
+        FileChannel lockFile = FileChannel.open(data.resolve("lock"), StandardOpenOption.WRITE)) {
+      // The kernel grants the lock when the peer releases it, unless the peer locks it again first.
+      Future<?> lock = executor.submit(() -> lockFile.lock());
+      damageFiles(data, "*.live");
+      Polling.waitUntil(
+          "the peer has released the lock",
+          () -> {
+            hasExport(peer, expected);
+            return lock.isDone() || peer.readLog().contains("rebuilt from the edit archive");
+          });
+      Thread.sleep(2_000); // Lets the restart meet the lock.
+    }
+
+    awaitRepair(peer, expected);
+  }
+
+  @Test
+  void damagedDeviceKeyIsReportedAndRestored() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    Path keyFile = data.resolve("device.key");
+    Polling.waitUntil("the peer has a key", () -> Files.exists(keyFile));
+    peer.stop();
+    byte[] expected = Files.readAllBytes(keyFile);
+    damageFiles(data, "device.key");
+    Workspace.assertFailure(
+        Workspace.KEEL.runCommand("verify", "--data", data), 1, "device.key is corrupt");
+
+    PeerClient client = workspace.startPeer(data).createClient();
+
+    Polling.waitUntil(
+        "the repair is noted",
+        () -> client.getStatus().get("repairs").toString().contains("device.key"));
+    assertThat(keyFile).hasBinaryContent(expected);
   }
 
   @Test

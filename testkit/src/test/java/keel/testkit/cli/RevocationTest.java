@@ -373,6 +373,47 @@ class RevocationTest {
   }
 
   @Test
+  void revokedPeerIssuesNothingAndReportsItsRefusalWhileStopped() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    Path data = lost.getDataDirectory();
+    awaitDeviceCount(office, 2);
+    revoke(office, Instant.now(), "lost").requireSuccess();
+    waitUntil("the peer is refused", () -> queryPeer("status", data).contains("REFUSED"));
+
+    assertFailure(KEEL.runCommand("invite", "--data", data), 1, "has been revoked");
+    assertFailure(revoke(lost, Instant.now(), "office"), 1, "has been revoked");
+    lost.stop();
+    assertFailure(KEEL.runCommand("invite", "--data", data), 1, "has been revoked");
+    assertFailure(KEEL.runCommand("rejoin", "--data", data), 1, "has been revoked");
+    assertThat(queryPeer("status", data)).containsPattern("REFUSED +this device has been revoked");
+
+    Files.delete(data.resolve("device.key"));
+    assertThat(queryPeer("status", data)).doesNotContain("REFUSED");
+  }
+
+  @Test
+  void stoppedPeerReportsItsExclusionUntilItIsAdmittedAgain() throws Exception {
+    PeerProcess office = startPeer("office");
+    startPeer("lost", "--join", createInvitation(office)).stop();
+    Instant lossTime = Instant.now();
+    PeerProcess spare = startPeer("spare", "--join", createInvitation(office));
+    Path data = spare.getDataDirectory();
+    awaitDeviceCount(office, 3);
+    revoke(office, lossTime, "lost", "--exclude-recent").requireSuccess();
+    waitUntil("the peer is refused", () -> queryPeer("status", data).contains("REFUSED"));
+    spare.stop();
+    assertThat(queryPeer("status", data)).contains("needs a new invitation");
+
+    insertText(office, "later edit");
+    spare = startPeer("spare", "--join", createInvitation(office));
+    awaitText(spare, "later edit");
+    spare.stop();
+
+    assertThat(queryPeer("status", data)).doesNotContain("REFUSED");
+  }
+
+  @Test
   void revocationWaitsForTheDeviceKey() throws Exception {
     PeerProcess office = startPeer("office");
     startPeer("lost", "--join", createInvitation(office));

@@ -61,6 +61,20 @@ class BlobExchangeTest {
   }
 
   @Test
+  void downloadsResumeOnceThereIsSpace() {
+    SimulatedCluster cluster = createCluster(1, 2);
+    FakeBlobs receiver = getBlobs(cluster.peers.getLast());
+    receiver.isDiskFull = true;
+    String hash = getBlobs(cluster.peers.getFirst()).addBlob(5000);
+    cluster.network.runFor(10_000);
+
+    receiver.isDiskFull = false;
+    cluster.network.runFor(3_000);
+
+    assertThat(receiver.hashes).containsExactly(hash);
+  }
+
+  @Test
   void largeBlobLeavesALaptopOnce() {
     SimulatedCluster cluster = createCluster(2, 8);
     AccessLink wifi = new AccessLink(1, 10);

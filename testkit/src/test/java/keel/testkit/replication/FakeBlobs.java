@@ -54,6 +54,11 @@ final class FakeBlobs implements BlobStorage {
   }
 
   @Override
+  public boolean hasFreeSpace() {
+    return !isDiskFull;
+  }
+
+  @Override
   public Executor getWorker() {
     return peer.replica.getWorker();
   }

@@ -11,10 +11,12 @@ import keel.core.DocumentView;
 import keel.core.document.Document;
 import keel.formats.Json;
 import keel.peer.access.Device;
+import keel.peer.link.Exclusion;
 import keel.replication.ReplicationStatus;
 import keel.storage.Manifest;
 import keel.storage.RepairStatus;
 import keel.storage.StorageSizes;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of a status, which a running and a stopped peer share. */
 public final class StatusJson {
@@ -64,6 +66,11 @@ public final class StatusJson {
       json.writeString(note);
     }
     json.writeEndArray();
+  }
+
+  public static void writeExclusion(JsonGenerator json, @Nullable Exclusion exclusion)
+      throws IOException {
+    json.writeStringField("exclusion", exclusion == null ? null : Json.getPublicName(exclusion));
   }
 
   static void writeReplication(JsonGenerator json, ReplicationStatus status) throws IOException {

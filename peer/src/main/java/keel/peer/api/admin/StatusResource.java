@@ -2,15 +2,14 @@ package keel.peer.api.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import keel.formats.Json;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.metrics.ProcessUsage;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
-import keel.peer.link.Exclusion;
 import keel.replication.ReplicationStatus;
 import keel.storage.Replica;
 import keel.storage.StorageSizes;
@@ -74,14 +73,15 @@ public final class StatusResource implements Handler {
     StatusJson.writeRepair(
         json,
         replica.getRepairStatus(),
-        Stream.concat(
-                context.blobs().listRepairNotes().stream(),
-                context.pastStates().listRepairNotes().stream())
+        Stream.of(
+                context.network().listRepairNotes(),
+                context.blobs().listRepairNotes(),
+                context.pastStates().listRepairNotes())
+            .flatMap(List::stream)
             .toList());
     json.writeNumberField("missingBlobCount", context.blobs().countMissingBlobs());
     StatusJson.writeReplication(json, status);
-    Exclusion exclusion = context.network().getExclusion();
-    json.writeStringField("exclusion", exclusion == null ? null : Json.getPublicName(exclusion));
+    StatusJson.writeExclusion(json, context.network().getExclusion());
     json.writeNumberField("startMillis", startMillis);
     if (sizes != null) {
       StatusJson.writeSizes(json, sizes);

@@ -50,6 +50,9 @@ public interface NetworkControl {
   /** Returns null unless other peers refuse this one because of a revocation. */
   @Nullable Exclusion getExclusion();
 
+  /** Returns a note if the device key was found damaged in this run. */
+  List<String> listRepairNotes();
+
   /** While offline, the peer closes and refuses links. */
   void setOnline(boolean isOnline);
 
