@@ -17,6 +17,17 @@ These are fixed too. `KnownTextFaultsTest` and `IntentionTest` keep the seeds (C
 | C 7000584, 8025027 | a cut word showed twice | The conflict that had copied it ended in another family. | Those conflicts count too. |
 | C 8005827, 8010829 | a stale splice cut a word | An empty part hid the adjacent joined text. | Empty parts are skipped. |
 | `words` 8003370 | an erased word returned | A side counted as listed by an equal text with a narrower range. | The range is compared. |
+| W 61287, 8402807, 8413975 | an erased word returned | A choice or a keystroke dropped the part of a conflict in a deleted paragraph. | That part stays listed. |
+| W 9012448 | a word showed twice | The range omitted an empty first paragraph, so a choice typed its word again in the next. | The range includes it. |
+| C 8208837 | words fused | An ended join still counted between two texts with one target. | Its end counts. Only the join in effect of the first text does, too (`ColleagueTextTest`). |
+| C 8303830, 8415335, 9011066 | words fused | A join's context omitted the join ends that its own edit had stored. | It includes them. |
+| C 8129492, 10005398 | a word was cut | An undo stored the merge of a state between two of its moves. | It stores that of the state before the first. |
+| C 8114078 | words fused | An undo restored text around a join that it could not separate, in a deleted paragraph. | It is skipped. |
+| C 8211726 | a side fused words | A stale splice continued text that was joined between its two parts. | It has a break there. |
+| C 10010827 | a splice threw an exception | The bounds of a side were in reverse order. | Such a side has no base. |
+| C 12004937, 12005680 | a side had half a word | A space that was typed into a range shortened it. | The range keeps its end. |
+| `hot_paragraph` 10000938 | a choice doubled a word | The search for shown characters of a side took its keys to be ordered. | It reads all. |
+| `marks` 12037508 | a mark was lost | A skipped redo recorded the restoration of a mark, but not its removal. | It records neither. |
 
 These changes were made together, so each seed's cause is from its history and merge trace.
 
@@ -26,13 +37,10 @@ These changes were made together, so each seed's cause is from its history and m
 
 | Seeds | Result | Cause | Attempt |
 | --- | --- | --- | --- |
-| W 61287, 8402807, 8413975 | an erased word returns | The listed conflict omits its part in a deleted paragraph. | The first fix above; it covers only a choice that loses nothing. |
-| W 8210589, 8401357 | the same | After a move and a join, the bounds of a side are in reverse order. | Merging such a fragment only once did not fix C 8125144, and was reverted. |
-| W 9012448 | a word shows twice | A choice types it again in the next paragraph while an undo restores it. | None. |
-| C 8010316, 8212907, 8216557 | a space is added | A join that an undo brings back is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
-| C 8208837, 8303830, 8415335, 8129492, 8114078, 8211726 | words fuse or are cut | A join is overridden and returns, or lies in a deleted paragraph. | None beyond the second fix above. |
-| W 125266; `words` 8117839 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | None. |
-| `hot_paragraph` 9001592 | a word shows twice, in a listed conflict | Typing beside a range puts keys of its side outside it, so a choice types them again. | Giving words that are inserted before a range keys below those of its sides passed the seed. It was dropped: it covers neither single keystrokes nor the end of a range. |
+| W 8210589, 8401357, 12002469 | an erased word returns, beside a listed conflict | After a split, a move and a join, the bounds of a side are in reverse order. | A range over both whole parts passed 8401357 but not 8210589. It was dropped, as a choice would erase the undisputed words between them. |
+| C 8010316, 8212907, 8216557, 9013241 | a space is added | A join that an undo brings back, or a stored space, is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
+| C 12008614 | words fuse, in a listed conflict | The undo of a move reorders two texts that are joined to one target, after their merge was stored. | Counting only the join in effect fixed it without the stored merge. |
+| W 125266, 9030390 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | Ignoring one author's changes that cancel passed neither seed, and lost a word in 17 of 3,000 histories. |
+| `hot_paragraph` 12000237 | a choice shows a word twice, as its side did | Typing beside a range puts keys of its side outside it, so a choice types them again. | Giving words that are inserted before a range keys below those of its sides passed an earlier seed. It was dropped: it covers neither single keystrokes nor the end of a range. |
 
-From seed 9000000, 50,000 histories of each text workload failed: `traced_characters` and `surrogate_pairs` the same 7, `exponents` 4, `traced_words` 3,
-`resolutions` 2, `marks` 1, and the other five none. Of 5,000 of `hot_paragraph`, 3 failed. Six of these seeds were then fixed; the run was not repeated.
+`words` 8117839 and `hot_paragraph` 9001592 had the last two causes. They pass only because other rules have changed their histories.

@@ -9,4 +9,5 @@
 - **Test.** `BaseStateTest.requestMergesWithAnotherClientOfItsPeerAsWithAnotherPeer` compares 96 races, and
   `KnownMergeFaultsTest.delayedDeletionKeepsWhatAnotherClientOfItsPeerMovedIn`.
 - **Cost and limits.** A byte for each local edit, and an id in each queued request for each edit saved before it. After a restart, an own edit
-  without an idempotency key counts as concurrent, which lists a needless conflict. The editor's edits all have keys.
+  without an idempotency key counts as concurrent, which lists a needless conflict. The editor's edits all have keys. Covering its whole site instead is the cause above.
+  `KnownMergeFaultsTest` has the expected failure.

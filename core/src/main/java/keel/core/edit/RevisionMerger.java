@@ -175,10 +175,14 @@ final class RevisionMerger implements Heads {
   }
 
   private void addSplit(Fragment first, Fragment second, boolean isInClientWord) {
-    boolean isCut =
-        isInClientWord && !(listSuffix(first).isEmpty() && listPrefix(second).isEmpty());
+    boolean hasJoinedText = !(listSuffix(first).isEmpty() && listPrefix(second).isEmpty());
+    boolean isCut = isInClientWord && hasJoinedText;
     addSuffix(first, isCut);
-    Change split = edit.isNew(second.member) ? Change.COMMON : createChange(OTHERS, second.member);
+    // Without the break, the words of the client would continue the joined text.
+    Change split =
+        hasJoinedText || edit.isNew(second.member)
+            ? Change.COMMON
+            : createChange(OTHERS, second.member);
     merger.addBreak(
         second.range, true, List.of(new Lifetime(second.member, split, null)), List.of());
     addPrefix(second, isCut);

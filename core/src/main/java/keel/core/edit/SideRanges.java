@@ -6,10 +6,12 @@ import java.util.List;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
+import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
+import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
@@ -39,6 +41,7 @@ final class SideRanges {
   private final Node host;
   private final int from;
   private final int to;
+  private final int firstInverseIndex;
   private final List<Located> sides = new ArrayList<>(0);
   private final @Nullable SideReader before;
 
@@ -49,6 +52,7 @@ final class SideRanges {
     this.edit = edit;
     this.from = from;
     this.to = to;
+    firstInverseIndex = edit.inverses.size();
     host = edit.nodes.getNode(text.node());
     List<Patch.Item<TextSides>> items = new ArrayList<>(0);
     Surroundings words = Surroundings.of(text, from, to);
@@ -117,6 +121,7 @@ final class SideRanges {
     int shift = from < span.to() ? growth : 0;
     if (to < span.from() || span.to() < from) {
       if (changesQuantity(entry, span, old.text(), after)) {
+        keepHiddenAfterUndo(entry, span, old.text());
         extendSides(side, entry, old, after);
       }
       return;
@@ -190,7 +195,12 @@ final class SideRanges {
    * Returns whether this site may still be typing within the offsets {@code start} to {@code end}.
    */
   private boolean isBeingTyped(Revision text, int start, int end) {
-    Revision.Part part = text.findPartEndingAt(end);
+    return text.parts().stream()
+        .anyMatch(
+            part -> part.getIndex(start) < part.getIndex(end) && isBeingTyped(part, start, end));
+  }
+
+  private boolean isBeingTyped(Revision.Part part, int start, int end) {
     if (edit.texts.listFormerHeads(part.family()).stream()
         .anyMatch(
             head ->
@@ -201,7 +211,8 @@ final class SideRanges {
     return part.familyText().listRecentRuns(_ -> true).stream()
         .filter(run -> edit.isOwnSite(run.getNewestId()))
         .max(Comparator.comparingLong(Run::getNewestId))
-        .map(run -> part.familyText().getRank(run.getKey(run.length() - 1), edit.sites))
+        .map(run -> run.getKey(run.getOffset() < 0 ? 0 : run.length() - 1))
+        .map(key -> part.familyText().getRank(key, edit.sites))
         .filter(index -> part.getIndex(start) <= index && index < part.getIndex(end))
         .isPresent();
   }
@@ -223,22 +234,43 @@ final class SideRanges {
     String word = old.subSequence(from, Words.findEnd(old, from));
     List<HiddenSide> hidden = entry.sides();
     if (start == span.from()
-        && hidden.stream().allMatch(each -> each.text().startsWith(word + " "))) {
+        && hidden.stream().allMatch(each -> each.text().startsWith(word + " "))
+        && areInRange(hidden, after, from + 1, span.to() + 1)) {
       replaceEntry(side, after, from + 1, span.to() + 1, hidden);
       return true;
     }
     if (start > span.from()
         && from + word.length() == span.to()
         && hidden.stream().allMatch(each -> each.text().endsWith(" " + word))) {
-      replaceEntry(
-          side,
-          after,
-          span.from(),
-          start - 1,
-          hidden.stream().map(each -> each.removeSuffix(word.length() + 1)).toList());
-      return true;
+      List<HiddenSide> shortened =
+          hidden.stream().map(each -> each.removeSuffix(word.length() + 1)).toList();
+      if (areInRange(shortened, after, span.from(), start - 1)) {
+        replaceEntry(side, after, span.from(), start - 1, shortened);
+        return true;
+      }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a choice can restore {@code hidden} by keys at the offsets {@code start} to
+   * {@code end}.
+   */
+  private boolean areInRange(List<HiddenSide> hidden, Revision text, int start, int end) {
+    Revision.Part part = text.findPartEndingAt(end);
+    TextRange keys = part.getKeyRange(edit.nodes.getNode(part.family()), start, end);
+    return hidden.stream()
+        .allMatch(side -> side.isBetween(part.family(), keys.lower(), keys.upper(), edit.sites));
+  }
+
+  /** A side whose base {@code span} already has must not be shown by the undo of the splice. */
+  private void keepHiddenAfterUndo(TextSides entry, Span span, Revision old) {
+    Revision.Part part = old.findPartEndingAt(span.to());
+    Text shown = part.familyText().slice(part.getIndex(span.from()), part.getIndex(span.to()));
+    if (entry.sides().stream().anyMatch(side -> side.hasBase(shown, edit.sites))) {
+      edit.inverses.add(
+          firstInverseIndex, new Inverse.RevertSideChange(part.family(), List.of(), List.of()));
+    }
   }
 
   private void extendSides(Located side, TextSides entry, SideReader old, Revision after) {
@@ -246,7 +278,9 @@ final class SideRanges {
     int growth = after.length() - old.text().length();
     int start = Words.findStart(old.text(), Math.min(from, span.from()));
     int end = Words.findEnd(old.text(), Math.max(to, span.to()));
-    if (start < span.from() || span.to() < end) {
+    if (start < span.from()
+        || span.to() < end
+        || !new Span(host.id, start, end + growth).equals(findSpan(side.item))) {
       List<HiddenSide> extended =
           entry.sides().stream()
               .map(

@@ -82,7 +82,8 @@ final class TextReverter {
       repeatSplice(last);
       kept.add(last);
     }
-    kept.forEach(step -> marks.restoreMarks(step.range.family(), step.replaced));
+    kept.forEach(
+        step -> runForStep(step, () -> marks.restoreMarks(step.range.family(), step.replaced)));
     for (Reverted step : kept.reversed()) {
       skippedSplices.computeIfAbsent(step.splice.node(), _ -> new ArrayList<>()).add(step.splice);
       revertedSplices.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.splice);
@@ -91,8 +92,12 @@ final class TextReverter {
   }
 
   private void repeatSplice(Reverted step) {
-    Runnable change =
-        () -> texts.replaceText(step.range.family(), step.splice.removed(), step.replaced);
+    runForStep(
+        step, () -> texts.replaceText(step.range.family(), step.splice.removed(), step.replaced));
+  }
+
+  /** Records the inverses of {@code change} only if those of {@code step} were recorded. */
+  private void runForStep(Reverted step, Runnable change) {
     if (unrecordedSteps.contains(step.splice)) {
       edit.runWithoutInverses(change);
     } else {
@@ -214,6 +219,16 @@ final class TextReverter {
   void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
     Surroundings words = findSurroundingsOfStart(member);
     Surroundings earlier = new Surroundings(change.before(), change.after());
+    if (!reverted.isEmpty()
+        && Words.isInsideWord(words.before() + words.after(), words.before().length())
+        && Joins.isDeletedAfterJoin(edit.nodes, member)) {
+      // The join stays, so the text that this undo has restored would form a word across it.
+      while (!reverted.isEmpty()) {
+        repeatSplice(reverted.removeLast());
+      }
+      edit.reportSkipped(Joins.findHost(edit.nodes, member));
+      return;
+    }
     List<Reverted> earlierSteps = List.copyOf(reverted);
     if (words.keepsWordOf(earlier)
         && (member.state != NodeState.LIVE || words.keepsQuantityOf(earlier))) {

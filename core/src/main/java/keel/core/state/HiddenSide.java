@@ -81,6 +81,17 @@ public record HiddenSide(
         baseDelta);
   }
 
+  /** Returns whether all its keys in {@code family} lie between {@code lower} and {@code upper}. */
+  public boolean isBetween(long family, int[] lower, int[] upper, SiteTable sites) {
+    return sources.stream()
+        .filter(source -> source.family == family)
+        .map(Source::run)
+        .allMatch(
+            run ->
+                OrderKeys.compare(lower, run.key(), sites) < 0
+                    && OrderKeys.compare(run.getKey(run.length() - 1), upper, sites) < 0);
+  }
+
   public HiddenSide withBaseDelta(long newBaseDelta) {
     return new HiddenSide(author, text, marks, sources, newBaseDelta);
   }

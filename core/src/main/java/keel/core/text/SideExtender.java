@@ -32,6 +32,14 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
       int start = findBound(before, -1, sides, viewers);
       int end = findBound(after, 1, sides, viewers);
       if ((start == before && end == after)
+          || !sides.stream()
+              .allMatch(
+                  side ->
+                      side.isBetween(
+                          family.id,
+                          start == before ? TextRange.MIN_KEY : entry.lower(),
+                          end == after ? TextRange.MAX_KEY : entry.upper(),
+                          sites))
           || hunks.stream()
               .anyMatch(
                   hunk ->

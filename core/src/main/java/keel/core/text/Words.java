@@ -106,8 +106,10 @@ public final class Words {
     List<String> words = split(oldText);
     return !words.isEmpty()
         && !split(newText).contains(isAfter ? words.getFirst() : words.getLast())
-        // Erasing a space can bring a number of oldText next to text.
-        && Stream.of(oldText, middle.isBlank() && hasDigit(oldText) ? newText : "")
+        // Erasing a space or a full stop can form a quantity too.
+        && Stream.of(
+                oldText,
+                middle.isBlank() && (hasDigit(oldText) || !hasDigit(newText)) ? newText : "")
             .anyMatch(
                 other ->
                     isAfter

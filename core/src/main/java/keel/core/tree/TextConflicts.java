@@ -268,10 +268,20 @@ public final class TextConflicts {
     List<Mark> shownMarks = comparesMarks ? readMarks(spans) : List.of();
     List<Version> versions = new ArrayList<>();
     for (Located located : group) {
-      int start = located.getFrom() - from;
+      TextSides entry = located.item.content();
+      int prefixLength =
+          countJoinedCharacters(
+              located.spans.getFirst(),
+              located.item.family(),
+              OrderKeys.getBoundAfter(entry.lower()),
+              false);
+      int suffixLength =
+          countJoinedCharacters(located.spans.getLast(), entry.upperFamily(), entry.upper(), true);
+      int start = located.getFrom() - from + prefixLength;
       // After a move, two sides can span different paragraphs, so one's end may lie in a word.
-      int end = Words.findEnd(words, located.getTo() - from);
-      for (HiddenSide side : located.sides) {
+      int end = Math.max(start, Words.findEnd(words, located.getTo() - from) - suffixLength);
+      for (HiddenSide stored : located.sides) {
+        HiddenSide side = JoinedWords.addSpaces(stored, prefixLength > 0, suffixLength > 0);
         List<Mark> marks = Marks.sliceMarks(shownMarks, 0, start, 0);
         side.marks().forEach(mark -> marks.add(mark.shift(start)));
         marks.addAll(
@@ -313,6 +323,15 @@ public final class TextConflicts {
         comparesMarks ? shownMarks : null,
         versions,
         group.stream().map(Located::item).toList());
+  }
+
+  /** See {@link JoinedWords#countCharacters}. */
+  private int countJoinedCharacters(Span span, long family, int[] key, boolean isAfter) {
+    Paragraph paragraph = paragraphs.get(span.host());
+    return paragraph.text.segments().size() == 1 || nodes.getRules() == MergeRules.FORMAT_2
+        ? 0
+        : new JoinedWords(paragraph.text, paragraph.characters, resolution.getPatches(), sites)
+            .countCharacters(span, findMember(family, key), key, isAfter);
   }
 
   private List<Mark> readMarks(List<Span> spans) {

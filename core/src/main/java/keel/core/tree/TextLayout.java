@@ -260,8 +260,13 @@ final class TextLayout {
     if (joins.getIndex(familiesByMember.get(previous).family.id).listJoinsOf(previous).isEmpty()) {
       return List.of(own);
     }
+    List<Entry.Join> candidates = joins.listCandidates(nodes.getNode(previous));
     List<Lifetime> periods =
-        joins.listCandidates(nodes.getNode(previous)).stream()
+        candidates.stream()
+            .filter(
+                join ->
+                    nodes.getRules() == MergeRules.FORMAT_2
+                        || Joins.hasSameTarget(join, candidates.getLast()))
             .flatMap(join -> familiesByMember.get(previous).listPeriods(join).stream())
             .toList();
     return periods.isEmpty()

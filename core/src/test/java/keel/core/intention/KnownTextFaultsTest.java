@@ -21,7 +21,7 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail
   void editAndItsUndoChangeNoText() {
-    assertHistoriesPass(WorkloadType.TRACED_WORDS, 125266);
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 125266, 9030390);
   }
 
   @Test
@@ -79,7 +79,7 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void conflictOfReversedPartsListsAllItsWords() {
-    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8210589, 8401357);
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8210589, 8401357, 12002469);
   }
 
   @Test
@@ -104,7 +104,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void sideInADeletedParagraphFusesNoWords() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8114078, 8211726);
   }
@@ -179,6 +178,54 @@ class KnownTextFaultsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void firstKeyAgainstAnOutdatedMergeDividesNoSentence() {
     assertHistoriesPass(WorkloadType.LIVE_TYPING, 10014456);
+  }
+
+  @Test
+  void skippedRedoAndItsUndoKeepAMark() {
+    assertHistoriesPass(WorkloadType.MARKS, 12037508);
+  }
+
+  @Test
+  void undoBesideARangeShowsNoHiddenSide() {
+    assertHistoriesPass(WorkloadType.MARKS, 12029400);
+  }
+
+  @Test
+  void spaceTypedIntoARangeKeepsItsEnd() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 12004937, 12005680);
+  }
+
+  @Test
+  void extendedSideHasNoUnfinishedWord() {
+    assertHistoriesPass(WorkloadType.CHARACTERS, 12000683, 12004416, 12009779);
+  }
+
+  @Test
+  void prependedKeysExtendNoSide() {
+    assertHistoriesPass(WorkloadType.WORDS, 12019986);
+  }
+
+  @Test
+  void extendedSideKeepsItsKeysInItsRange() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 12000022, 12000130);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void backspacesThatFuseWordsPutNoFragmentIntoASide() {
+    assertHistoriesPass(WorkloadType.CHARACTERS, 12011947);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reorderedJoinsOfOneTargetFuseNoWords() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 12008614);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retypedChoiceDoublesNoWord() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 12000237);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {

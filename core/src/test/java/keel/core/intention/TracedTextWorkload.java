@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
@@ -121,6 +122,7 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
       int side = random.nextInt(conflict.sides().size());
       Operation resolution = new Operation.Resolve(conflict.id(), side);
       if (conflict.sides().get(side).value().contains(TokenRules.UNKNOWN_TEXT)) {
+        checkRefusal(author, resolution);
         history.addCount("sides that cannot be chosen", 1);
         return;
       }
@@ -135,6 +137,18 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
         rules.recordRetyping(typed);
       }
     }
+  }
+
+  private static void checkRefusal(Author author, Operation resolution) {
+    try {
+      author.document.prepareEdit(author.name, List.of(resolution), 0).commit();
+    } catch (InvalidOperationException refusal) {
+      checkEqual(
+          "refusal of a choice", InvalidOperationException.Code.BAD_REQUEST, refusal.getCode());
+      checkEqual("refused choice", author.view.conflicts, author.document.listConflicts());
+      return;
+    }
+    throw new Violation("choice of an incomplete side", resolution.toString());
   }
 
   /** Returns the characters that {@code action}, the latest of {@code author}, has created. */

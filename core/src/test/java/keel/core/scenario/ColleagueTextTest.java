@@ -304,6 +304,37 @@ class ColleagueTextTest {
     assertThat(first.document.getChildren(first.getId("R"))).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "Set 50.' u'Never open it., Set 60. Never open it.",
+        "Open it.' u'50 is safe., Open it. 60 is safe."
+      })
+  void choiceKeepsAWordThatALaterJoinPutBesideItsRange(String texts, String expected) {
+    createPeers(texts);
+    String node = first.getText("t").contains("50") ? "t" : "u";
+    first.replaceText(node, "50", "60");
+    second.replaceText(node, "50", "70");
+    mergeText();
+    second.joinText("u", "t");
+    second.apply(planChoice(second, "60"));
+    assertThat(mergeText()).isEqualTo(expected);
+  }
+
+  @Test
+  void competingJoinsAndAnUndoneMoveFuseNoWords() {
+    createPeers("a E' u'F K' v'L R");
+    Id move = first.moveNode("u", "R", 3);
+    second.receiveEdits(first.log);
+    first.undoEdit(move);
+    second.joinText("v", "t");
+    second.joinText("u", "t");
+    peers.getLast().typeText("t", 0, "later ");
+    peers.getLast().joinText("u", "t");
+    assertThat(mergeText()).doesNotContain("KL");
+  }
+
   @Test
   void firstEditOfASiteCanBeAStaleDeletion() {
     createPeers("to 150 Nm");

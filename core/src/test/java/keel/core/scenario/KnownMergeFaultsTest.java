@@ -16,9 +16,24 @@ import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges in which one device, or one merged cell, has several concurrent versions. */
 class KnownMergeFaultsTest {
+  /** See journal/bug-own-edit-covers-colleague-move.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void delayedDeletionCoversAnOwnKeylessEditAfterARestart() {
+    Peer peer = Scenario.createPeers("R(S(a b))", 1).getFirst();
+    List<Id> version = List.of(peer.log.getLast().getId());
+    Id ownEdit = peer.insertNode("S", 1, "c(d)");
+    peer.restartWithoutUndoHistory();
+    peer.apply(
+        new Operation.Delete(peer.getId("S")),
+        new Operation.Base(version, Map.of(), List.of(ownEdit)));
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
   @Test
   void delayedDeletionKeepsWhatAnotherClientOfItsPeerMovedIn() {
     Peer peer = Scenario.createPeers("P(C(a) D(x))", 1).getFirst();
