@@ -39,7 +39,7 @@ class FormatTwoUpgradeTest {
 
   @BeforeEach
   void createWorkspace() {
-    workspace = new Workspace(directory);
+    workspace = Workspace.createForFixtures(directory);
   }
 
   @AfterEach

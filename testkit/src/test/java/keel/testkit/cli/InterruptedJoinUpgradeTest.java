@@ -22,7 +22,7 @@ class InterruptedJoinUpgradeTest {
 
   @Test
   void incompleteDirectoriesKeepTheirEditsAndBecomeCompleteWhenTheSourceReturns() throws Exception {
-    try (Workspace workspace = new Workspace(directory)) {
+    try (Workspace workspace = Workspace.createForFixtures(directory)) {
       PeerProcess survivor = startPeer(workspace, "survivor");
       String address = survivor.awaitEndpoint().listen();
       List<PeerClient> clients = new ArrayList<>(List.of(survivor.createClient()));

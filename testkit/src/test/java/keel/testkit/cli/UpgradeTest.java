@@ -45,7 +45,7 @@ class UpgradeTest {
 
   @BeforeEach
   void createWorkspace() {
-    workspace = new Workspace(directory);
+    workspace = Workspace.createForFixtures(directory);
   }
 
   @AfterEach

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import keel.testkit.process.CommandResult;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerProcess;
@@ -26,9 +27,20 @@ final class Workspace implements AutoCloseable {
 
   private final Path directory;
   private final List<PeerProcess> peers = new ArrayList<>();
+  private final List<String> commonOptions = new ArrayList<>();
 
   Workspace(Path directory) {
     this.directory = directory;
+  }
+
+  /**
+   * A fixture remembers ephemeral ports of 127.0.0.1. Its peers listen on another host, so that
+   * none links to the copy of a concurrent test that was given such a port.
+   */
+  static Workspace createForFixtures(Path directory) {
+    Workspace workspace = new Workspace(directory);
+    workspace.commonOptions.addAll(List.of("--listen", "127.0.0.2:0"));
+    return workspace;
   }
 
   Path writeManualFile() throws IOException {
@@ -50,7 +62,9 @@ final class Workspace implements AutoCloseable {
 
   PeerProcess startPeer(Launcher launcher, Path dataDirectory, String... options)
       throws IOException, InterruptedException {
-    PeerProcess peer = PeerProcess.start(launcher, dataDirectory, options);
+    String[] allOptions =
+        Stream.concat(commonOptions.stream(), Stream.of(options)).toArray(String[]::new);
+    PeerProcess peer = PeerProcess.start(launcher, dataDirectory, allOptions);
     peers.add(peer);
     return peer;
   }
