@@ -939,6 +939,7 @@ components:
         revision: { type: string }
         cursor: { type: string, description: Names one run of typing. }
         marks: { type: array, description: The marks that the client showed on the text of `revision`., items: { $ref: "#/components/schemas/Mark" } }
+        insertedMarks: { type: array, description: "The marks of `insert`, outermost first, with offsets from its start.", items: { $ref: "#/components/schemas/Mark" } }
     SetAttributeOperation:
       type: object
       required: [op, node, name, value]

@@ -63,6 +63,7 @@ export type Operation =
       revision?: string;
       cursor?: string;
       marks?: Mark[];
+      insertedMarks?: Mark[];
     }
   | { op: "setAttribute"; node: NodeId; name: string; value: string | null; previous?: string }
   | ({ op: "addMark"; attributes?: Attributes } & TextRange)

@@ -2,7 +2,9 @@
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { pressKeys } from "../support/shell";
 import {
+  copyText,
   createDita,
+  createDocBook,
   createModule,
   expectPrinted,
   formatQuantity,
@@ -11,6 +13,7 @@ import {
   test,
 } from "./open-import";
 import type { OpenSection } from "./open-section";
+import { sendClipboardEvent } from "./support";
 
 /** `selection` has one or two `|`. The keys go to a paragraph that is saved, and to one that is not. */
 async function retypeSelection(section: OpenSection, selection: string, keys: string[]) {
@@ -31,7 +34,7 @@ async function retypeSelection(section: OpenSection, selection: string, keys: st
 const PHRASES: [selection: string, keys: string[], expected: string][] = [
   ["|900|", [..."1 500"], "1 500"],
   ["|Loctite 243|", [..."Loctite 270"], "Loctite 270"],
-  ["oil|", ["Backspace", "Backspace", "Backspace", ..."dry air"], "dry air"],
+  ["5 l|", ["Backspace", "Backspace", "Backspace", ..."dry air"], "dry air"],
   ["|50 Nm", ["6", "Delete"], "60 Nm"],
   ["|50| Nm", [..."55"], "55 Nm"],
   ["VG 32|", ["0"], "VG 320"],
@@ -128,4 +131,85 @@ test("a pasted row keeps the conditions and reuses of its cells' values", async 
   );
   await pasteAt(section, "50|", { "text/plain": "60\t45" });
   await expectPrinted(section, "60 [product: tug] 45 Reuse 45");
+});
+
+test("erased words keep their id for the next text, but not their condition", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita(
+      '<p>Close<ph product="tug"> it</ph></p><p>Use <ph id="x">oil</ph></p><p>Reuse <ph conref="#a/x"/>;</p>',
+    ),
+  );
+  await section.selectText("Close it|");
+  await pressKeys(section.page, "Backspace", "Backspace", "Backspace", ...". Vent.");
+  await section.selectText("Use oil|");
+  await pressKeys(section.page, "Backspace", "Backspace", "Backspace", ..."dry air");
+  await expectPrinted(section, "Close. Vent. Use dry air Reuse dry air;");
+});
+
+test("new text stays out of a deleted phrase and a trademark", async ({ openImport }) => {
+  const formatDeleted = (text: string) => `<phrase revisionflag="deleted">${text}</phrase>`;
+  const section = await openImport(
+    createDocBook(
+      `<para>A ${formatDeleted("45 Nm")}</para><para>B ${formatDeleted("46 Nm")}</para><para>C <trademark>Loctite</trademark>;</para>` +
+        formatTable(1, `<row><entry>${formatDeleted("47")}</entry></row>`),
+    ),
+  );
+  await section.selectText("A 45 Nm|");
+  await pressKeys(section.page, ..."50");
+  await section.selectText("B |46 Nm", "B 46 Nm|");
+  await pressKeys(section.page, ..."60");
+  await section.selectText("C |Loctite;", "C Loctite|;");
+  await pressKeys(section.page, ..."oil");
+  await pasteAt(section, "47|", { "text/plain": "70" });
+  await expectPrinted(section, "A [deleted: 45 Nm] 50 B 60 C oil;");
+  expect(await section.peer.exportText("xml")).toContain(">70</entry>");
+});
+
+test("a number after a corrected code or exponent stays out of it", async ({ openImport }) => {
+  const section = await openImport(
+    createDita(
+      '<p>Use <ph id="x">M12</ph></p><p>At <ph id="y">m<sup>-3</sup></ph></p><p>Reuse <ph conref="#a/x"/>; <ph conref="#a/y"/>;</p>',
+    ),
+  );
+  for (const position of ["Use M12|", "At m-3|"]) {
+    await section.selectText(position);
+    await pressKeys(section.page, "Backspace", ..."4 120 mm");
+  }
+  await expectPrinted(section, "Reuse M14; m^-4;");
+});
+
+test("a pasted value with a condition takes only the id of the value that it replaces", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita(
+      '<p>A <ph product="ferry">70</ph></p><p>B <ph id="x" product="tug">50</ph></p><p>Reuse <ph conref="#a/x"/>;</p>',
+    ),
+  );
+  const copy = await copyText(section, "A |70", "A 70|");
+  await section.selectText("B |50", "B 50|");
+  await sendClipboardEvent(section.page, "paste", copy);
+  await expectPrinted(section, "B 70 [product: ferry] Reuse 70 [product: ferry]");
+});
+
+test("a key and its marks are one edit", async ({ openImport }) => {
+  const section = await openImport(
+    createDita(
+      '<p>To 10<sup>3</sup> Pa</p><p>Use <ph id="x">50</ph></p><p>Reuse <ph conref="#a/x"/>;</p>',
+    ),
+  );
+  const operations: string[] = [];
+  section.page.on("request", (request) => {
+    if (request.method() !== "POST" || !request.url().endsWith("/edits")) return;
+    const edit = request.postDataJSON() as { operations: { op: string }[] };
+    operations.push(...edit.operations.map(({ op }) => op));
+  });
+  await section.selectText("To 10|3 Pa", "To 103| Pa");
+  await pressKeys(section.page, ..."12");
+  await section.selectText("Use |50", "Use 50|");
+  await pressKeys(section.page, ..."65");
+  await expectPrinted(section, "To 10^12 Pa Use 65 Reuse 65;");
+  expect(new Set(operations)).toEqual(new Set(["text"]));
 });

@@ -12,7 +12,7 @@ import {
   OBJECT_CHARACTER,
 } from "../model/page-model";
 import type { PageModel, PageNode } from "../model/page-model";
-import { findRanges, sliceRuns } from "../model/runs";
+import { findRanges, shiftMarks, sliceRuns } from "../model/runs";
 import { SelectionExtent, type FieldRange } from "../model/selection";
 import type { Markup } from "../model/vocabulary";
 import { assignLocalIds, createLocalId } from "../sync/intents";
@@ -198,7 +198,7 @@ export class Draft {
     }
     end.node = this.createEntry(range.node);
     this.spliceText(end.node, from, to, insert);
-    for (const mark of marks) this.addMark(end.node, from + mark.from, from + mark.to, mark);
+    this.markInsertion(end.node, shiftMarks(marks, from));
     return end;
   }
 
@@ -224,6 +224,24 @@ export class Draft {
   addMark(node: NodeId, from: number, to: number, { type, attributes }: Markup): void {
     const runs = sliceRuns(this.getNode(node).runs, from, to);
     this.addChange({ kind: "mark", node, runs, type, attributes });
+  }
+
+  /**
+   * Sends `marks`, outermost first, with the last splice, and returns true, if that is unsent and
+   * each covers some of its text. One that also covers older text extends the equal mark there.
+   */
+  markInsertion(node: NodeId, marks: readonly Mark[]): boolean {
+    if (marks.length === 0) return true;
+    const last = this.getLastUnsentIntent();
+    if (last?.kind !== "splice") return false;
+    const inserted = [{ source: last.source, start: 0, length: last.text.length }];
+    const [own] = findRanges(this.getNode(node).runs, inserted);
+    if (!own || marks.some(({ from, to }) => to <= own.from || own.to <= from)) return false;
+    const added = marks.map(({ from, to, type, attributes }) => ({ from, to, type, attributes }));
+    const insertedMarks = [...(last.insertedMarks ?? []), ...shiftMarks(added, -own.from)];
+    this.session.withdrawIntents(1);
+    this.addChange({ ...last, insertedMarks });
+    return true;
   }
 
   removeMarks(node: NodeId, from: number, to: number, type: string): void {
@@ -253,7 +271,7 @@ export class Draft {
     const { cursor } = run;
     this.run = continueRun(cursor, text, old.slice(0, from) + text + old.slice(to));
     this.runEnd = createTextPosition(node, from + text.length);
-    if (last?.kind === "splice") {
+    if (last?.kind === "splice" && !last.insertedMarks) {
       const [own] = findRanges(runs, [{ source: last.source, start: 0, length: last.text.length }]);
       if (own && own.from <= from && to <= own.to) {
         const merged = last.text.slice(0, from - own.from) + text + last.text.slice(to - own.from);

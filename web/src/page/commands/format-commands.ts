@@ -24,15 +24,21 @@ export function toggleFormat(draft: Draft, format: Format): void {
   for (const range of ranges) setFormat(draft, range, format, isOn);
 }
 
-/** Gives `range` exactly `formats`. Other markup stays. */
+/** Gives `range`, which was just inserted, exactly `formats`. Other markup stays. */
 export function setFormats(draft: Draft, range: FieldRange, formats: ReadonlySet<Format>): void {
   if (range.field !== "text" || range.from >= range.to) return;
   for (const format of Object.keys(FORMATS) as Format[]) {
-    setFormat(draft, range, format, formats.has(format));
+    setFormat(draft, range, format, formats.has(format), true);
   }
 }
 
-function setFormat(draft: Draft, range: FieldRange, format: Format, isOn: boolean): void {
+function setFormat(
+  draft: Draft,
+  range: FieldRange,
+  format: Format,
+  isOn: boolean,
+  isInsertion = false,
+): void {
   const { node, from, to } = range;
   const marks = listMarks(draft, range, format);
   if (!isOn) {
@@ -47,8 +53,10 @@ function setFormat(draft: Draft, range: FieldRange, format: Format, isOn: boolea
     from: Math.min(from, ...touching.map((mark) => mark.from)),
     to: Math.max(to, ...touching.map((mark) => mark.to)),
   };
+  const mark = { ...(touching[0] ?? FORMATS[format]), from: union.from, to: union.to };
+  if (isInsertion && touching.length < 2 && draft.markInsertion(node, [mark])) return;
   removeFromRange(draft, union, touching);
-  draft.addMark(node, union.from, union.to, touching[0] ?? FORMATS[format]);
+  draft.addMark(node, mark.from, mark.to, mark);
 }
 
 /**

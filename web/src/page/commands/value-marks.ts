@@ -3,8 +3,9 @@ import type { Mark, NodeId } from "../../api/types";
 import type { Position } from "../model/anchors";
 import { hasXmlId, type PageNode } from "../model/page-model";
 import { findMarkPresentation } from "../model/presentation";
-import type { TextRange } from "../model/runs";
+import { shiftMarks, type TextRange } from "../model/runs";
 import type { FieldRange } from "../model/selection";
+import { getFormat, hasMarkupOf, hasSameMarkup } from "../model/vocabulary";
 import type { Draft } from "./draft";
 
 /** A value that the user is changing. Its marks outlive its last character here. */
@@ -64,10 +65,11 @@ export function replaceWithinValue(
   }
   const node = draft.getNode(range.node);
   const number = findPrecedingNumber(node, edited, range, text);
-  const marks = listKeptMarks(
-    listValueMarks(node, edited, number, range, text),
-    insertedMarks,
-    text,
+  const valueMarks = listValueMarks(node, edited, number, range, text);
+  const erasesWords =
+    text === "" && !/^[-+−]?\d|^[-+−]$/.test(node.text.slice(range.from, range.to));
+  const marks = listKeptMarks(valueMarks, insertedMarks, range, text).filter(
+    (mark) => !erasesWords || hasXmlId(mark) || !hasCondition(mark) || !containsRange(range, mark),
   );
   const end = draft.replaceText(range, text);
   const shiftEnd = (mark: Mark) => ({
@@ -89,13 +91,10 @@ export function replaceWithinValue(
     isRewritten: !marks.some(isQuantity) && (!!edited?.isRewritten || marks.some(removesWords)),
     beforeExclusion,
   };
-  if (text !== "" && marks.some(({ from, to }) => range.from <= from || to <= range.to)) {
-    replaceMarks(draft, end.node, shifted, shifted);
-  }
-  for (const mark of insertedMarks) {
-    if (isRedundantMark(mark, marks, text)) continue;
-    draft.addMark(end.node, range.from + mark.from, range.from + mark.to, mark);
-  }
+  const isAtEdge =
+    text !== "" && marks.some(({ from, to }) => range.from <= from || to <= range.to);
+  const added = insertedMarks.filter((mark) => !isRedundantMark(mark, marks, text));
+  draft.markInsertion(end.node, [...(isAtEdge ? shifted : []), ...shiftMarks(added, range.from)]);
   return end;
 }
 
@@ -131,32 +130,36 @@ function replaceMarks(draft: Draft, node: NodeId, removed: Mark[], added: Mark[]
     .marks.filter(
       (mark) =>
         removed.some((outer) => outer.type === mark.type && containsRange(outer, mark)) &&
-        !removed.some((other) => hasMarkupOf(other, mark) && hasMarkupOf(mark, other)),
+        !removed.some((other) => hasSameMarkup(other, mark)),
     );
   for (const { from, to, type } of removed) draft.removeMarks(node, from, to, type);
   for (const mark of [...added, ...nested]) draft.addMark(node, mark.from, mark.to, mark);
 }
 
 /** A pasted value with other markup, such as another unit, takes over only the ids of `valueMarks`. */
-function listKeptMarks(valueMarks: Mark[], insertedMarks: readonly Mark[], text: string): Mark[] {
+function listKeptMarks(
+  valueMarks: Mark[],
+  insertedMarks: readonly Mark[],
+  range: TextRange,
+  text: string,
+): Mark[] {
+  if (valueMarks.some(isDeleted)) return [];
   const hasOtherMarkup = insertedMarks.some(
     (mark) =>
       valueMarks.some(({ type }) => type === mark.type) && !isRedundantMark(mark, valueMarks, text),
   );
-  return hasOtherMarkup ? valueMarks.slice(0, valueMarks.findLastIndex(hasXmlId) + 1) : valueMarks;
+  if (!hasOtherMarkup) return valueMarks;
+  return valueMarks.slice(0, valueMarks.findLastIndex(hasXmlId) + 1).flatMap((mark) => {
+    if (!hasCondition(mark) || !containsRange(range, mark)) return mark;
+    const ids = Object.entries(mark.attributes).filter(([name]) => /^(xml:)?id$|^keel-/.test(name));
+    return hasXmlId(mark) ? { ...mark, attributes: Object.fromEntries(ids) } : [];
+  });
 }
 
 /** Whether `mark` covers all of `text`, and one of `valueMarks` has its type and its attributes. */
 function isRedundantMark(mark: Mark, valueMarks: Mark[], text: string): boolean {
   return (
     mark.to - mark.from === text.length && valueMarks.some((other) => hasMarkupOf(other, mark))
-  );
-}
-
-function hasMarkupOf(mark: Mark, { type, attributes }: Mark): boolean {
-  return (
-    type === mark.type &&
-    Object.entries(attributes).every(([name, value]) => mark.attributes[name] === value)
   );
 }
 
@@ -178,7 +181,19 @@ function findPrecedingNumber(
   const marks = edited?.marks ?? (/\s/.test(text) ? [] : listEnclosingMarks(node, phrase));
   const end = Math.min(...marks.map(({ to }) => to));
   if (end > range.from || !/\d/.test(node.text.charAt(end - 1))) return undefined;
-  return { marks, end, tail: node.text.slice(end, range.from) + text };
+  const tail = node.text.slice(end, range.from) + text;
+  const value = { from: marks.at(-1)!.from, to: end };
+  return /^\s/.test(tail) && !endsWithDigitGroup(node, value) ? undefined : { marks, end, tail };
+}
+
+/** Whether the last word of `value` has one to three digits, and is no exponent or index. */
+function endsWithDigitGroup(node: PageNode, value: TextRange): boolean {
+  return (
+    /(^|[^\p{L}\d])\d{1,3}$/u.test(node.text.slice(value.from, value.to)) &&
+    !listEnclosingMarks(node, { from: value.to - 1, to: value.to }).some((mark) =>
+      ["superscript", "subscript"].includes(getFormat(mark) ?? ""),
+    )
+  );
 }
 
 /** Returns the mark of the value that `text` changes at `range`, and the marks around it. */
@@ -199,14 +214,14 @@ function listValueMarks(
     const continuesPhrase = edited.marks.some(isPhrase) && (edited.isRewritten || !/\s/.test(text));
     if (isNumeric || continuesPhrase) return edited.marks;
   }
-  const around = listEnclosingMarks(node, range);
+  const around = listEnclosingMarks(node, range).filter((mark) => !isDeleted(mark));
   // At a boundary the left number wins.
   const number = listEnclosingMarks(
     node,
     around.find((mark) => isNumeric && isInnermostNumber(node, mark)),
   );
   const hasWords = node.marks.some(
-    (mark) => number.some((outer) => containsRange(outer, mark)) && hasGeneratedWords(mark),
+    (mark) => number.some((outer) => containsRange(outer, mark)) && getGeneratedWords(mark) !== "",
   );
   if (hasWords || (number.some(hasXmlId) && /\d/.test(text))) return number;
   const takesText = ({ from, to }: Mark) =>
@@ -233,9 +248,13 @@ function isQuantity({ type }: Mark): boolean {
   return type.startsWith("quantity");
 }
 
-/** Whether `mark` can hold any words, and reuses them or qualifies them, as a condition does. */
+/** Whether `mark` can hold any words, and reuses them or makes them conditional. */
 function isPhrase(mark: Mark): boolean {
-  return !isObject(mark) && (hasXmlId(mark) || (hasGeneratedWords(mark) && !isQuantity(mark)));
+  return (
+    !isObject(mark) &&
+    !isDeleted(mark) &&
+    (hasXmlId(mark) || (hasCondition(mark) && !isQuantity(mark)))
+  );
 }
 
 function isNumber(text: string): boolean {
@@ -253,7 +272,18 @@ function isInnermostNumber({ text, marks }: PageNode, mark: Mark): boolean {
   );
 }
 
-function hasGeneratedWords(mark: Mark): boolean {
+/** The peer renders a condition as "[product: tug]". */
+function hasCondition(mark: Mark): boolean {
+  return /\[[^\]]+:/.test(getGeneratedWords(mark));
+}
+
+function isDeleted(mark: Mark): boolean {
+  return (
+    findMarkPresentation(mark)?.style === "deleted" || getGeneratedWords(mark).includes("[deleted")
+  );
+}
+
+function getGeneratedWords(mark: Mark): string {
   const { before = "", after = "" } = findMarkPresentation(mark) ?? {};
-  return before + after !== "";
+  return before + after;
 }

@@ -61,3 +61,10 @@ export function findRanges(runs: readonly Run[], expected: readonly Run[]): Text
   }
   return ranges;
 }
+
+export function shiftMarks<Mark extends TextRange>(
+  marks: readonly Mark[],
+  distance: number,
+): Mark[] {
+  return marks.map((mark) => ({ ...mark, from: mark.from + distance, to: mark.to + distance }));
+}

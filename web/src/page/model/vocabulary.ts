@@ -93,3 +93,15 @@ export function describeType(type: string): string {
 export function formatWords(name: string): string {
   return name.replace("#", "").replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
 }
+
+/** Whether `markup` has the type and at least the attributes of the second argument. */
+export function hasMarkupOf(markup: Markup, { type, attributes }: Markup): boolean {
+  return (
+    type === markup.type &&
+    Object.entries(attributes).every(([name, value]) => markup.attributes[name] === value)
+  );
+}
+
+export function hasSameMarkup(first: Markup, second: Markup): boolean {
+  return hasMarkupOf(first, second) && hasMarkupOf(second, first);
+}

@@ -162,6 +162,7 @@ function createSeenOperation(
     revision,
     cursor: intent.cursor,
     marks: intent.seen.marks,
+    insertedMarks: structuredClone(intent.insertedMarks),
   };
 }
 
@@ -182,6 +183,7 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
         revision: node.revision,
         cursor: intent.cursor,
         marks: node.text === intent.seen?.text ? intent.seen.marks : undefined,
+        insertedMarks: index === 0 ? structuredClone(intent.insertedMarks) : undefined,
       }));
     }
     case "splitText": {

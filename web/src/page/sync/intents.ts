@@ -44,6 +44,8 @@ export type Change =
       removed: Run[];
       text: string;
       source: string;
+      /** The marks of `text`, with offsets from its start. One that reaches beyond it is extended. */
+      insertedMarks?: Mark[];
       seen?: SeenText;
     }
   | { kind: "splitText"; anchor: Anchor; id: NodeId; seen?: SeenText }

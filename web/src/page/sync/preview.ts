@@ -15,7 +15,7 @@ import {
 } from "../model/page-model";
 import type { Cell, Column, PageModel, PageNode } from "../model/page-model";
 import { sliceRuns, type Run, type TextRange } from "../model/runs";
-import { getRole } from "../model/vocabulary";
+import { getRole, hasSameMarkup } from "../model/vocabulary";
 import type { Intent, LocalNode, NodeOperation } from "./intents";
 
 type Splice = Extract<Intent, { kind: "splice" }>;
@@ -36,7 +36,8 @@ export function applyIntent(model: PageModel, intent: Intent): void {
       for (const { node, from, to } of removed.toReversed()) {
         replaceText(model, node.id, from, to, "", []);
       }
-      return replaceText(model, position.node, position.offset, position.offset, intent.text, runs);
+      replaceText(model, position.node, position.offset, position.offset, intent.text, runs);
+      return markInsertion(model, position, intent);
     }
     case "splitText": {
       const position = resolveAnchor(model, intent.anchor);
@@ -54,7 +55,7 @@ export function applyIntent(model: PageModel, intent: Intent): void {
           : node.marks.flatMap((mark) =>
               mark.type === type ? [...clipMark(mark, 0, from), ...clipMark(mark, to)] : [mark],
             );
-        updateNode(model, node.id, { marks: marks.sort((a, b) => a.from - b.from || b.to - a.to) });
+        updateNode(model, node.id, { marks: sortMarks(marks) });
       }
       return;
     case "insert":
@@ -69,6 +70,36 @@ export function applyIntent(model: PageModel, intent: Intent): void {
     case "undo":
       return; // Only the peer knows the result.
   }
+}
+
+function markInsertion(model: PageModel, { node, offset }: Position, splice: Splice): void {
+  if (!splice.insertedMarks) return;
+  const marks = [...model.nodes.get(node)!.marks];
+  const candidates = new Set(marks);
+  for (const { from, to, ...markup } of splice.insertedMarks) {
+    const mark = { ...markup, from: Math.max(0, offset + from), to: offset + to };
+    const getDistance = (other: Mark) =>
+      Math.abs(other.from - mark.from) + Math.abs(other.to - mark.to);
+    const [extended] = [...(from < 0 || to > splice.text.length ? candidates : [])]
+      .filter((other) => hasSameMarkup(other, mark) && other.from < mark.to && mark.from < other.to)
+      .sort((a, b) => getDistance(a) - getDistance(b));
+    const added = clipMark(mark, offset, offset + splice.text.length)[0]!;
+    if (extended) {
+      candidates.delete(extended);
+      marks[marks.indexOf(extended)] = {
+        ...extended,
+        from: Math.min(extended.from, added.from),
+        to: Math.max(extended.to, added.to),
+      };
+    } else {
+      marks.push(added);
+    }
+  }
+  updateNode(model, node, { marks: sortMarks(marks) });
+}
+
+function sortMarks(marks: Mark[]): Mark[] {
+  return marks.sort((a, b) => a.from - b.from || b.to - a.to);
 }
 
 /** Returns where a splice inserts, and the ranges that it removes. */

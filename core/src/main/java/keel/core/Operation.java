@@ -74,6 +74,8 @@ public sealed interface Operation {
    * @param cursor names one run of typing, in which each splice's range ends where the previous
    *     insertion did. It counts only if the edit has no other operation
    * @param marks those that the author saw on the text of {@code revision}; null if unknown
+   * @param insertedMarks the marks that {@code insert} gets, outermost first, with offsets from its
+   *     start. One that reaches beyond it extends the mark of its format there
    */
   record Splice(
       Id node,
@@ -82,8 +84,20 @@ public sealed interface Operation {
       String insert,
       @Nullable String revision,
       @Nullable String cursor,
-      @Nullable List<Mark> marks)
+      @Nullable List<Mark> marks,
+      List<Mark> insertedMarks)
       implements Operation {
+    public Splice(
+        Id node,
+        int offset,
+        int deleteCount,
+        String insert,
+        @Nullable String revision,
+        @Nullable String cursor,
+        @Nullable List<Mark> marks) {
+      this(node, offset, deleteCount, insert, revision, cursor, marks, List.of());
+    }
+
     public Splice(
         Id node,
         int offset,

@@ -102,6 +102,8 @@ public final class InverseDecoder extends ByteEntryDecoder {
       case InverseEncoder.SKIPPED -> new Inverse.Skipped(node);
       case InverseEncoder.REVERT_SIDE_CHANGE ->
           new Inverse.RevertSideChange(node, readInverses(), readInverses());
+      case InverseEncoder.REVERT_RESIZE ->
+          new Inverse.RevertResize(node, (Entry.Markup) readEntry(), (Entry.Markup) readEntry());
       case InverseEncoder.REVERT_MARK ->
           new Inverse.RevertMark(node, (Entry.Markup) readEntry(), readBoolean());
       default -> throw new MalformedDataException("inverse with unknown tag " + tag);

@@ -35,6 +35,7 @@ public final class InverseEncoder extends ByteEntryEncoder {
   static final int SKIPPED = 23;
   static final int REVERT_SIDE_CHANGE = 30;
   static final int REVERT_SPLICE_WITH_MARKS = 31;
+  static final int REVERT_RESIZE = 40;
 
   private final SiteTable sites;
   private final IntArrayList siteIndexes = IntArrayList.of(SiteTable.INITIAL_SITE);
@@ -128,6 +129,11 @@ public final class InverseEncoder extends ByteEntryEncoder {
           output.writeVarint(list.size());
           list.forEach(this::writeEntry);
         }
+      }
+      case Inverse.RevertResize resize -> {
+        writeTag(REVERT_RESIZE, inverse);
+        writeEntry(resize.before());
+        writeEntry(resize.after());
       }
       case Inverse.RevertMark mark -> {
         writeTag(REVERT_MARK, inverse);

@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import java.util.Arrays;
 import java.util.List;
+import keel.core.Mark;
 import keel.core.Operation;
 import keel.core.edit.TypingCursors.State;
 import keel.core.state.Entry;
@@ -54,9 +55,8 @@ record CursorOperations(
         state != null
                 && splice.deleteCount() == 0
                 && (followsLocalTyping(node, state) || isAfterShownKey(node, state))
-            ? insertAtCursor(state, splice.insert())
-            : texts.spliceText(
-                node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
+            ? insertAtCursor(state, splice)
+            : texts.spliceText(node, splice);
     edit.texts.finish();
     TextLocation location = TextLocation.ofKey(edit.nodes, end.family(), end.key());
     cache.cursors.setState(
@@ -90,7 +90,11 @@ record CursorOperations(
     }
     cache.cursors.setState(
         cursor,
-        spliceVersion(state, splice.deleteCount(), Arguments.checkText("insert", splice.insert())));
+        spliceVersion(
+            state,
+            splice.deleteCount(),
+            Arguments.checkText("insert", splice.insert()),
+            splice.insertedMarks()));
     return true;
   }
 
@@ -133,10 +137,15 @@ record CursorOperations(
     return edit.textTimestamp - state.head().timestamp() <= MAX_KEY_INTERVAL_MICROS;
   }
 
-  private TextOperations.Bound insertAtCursor(State state, String insert) {
+  private TextOperations.Bound insertAtCursor(State state, Operation.Splice splice) {
     TextLocation location = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
     return texts.spliceText(
-        edit.nodes.getNode(location.text().node()), location.offset(), 0, insert, null);
+        edit.nodes.getNode(location.text().node()),
+        location.offset(),
+        0,
+        splice.insert(),
+        splice.insertedMarks(),
+        null);
   }
 
   /** A version can be rebuilt exactly only while the later removals have their tombstones. */
@@ -209,7 +218,8 @@ record CursorOperations(
         .anyMatch(span -> span.from() <= location.offset() && location.offset() <= span.to());
   }
 
-  private State spliceVersion(State state, int deleteCount, String insert) {
+  private State spliceVersion(
+      State state, int deleteCount, String insert, List<Mark> insertedMarks) {
     int from = state.offset() - deleteCount;
     Revision.Part part = state.text().findInsertionPart(from, deleteCount > 0);
     Node family = edit.nodes.getNode(part.family());
@@ -218,7 +228,6 @@ record CursorOperations(
     long firstId = edit.getFirstId(); // Reserved for the typed characters.
     if (deleteCount > 0) {
       edit.texts.removeCharacters(family, removed);
-      marks.removeEmptyMarks(family, removed);
     }
     KeyRange keys = marks.excludeMarkEnds(family, part.getKeyBefore(index), part.getKeyAt(index));
     Run run =
@@ -226,6 +235,12 @@ record CursorOperations(
             ? null
             : edit.texts.insertCharacters(family, keys.lower(), keys.upper(), insert, firstId);
     Text changed = part.familyText().replace(index, deleteCount, run, insert);
+    if (run != null && !insertedMarks.isEmpty()) {
+      new MarkResizer(edit).markInsertion(family, changed, removed, run, insertedMarks);
+    }
+    if (deleteCount > 0) {
+      marks.removeEmptyMarks(family, removed);
+    }
     Revision text = state.text().replaceFamilyText(family.id, changed, edit.sites);
     Surroundings words = Surroundings.of(text, from, from + insert.length());
     edit.inverses.add(

@@ -6,6 +6,7 @@ import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.Mark;
 import keel.core.NodePlanner;
 import keel.core.NodeState;
 import keel.core.Operation;
@@ -269,6 +270,10 @@ public final class EditBuilder {
   /** The typed characters take the first ids, by which a client finds them. */
   private void spliceText(Operation.Splice splice) {
     Node node = edit.getNode(splice.node());
+    for (Mark mark : splice.insertedMarks()) {
+      Arguments.checkMarkRange(
+          splice.insert(), Math.max(0, mark.from()), Math.min(splice.insert().length(), mark.to()));
+    }
     if (splice.revision() != null
         && node.textFamily != node.id
         && revisions.openRevision(node, splice.revision()).parts().getFirst().range().isEmpty()) {
@@ -285,8 +290,7 @@ public final class EditBuilder {
     new UnseenMarks(edit, revisions, marks).hideChanges(node, splice);
     marks.divideMarksAtBreak(node, splice);
     if (cursor == null) {
-      texts.spliceText(
-          node, splice.offset(), splice.deleteCount(), splice.insert(), splice.revision());
+      texts.spliceText(node, splice);
     } else {
       cursors.spliceText(node, splice, cursor);
     }
@@ -304,7 +308,9 @@ public final class EditBuilder {
     boolean fusesWords =
         Words.findStart(text, insert.length()) < insert.length()
             && Words.findEnd(text, insert.length()) > insert.length();
-    spliceText(new Operation.Splice(splice.node(), 0, 0, insert, null));
+    spliceText(
+        new Operation.Splice(
+            splice.node(), 0, 0, insert, null, null, null, splice.insertedMarks()));
     if (fusesWords) {
       spliceText(new Operation.Splice(splice.node(), insert.length(), 0, " ", null));
     }
@@ -391,6 +397,7 @@ public final class EditBuilder {
       case Inverse.RevertValues change -> reportUndo(node, values.revertValues(node, change));
       case Inverse.RevertSplice splice -> textReverter.revertSplice(node, splice);
       case Inverse.RevertBreak change -> textReverter.revertBreak(node, change, this::applyInverse);
+      case Inverse.RevertResize resize -> textReverter.revertResize(node, resize);
       case Inverse.RevertMark mark ->
           textReverter.revertMark(node, mark.markup(), mark.wasInserted());
       case Inverse.RevertEntry change ->

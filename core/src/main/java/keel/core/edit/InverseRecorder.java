@@ -25,6 +25,8 @@ import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.table.ColumnPins;
 import keel.core.text.Confirmations;
+import keel.core.text.MarkResizes;
+import keel.core.text.Markups;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextDifference;
@@ -40,6 +42,7 @@ final class InverseRecorder implements StepSink {
   private final NodeSource nodes;
   private final EditOutline outline;
   private final UnseenText unseenText;
+  private final ResizeRecorder resizes = new ResizeRecorder();
   private final List<Inverse> inverses = new ArrayList<>();
   private final LongSet createdIds = new LongOpenHashSet();
 
@@ -135,6 +138,10 @@ final class InverseRecorder implements StepSink {
       case Entry.Join join when isInsert -> recordJoin(node, join, step);
       case Entry.Markup markup when !createdIds.contains(node.id) ->
           recordMark(node, markup, isInsert, step);
+      case Entry.MarkTombstone tombstone when isInsert && MarkResizes.isRecord(tombstone) -> {
+        step.run();
+        resizes.addRange(MarkResizes.getRange(tombstone));
+      }
       case Entry.Dismissal _ when !createdIds.contains(node.id) -> {
         step.run();
         addInverse(new Inverse.RevertEntry(node.id, entry, isInsert));
@@ -159,29 +166,31 @@ final class InverseRecorder implements StepSink {
       textBeforeSplice = null;
       return;
     }
-    Inverse.RevertSplice splice = extendSplice(family);
-    if (splice != null) {
-      inverses.set(inverses.size() - 1, checkSurroundings(family, splice));
+    if (tryExtendSplice(family)) {
       return;
     }
-    splice = SplicedRange.createInverse(nodes, family, before);
+    Inverse.RevertSplice splice = SplicedRange.createInverse(nodes, family, before);
     if (splice != null) {
       addInverse(checkSurroundings(family, splice));
       textBeforeSplice = before;
     }
   }
 
-  /** Returns the last inverse with the latest step, if both are adjacent in one paragraph. */
-  private Inverse.@Nullable RevertSplice extendSplice(Node family) {
+  /** Adds the latest step to the last inverse, if both are adjacent in one paragraph. */
+  private boolean tryExtendSplice(Node family) {
     if (textBeforeSplice == null
         || inverses.getLast().node() != family.id
         || TextDifference.compute(textBeforeSplice, family.text, nodes.sites).size() != 1) {
-      return null;
+      return false;
     }
     Inverse.RevertSplice splice =
         Objects.requireNonNull(SplicedRange.createInverse(nodes, family, textBeforeSplice));
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), nodes.sites);
-    return range.getFirstMember() == range.getLastMember() ? splice : null;
+    boolean isAdjacent = range.getFirstMember() == range.getLastMember();
+    if (isAdjacent) {
+      inverses.set(inverses.size() - 1, checkSurroundings(family, splice));
+    }
+    return isAdjacent;
   }
 
   private Inverse checkSurroundings(Node family, Inverse.RevertSplice splice) {
@@ -204,10 +213,34 @@ final class InverseRecorder implements StepSink {
 
   private void recordMark(Node family, Entry.Markup markup, boolean isInsert, Runnable step) {
     step.run();
+    if (resizes.hasRange(markup)) {
+      if (isInsert) {
+        recordResize(family, resizes.takeFormerRange(markup), markup);
+      }
+      return;
+    }
     Inverse inverse = new Inverse.RevertMark(family.id, markup, isInsert);
     SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), nodes.sites);
     if (!isInsert && textBeforeSplice != null && range.getStart() >= range.getEnd()) {
       inverses.add(inverses.size() - 1, inverse); // An undo restores it after its text.
+    } else {
+      addInverse(inverse);
+    }
+  }
+
+  /** An undo reverts an extension after its splice, whose mark hash includes it. */
+  private void recordResize(Node family, Entry.Markup before, Entry.Markup after) {
+    boolean followsSplice = tryExtendSplice(family);
+    if (Markups.haveSameValue(before, after)) {
+      return;
+    }
+    Inverse inverse = new Inverse.RevertResize(family.id, before, after);
+    if (Markups.containsRange(after, before, nodes.sites) && followsSplice) {
+      int index = inverses.size() - 1;
+      while (index > 0 && inverses.get(index - 1) instanceof Inverse.RevertResize) {
+        index--;
+      }
+      inverses.add(index, inverse);
     } else {
       addInverse(inverse);
     }

@@ -13,6 +13,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Text;
+import keel.core.text.MarkResizes;
 import keel.core.text.Marks;
 import keel.core.text.Markups;
 import keel.core.text.TextRange;
@@ -22,7 +23,16 @@ import org.jspecify.annotations.Nullable;
 /** Adds and removes inline markup. */
 final class MarkOperations {
   /** The keys of the first and last character of a range. */
-  private record Span(Node family, int[] first, int[] last) {}
+  private record Span(Node family, int[] first, int[] last) {
+    Entry.Markup createMarkup(Mark format) {
+      return new Entry.Markup(
+          PackedIds.NONE,
+          first,
+          last,
+          Arguments.checkName("mark type", format.type()),
+          Arguments.checkAttributes(format.attributes()));
+    }
+  }
 
   /** An erasure matters only to a concurrent edit of the same mark, so a text keeps a few. */
   private static final int MAX_ERASURE_COUNT = 64;
@@ -47,10 +57,7 @@ final class MarkOperations {
       return;
     }
     for (Span span : spans) {
-      insertMarkup(
-          span.family(),
-          new Entry.Markup(
-              PackedIds.NONE, span.first(), span.last(), checked.type(), checked.attributes()));
+      insertMarkup(span.family(), span.createMarkup(checked));
     }
   }
 
@@ -67,8 +74,10 @@ final class MarkOperations {
    */
   void writeMarks(Node host, int from, int to, List<Mark> expected) {
     Map<Marks.Format, BitSet> coverage = Marks.computeCoverage(expected);
+    // Innermost first, so that an undo restores the outermost first.
     for (Mark mark :
-        Marks.sliceMarks(NodeText.of(edit.nodes, host).getMarks(edit.sites), from, to, from)) {
+        Marks.sliceMarks(NodeText.of(edit.nodes, host).getMarks(edit.sites), from, to, from)
+            .reversed()) {
       if (coverage
               .getOrDefault(new Marks.Format(mark.type(), mark.attributes()), new BitSet())
               .nextClearBit(mark.from())
@@ -79,7 +88,11 @@ final class MarkOperations {
     List<Mark> present = new ArrayList<>(NodeText.of(edit.nodes, host).getMarks(edit.sites));
     for (Mark mark : expected) {
       if (present.stream().noneMatch(outer -> covers(outer, mark))) {
-        addMark(host, mark, null);
+        for (Span span : findSpans(host, mark.from(), mark.to(), null)) {
+          if (!new MarkResizer(edit).tryExtendElement(span.family(), span.createMarkup(mark))) {
+            insertMarkup(span.family(), span.createMarkup(mark));
+          }
+        }
         present.add(mark);
       }
     }
@@ -155,6 +168,7 @@ final class MarkOperations {
    */
   void removeEmptyMarks(Node family, Text removed) {
     List<Entry.Markup> marks = family.getList(EntryKind.MARK);
+    List<Entry.Markup> emptied = new ArrayList<>(0);
     for (Entry.Markup markup : marks.reversed()) {
       if (family.text.getRank(markup.first(), edit.sites)
               >= family.text.getRankAfter(markup.last(), edit.sites)
@@ -164,9 +178,11 @@ final class MarkOperations {
         } else {
           edit.removeEntry(family.id, markup.id());
         }
-        insertTombstone(family, markup);
+        emptied.add(markup);
       }
     }
+    // A merge nests the marks that it restores in the order of their tombstones.
+    emptied.reversed().forEach(markup -> insertTombstone(family, markup));
   }
 
   /**
@@ -214,7 +230,9 @@ final class MarkOperations {
     for (Entry.Markup present : family.<Entry.Markup>getList(EntryKind.MARK)) {
       Markups.eraseRange(missing, present, _ -> true, family.text, edit.sites);
     }
-    missing.forEach(part -> restoreMarkup(family, part));
+    if (!missing.isEmpty() && !new MarkResizer(edit).tryExtendElement(family, markup)) {
+      missing.forEach(part -> restoreMarkup(family, part));
+    }
   }
 
   void insertTombstone(Node family, Entry.Markup markup) {
@@ -225,7 +243,7 @@ final class MarkOperations {
   static void insertErasure(EditContext edit, Node family, Entry.Markup erased) {
     List<Entry.MarkTombstone> erasures =
         family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
-            .filter(Markups::isErasure)
+            .filter(each -> Markups.isErasure(each) && !MarkResizes.isRecord(each))
             .toList();
     if (erasures.size() >= MAX_ERASURE_COUNT) {
       edit.removeEntry(family.id, erasures.getFirst().id());

@@ -22,6 +22,7 @@ final class MarkReverter {
 
   // What this edit has done so far, by family.
   private final Map<Long, List<Markup>> removed = new HashMap<>();
+  private final Map<Long, List<Markup>> resized = new HashMap<>();
   private final Map<Long, List<Changed>> changed = new HashMap<>();
 
   /**
@@ -37,6 +38,7 @@ final class MarkReverter {
   void reset() {
     restoredSites.clear();
     removed.clear();
+    resized.clear();
     changed.clear();
   }
 
@@ -94,6 +96,11 @@ final class MarkReverter {
                     siteIndex));
   }
 
+  void revertResize(Node family, Inverse.RevertResize resize) {
+    new MarkResizer(edit).revertResize(family, resize);
+    getList(resized, family).add(resize.after());
+  }
+
   /** Runs {@code splice}. The marks of the characters that it removes get tombstones. */
   void changeText(Node family, Runnable splice) {
     int start = edit.inverses.size();
@@ -114,9 +121,14 @@ final class MarkReverter {
 
   /** Gives {@code kept}, whose undo was skipped, the marks that this edit has taken from it. */
   void restoreMarks(Node family, Text kept) {
-    for (Markup markup : getList(removed, family)) {
+    for (Markup markup : getList(removed, family).reversed()) {
       if (Markups.countCharacters(markup, kept, edit.sites) > 0) {
         marks.restoreMissingParts(family, markup);
+      }
+    }
+    for (Markup markup : getList(resized, family)) {
+      if (Markups.countCharacters(markup, kept, edit.sites) > 0) {
+        var _ = new MarkResizer(edit).tryExtendElement(family, markup);
       }
     }
   }

@@ -19,6 +19,7 @@ import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.MarkBackups;
 import keel.core.text.MarkChange;
+import keel.core.text.MarkResizes;
 import keel.core.text.Marks;
 import keel.core.text.Markups;
 import keel.core.text.Words;
@@ -93,9 +94,14 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
 
   private void recordChangedNumbers(Node family) {
     List<Markup> current = family.getList(EntryKind.MARK);
+    List<Markup> resized =
+        MarkResizes.listRanges(family).stream().filter(range -> edit.isNew(range.id())).toList();
     Set<WordFormat> visited = new HashSet<>();
     for (Markup markup :
         Stream.concat(subtractMarks(marks, current), subtractMarks(current, marks)).toList()) {
+      if (resized.stream().anyMatch(range -> Markups.haveSameValue(range, markup))) {
+        continue; // A resize belongs to a splice, which conflicts with other changes by itself.
+      }
       for (int[] key : List.of(markup.first(), markup.last())) {
         Text word = findWord(family, key);
         if (Words.hasDigit(word.getCharacters())

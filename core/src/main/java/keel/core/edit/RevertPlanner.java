@@ -3,6 +3,7 @@ package keel.core.edit;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -248,6 +249,12 @@ public final class RevertPlanner {
           subjects.findTextOwner(
               splice.node(),
               (splice.removed().length() > 0 ? splice.removed() : splice.inserted()).getKey(0));
+      case Inverse.RevertResize resize ->
+          subjects.findTextOwner(
+              resize.node(),
+              Arrays.equals(resize.before().first(), resize.after().first())
+                  ? resize.after().last()
+                  : resize.after().first());
       case Inverse.RevertMark mark -> subjects.findTextOwner(mark.node(), mark.markup().first());
       default -> inverse.node();
     };

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keel.core.Mark;
+import keel.core.Operation;
 import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
@@ -78,10 +80,30 @@ final class TextOperations {
     reservedId = insert.isEmpty() ? PackedIds.NONE : edit.createIds(insert.length());
   }
 
+  Bound spliceText(Node node, Operation.Splice splice) {
+    return spliceText(
+        node,
+        splice.offset(),
+        splice.deleteCount(),
+        splice.insert(),
+        splice.insertedMarks(),
+        splice.revision());
+  }
+
+  Bound spliceText(
+      Node node, int offset, int deleteCount, String insert, @Nullable String revisionName) {
+    return spliceText(node, offset, deleteCount, insert, List.of(), revisionName);
+  }
+
   /** Returns the position after the inserted text. */
   @SuppressWarnings("ReferenceEquality")
   Bound spliceText(
-      Node node, int offset, int deleteCount, String insert, @Nullable String revisionName) {
+      Node node,
+      int offset,
+      int deleteCount,
+      String insert,
+      List<Mark> insertedMarks,
+      @Nullable String revisionName) {
     Revision revision = revisions.openRevision(node, revisionName);
     Arguments.checkRange(revision, offset, (long) offset + deleteCount);
     Arguments.checkText("insert", insert);
@@ -99,10 +121,10 @@ final class TextOperations {
             ? SideRanges.ofEarlierRevision(edit, revision, offset, end)
             : new SideRanges(edit, revision, offset, end);
     Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0);
-    Bound bound = splicePart(first, offset, end, insert, revisionName, isStale);
+    Bound bound = splicePart(first, offset, end, insert, insertedMarks, revisionName, isStale);
     for (Revision.Part part : revision.parts()) {
       if (part.offset() > offset && part.start() < part.getIndex(end)) {
-        splicePart(part, offset, end, "", revisionName, isStale);
+        splicePart(part, offset, end, "", List.of(), revisionName, isStale);
       }
     }
     if (isStale) {
@@ -172,6 +194,7 @@ final class TextOperations {
       int from,
       int to,
       String insert,
+      List<Mark> insertedMarks,
       @Nullable String revisionName,
       boolean isStale) {
     Node family = edit.nodes.getNode(part.family());
@@ -198,6 +221,15 @@ final class TextOperations {
       reservedId = PackedIds.NONE;
       KeyRange keys = marks.excludeMarkEnds(family, left, right);
       run = edit.texts.insertCharacters(family, keys.lower(), keys.upper(), insert, firstId);
+      if (!insertedMarks.isEmpty()) {
+        new MarkResizer(edit)
+            .markInsertion(
+                family,
+                applySplice(part.familyText(), removed, run, insert),
+                removed,
+                run,
+                insertedMarks);
+      }
     }
     if (revisionName != null) {
       ClientView view = new ClientView(revisionName, family.id);

@@ -16,6 +16,7 @@ import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.Text;
+import keel.core.text.Markups;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TextDifference;
@@ -180,6 +181,16 @@ final class TextReverter {
     reverted.clear();
     lastSkipped = null;
     lastSkippedStep = null;
+  }
+
+  /** An extension precedes the splice whose characters it marks, and so is never skipped. */
+  void revertResize(Node family, Inverse.RevertResize resize) {
+    Entry.Markup after = resize.after();
+    edit.texts.openText(family);
+    if (Markups.containsRange(resize.before(), after, edit.sites)
+        || !adjoinsSkipped(new SplicedRange(family, after.first(), after.last(), edit.sites))) {
+      marks.revertResize(family, resize);
+    }
   }
 
   /** The marks of a skipped range stay as they are, like its text. */

@@ -109,4 +109,7 @@ public sealed interface Inverse {
 
   /** Reverts the insertion or the removal of {@code markup}. */
   record RevertMark(long node, Entry.Markup markup, boolean wasInserted) implements Inverse {}
+
+  /** Reverts the change of a mark's range from that of {@code before} to that of {@code after}. */
+  record RevertResize(long node, Entry.Markup before, Entry.Markup after) implements Inverse {}
 }

@@ -64,6 +64,8 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
             .sum();
     // An undo adds an older mark again, and so does a removal of a part of it.
     return count > 0
+        && ResizedMark.listAll(family, heads, sites).stream()
+            .noneMatch(mark -> mark.hasVersion(markup))
         && count == Markups.countCharacters(markup, family.text, sites)
         && family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
             .noneMatch(
@@ -95,6 +97,7 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
     if (rules != MergeRules.FORMAT_2) {
       MarkBackups.listLostMarks(family, sites).forEach(lost -> Markups.addIfAbsent(marks, lost));
       addHiddenMarks(family, branch, marks);
+      ResizedMark.listAll(family, heads, sites).forEach(mark -> mark.selectVersion(marks, branch));
       DisputedMark.listAll(family, heads, sites)
           .forEach(mark -> mark.setPresent(marks, mark.isIn(branch)));
     }

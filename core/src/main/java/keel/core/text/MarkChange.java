@@ -52,8 +52,7 @@ public record MarkChange(Markup markup, boolean isAddition, long generation) {
 
   /** Returns whether this changes the format of {@code other} on all of its characters. */
   public boolean coversMark(Markup other, SiteTable sites) {
-    return Markups.shareRange(markup, other, sites)
-        && Markups.haveSameValue(Markups.intersectRanges(markup, other, sites), other);
+    return Markups.containsRange(markup, other, sites);
   }
 
   /** Returns the mark whose erasure records this change. */

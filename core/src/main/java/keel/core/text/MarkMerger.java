@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -56,15 +57,20 @@ final class MarkMerger {
   /** Also adds to {@code hunks} the versions whose {@link MarkChange} it reverts. */
   void addToPatch(Patch patch, MarkConflicts conflicts, List<Hunk> hunks) {
     listDisputedTombstones().stream().filter(Markups::isErasure).forEach(this::applyErasure);
+    List<ResizedMark> resized = ResizedMark.listAll(family, heads, sites);
+    resized.forEach(mark -> mark.mergeVersions(marks, conflicts.cells()));
     DisputedMark.listAll(family, heads, sites)
         .forEach(mark -> conflicts.mergeMark(mark, marks, hunks));
     List<Entry.Markup> stored = family.getList(EntryKind.MARK);
     if (!marks.equals(stored)) {
+      // Ids decide how equal ranges nest, so all resized marks are inserted again, in order.
+      Predicate<Entry.Markup> isResized =
+          markup -> resized.stream().anyMatch(mark -> mark.hasVersion(markup));
       stored.stream()
-          .filter(markup -> !marks.contains(markup))
+          .filter(markup -> !marks.contains(markup) || isResized.test(markup))
           .forEach(markup -> patch.removedEntries().add(new Patch.Item<>(family.id, markup)));
       marks.stream()
-          .filter(markup -> !stored.contains(markup))
+          .filter(markup -> !stored.contains(markup) || isResized.test(markup))
           .forEach(markup -> patch.insertedEntries().add(new Patch.Item<>(family.id, markup)));
     }
   }

@@ -66,6 +66,22 @@ public final class Markups {
         OrderKeys.compare(markup.last(), other.last(), sites) < 0 ? markup.last() : other.last());
   }
 
+  /** Returns {@code markup} with the least range that contains both. */
+  public static Markup uniteRanges(Markup markup, Markup other, SiteTable sites) {
+    return copyWithRange(
+        markup,
+        OrderKeys.compare(markup.first(), other.first(), sites) <= 0
+            ? markup.first()
+            : other.first(),
+        OrderKeys.compare(markup.last(), other.last(), sites) >= 0 ? markup.last() : other.last());
+  }
+
+  /** Returns whether {@code outer} has the format and all keys of {@code inner}. */
+  public static boolean containsRange(Markup outer, Markup inner, SiteTable sites) {
+    return shareRange(outer, inner, sites)
+        && haveSameValue(intersectRanges(outer, inner, sites), inner);
+  }
+
   public static int countCharacters(Markup markup, Text text, SiteTable sites) {
     return text.getRankAfter(markup.last(), sites) - text.getRank(markup.first(), sites);
   }

@@ -30,13 +30,14 @@ final class OperationParser {
           + " addMark, removeMark, undo, dismiss, resolve";
   private static final String FIELDS =
       "op, node, parent, after, at, target, label, offset, delete, insert, revision, name, value,"
-          + " from, to, type, attributes, edit, conflict, side, previous, marks";
+          + " from, to, type, attributes, edit, conflict, side, previous, marks, insertedMarks";
 
   private final JsonReader reader;
   private final Id rootId;
   private final Map<String, @Nullable Object> fields = new HashMap<>();
   private Map<String, String> attributes = Map.of();
   private @Nullable List<Mark> seenMarks;
+  private List<Mark> insertedMarks = List.of();
 
   private OperationParser(JsonReader reader, Id rootId) {
     this.reader = reader;
@@ -72,6 +73,10 @@ final class OperationParser {
             case "marks" -> {
               seenMarks = NodeJson.readMarks(reader);
               yield seenMarks;
+            }
+            case "insertedMarks" -> {
+              insertedMarks = NodeJson.readMarks(reader);
+              yield insertedMarks;
             }
             case "node" -> reader.isObject() ? readContent(1) : reader.readString();
             default -> throw reader.createUnknownFieldError(FIELDS);
@@ -124,6 +129,7 @@ final class OperationParser {
     String insert = takeNullableString("insert");
     int offset = takeInt("offset");
     fields.remove("marks");
+    fields.remove("insertedMarks");
     return new Operation.Splice(
         takeId("node"),
         offset,
@@ -131,7 +137,8 @@ final class OperationParser {
         insert == null ? "" : insert,
         takeRevision(),
         takeNullableString("cursor"),
-        seenMarks);
+        seenMarks,
+        insertedMarks);
   }
 
   private Operation createSetAttribute() throws IOException {

@@ -1,0 +1,277 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keel.core.Mark;
+import keel.core.state.Entry.Markup;
+import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.Text;
+import keel.core.text.MarkResizes;
+import keel.core.text.Markups;
+
+/**
+ * Changes the range of a mark, which stays one element. An extension keeps the keys of removed
+ * characters in the range, so those are marked when an undo or a choice restores them.
+ */
+record MarkResizer(EditContext edit) {
+  /** A record matters only to a concurrent edit or an open conflict, so a text keeps a few. */
+  private static final int MAX_RECORD_COUNT = 32;
+
+  /**
+   * Applies the {@link keel.core.Operation.Splice#insertedMarks} of a splice that has replaced
+   * {@code removed} by {@code inserted}, which gave its author the version {@code text}.
+   */
+  void markInsertion(Node family, Text text, Text removed, Run inserted, List<Mark> marks) {
+    int start = text.getRank(inserted.key(), edit.sites);
+    int end = start + inserted.length();
+    Text kept = text.replace(start, inserted.length(), null, "");
+    Map<Markup, Markup> resized = new LinkedHashMap<>();
+    List<Markup> added = new ArrayList<>();
+    for (Mark mark : marks) {
+      Markup requested =
+          new Markup(
+              PackedIds.NONE,
+              text.getKey(Math.max(0, start + mark.from())),
+              text.getKey(start + Math.min(text.length() - start, mark.to()) - 1),
+              Arguments.checkName("mark type", mark.type()),
+              Arguments.checkAttributes(mark.attributes()));
+      Stream<Markup> candidates = Stream.empty();
+      if (mark.from() < 0 || mark.to() > inserted.length()) {
+        candidates = streamOverlapping(family, requested, kept);
+      } else if (mark.to() - mark.from() == inserted.length()) {
+        candidates = streamEmptied(family, requested, kept, start, removed);
+      }
+      candidates
+          .filter(markup -> !resized.containsKey(markup))
+          .findFirst()
+          .ifPresentOrElse(
+              markup -> resized.put(markup, Markups.uniteRanges(markup, requested, edit.sites)),
+              () ->
+                  added.add(
+                      Markups.intersectRanges(
+                          requested,
+                          Markups.copyWithRange(requested, inserted.key(), text.getKey(end - 1)),
+                          edit.sites)));
+    }
+    resizeMarks(family, resized);
+    // The undo of the splice removes these with their characters.
+    added.forEach(markup -> edit.insertEntry(family.id, markup.copy(edit.createId())));
+  }
+
+  /** Returns the marks with the format and a key of {@code range}, the most similar first. */
+  private Stream<Markup> streamOverlapping(Node family, Markup range, Text text) {
+    return family.<Markup>getList(EntryKind.MARK).stream()
+        .filter(markup -> Markups.shareRange(markup, range, edit.sites))
+        .sorted(
+            Comparator.comparingInt(
+                markup ->
+                    countCharacters(Markups.uniteRanges(markup, range, edit.sites), text)
+                        - countCharacters(
+                            Markups.intersectRanges(markup, range, edit.sites), text)));
+  }
+
+  /** Returns the marks of {@code format} whose characters were all removed at {@code index}. */
+  private Stream<Markup> streamEmptied(
+      Node family, Markup format, Text text, int index, Text removed) {
+    return Markups.listPresentAndRemoved(family).stream()
+        .filter(
+            markup ->
+                Markups.haveSameFormat(markup, format)
+                    && text.getRank(markup.first(), edit.sites) == index
+                    && text.getRankAfter(markup.last(), edit.sites) == index)
+        .sorted(Comparator.comparingInt(markup -> -countCharacters(markup, removed)));
+  }
+
+  /**
+   * If {@code part} belongs to a resized element that it touches, extends that over it and returns
+   * true.
+   */
+  boolean tryExtendElement(Node family, Markup part) {
+    List<Markup> ranges =
+        MarkResizes.listRanges(family).stream()
+            .filter(range -> Markups.shareRange(range, part, edit.sites))
+            .toList();
+    for (Markup markup : family.<Markup>getList(EntryKind.MARK)) {
+      if (ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites))
+          && areContiguous(markup, part, family.text)) {
+        resizeMarks(family, Map.of(markup, Markups.uniteRanges(markup, part, edit.sites)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Moves back each end that {@code resize} moved, unless that unmarks what others typed. The
+   * characters that this edit has restored get their mark again.
+   */
+  void revertResize(Node family, Inverse.RevertResize resize) {
+    Markup before = resize.before();
+    Markup after = resize.after();
+    Optional<Markup> restored =
+        Arrays.stream(sliceText(family.text, before).getRuns())
+            .filter(run -> Arrays.stream(run.copies()).anyMatch(edit::isNew))
+            .map(run -> Markups.copyWithRange(before, run.key(), run.getKey(run.length() - 1)))
+            .reduce((first, second) -> Markups.uniteRanges(first, second, edit.sites));
+    List<Markup> present =
+        streamOverlapping(family, Markups.uniteRanges(before, after, edit.sites), family.text)
+            .toList();
+    if (present.isEmpty()) {
+      restored.ifPresent(markup -> edit.insertEntry(family.id, markup.copy(edit.createId())));
+      return;
+    }
+    Markup markup = present.getFirst();
+    Markup reverted =
+        Markups.copyWithRange(
+            markup,
+            revertBound(markup.first(), before.first(), after.first()),
+            revertBound(markup.last(), before.last(), after.last()));
+    if (edit.keys.isOrdered(reverted.last(), reverted.first())) {
+      reverted = restored.orElse(markup);
+    } else if (restored.isPresent() && areContiguous(reverted, restored.get(), family.text)) {
+      reverted = Markups.uniteRanges(reverted, restored.get(), edit.sites);
+    }
+    if (Markups.subtractRange(markup, reverted, family.text, edit.sites).stream()
+        .noneMatch(excluded -> hasWordOfOthers(family.text, excluded))) {
+      resizeMarks(family, Map.of(markup, reverted));
+    }
+  }
+
+  private boolean areContiguous(Markup first, Markup second, Text text) {
+    return countCharacters(Markups.uniteRanges(first, second, edit.sites), text)
+        <= countCharacters(first, text) + countCharacters(second, text);
+  }
+
+  private Text sliceText(Text text, Markup range) {
+    return text.slice(
+        text.getRank(range.first(), edit.sites), text.getRankAfter(range.last(), edit.sites));
+  }
+
+  /** Returns whether others have typed in {@code range}, up to a bound of the undoing author. */
+  private boolean hasWordOfOthers(Text text, Markup range) {
+    return Stream.of(range.first(), range.last())
+            .anyMatch(key -> edit.isByUndoingAuthor(Run.getNewestId(key, 1)))
+        && IntStream.range(
+                text.getRank(range.first(), edit.sites),
+                text.getRankAfter(range.last(), edit.sites))
+            .filter(index -> Character.isLetterOrDigit(text.charAt(index)))
+            .mapToObj(index -> text.slice(index, index + 1).getRuns()[0])
+            .anyMatch(run -> !run.isRestored() && !edit.isByUndoingAuthor(run.getNewestId()));
+  }
+
+  private int[] revertBound(int[] present, int[] before, int[] after) {
+    boolean isOutside =
+        (edit.keys.isOrdered(present, before) && edit.keys.isOrdered(present, after))
+            || (edit.keys.isOrdered(before, present) && edit.keys.isOrdered(after, present));
+    return isOutside ? present : before;
+  }
+
+  /**
+   * Gives each key of {@code resized}, a stored mark or that of a tombstone, the range of its
+   * value. Ids decide how equal ranges nest, so the overlapping marks get new ids too, outermost
+   * first.
+   */
+  private void resizeMarks(Node family, Map<Markup, Markup> resized) {
+    List<Markup> stored = family.getList(EntryKind.MARK);
+    if (resized.entrySet().stream()
+        .allMatch(
+            each ->
+                stored.contains(each.getKey())
+                    && Markups.haveSameValue(each.getKey(), each.getValue()))) {
+      return;
+    }
+    List<Markup> recorded = MarkResizes.listRanges(family);
+    List<Markup> nested =
+        selectOverlapping(stored, selectOverlapping(stored, List.copyOf(resized.values())));
+    List<Markup> replaced =
+        Stream.concat(nested.stream(), resized.keySet().stream()).distinct().toList();
+    List<Markup> pending = new ArrayList<>(replaced);
+    List<Inverse.RevertResize> resizes = new ArrayList<>();
+    while (!pending.isEmpty()) {
+      Markup first = pending.getFirst();
+      List<Markup> versions =
+          pending.stream().filter(other -> areOneElement(first, other, recorded)).toList();
+      pending.removeAll(versions);
+      Markup before = versions.stream().filter(resized::containsKey).findFirst().orElse(first);
+      Markup after =
+          versions.stream()
+              .filter(other -> !Markups.haveSameValue(other, before))
+              .reduce(
+                  resized.getOrDefault(before, before),
+                  (union, other) -> Markups.uniteRanges(union, other, edit.sites));
+      resizes.add(new Inverse.RevertResize(family.id, before, after));
+    }
+    // Between two resizes of one edit, an outer mark can be shorter than its inner one.
+    if (!replaced.stream().allMatch(markup -> edit.isNew(markup.id()))) {
+      resizes.sort(Comparator.comparingInt(each -> -countCharacters(each.before(), family.text)));
+    }
+    int inverseIndex = edit.inverses.size();
+    for (Inverse.RevertResize resize : resizes) {
+      if (!Markups.haveSameValue(resize.before(), resize.after())) {
+        insertRecord(family, resize.before());
+        edit.inverses.add(inverseIndex, resize); // An undo takes the outermost first.
+      }
+      insertRecord(family, resize.after());
+    }
+    replaced.forEach(markup -> edit.removeEntry(family.id, markup.id()));
+    resizes.forEach(each -> edit.insertEntry(family.id, each.after().copy(edit.createId())));
+  }
+
+  /** Within one site, overlapping marks of one format are nested elements. */
+  private boolean areOneElement(Markup first, Markup second, List<Markup> recorded) {
+    if (PackedIds.getSiteIndex(first.id()) == PackedIds.getSiteIndex(second.id())) {
+      return first.id() == second.id();
+    }
+    return Markups.haveSameValue(first, second)
+        || (Markups.shareRange(first, second, edit.sites)
+            && Stream.of(first, second)
+                .allMatch(
+                    each ->
+                        recorded.stream().anyMatch(range -> Markups.haveSameValue(range, each))));
+  }
+
+  /** Returns the {@code marks}, of any format, that share a key with one of {@code ranges}. */
+  private List<Markup> selectOverlapping(List<Markup> marks, List<Markup> ranges) {
+    return marks.stream()
+        .filter(
+            markup ->
+                ranges.stream()
+                    .anyMatch(
+                        range ->
+                            !edit.keys.isOrdered(markup.last(), range.first())
+                                && !edit.keys.isOrdered(range.last(), markup.first())))
+        .toList();
+  }
+
+  private void insertRecord(Node family, Markup range) {
+    List<Markup> records = MarkResizes.listRanges(family);
+    int count = records.size();
+    for (Markup other : records) {
+      if (Markups.haveSameValue(other, range) && edit.isOwnSite(other.id())) {
+        edit.removeEntry(family.id, other.id());
+        count--;
+      }
+    }
+    MarkResizes.listRanges(family).stream()
+        .filter(other -> !edit.isNew(other.id()))
+        .sorted(Comparator.comparing(other -> edit.isOwnSite(other.id())))
+        .limit(Math.max(0, count + 1 - MAX_RECORD_COUNT))
+        .forEach(other -> edit.removeEntry(family.id, other.id()));
+    edit.insertEntry(family.id, MarkResizes.createRecord(edit.createId(), range));
+  }
+
+  private int countCharacters(Markup markup, Text text) {
+    return Markups.countCharacters(markup, text, edit.sites);
+  }
+}
