@@ -227,10 +227,11 @@ export class Draft {
   }
 
   /**
-   * Sends `marks`, outermost first, with the last splice, and returns true, if that is unsent and
+   * Sends `requested`, outermost first, with the last splice, and returns true, if that is unsent and
    * each covers some of its text. One that also covers older text extends the equal mark there.
    */
-  markInsertion(node: NodeId, marks: readonly Mark[]): boolean {
+  markInsertion(node: NodeId, requested: readonly Mark[]): boolean {
+    const marks = requested.filter(({ from, to }) => from < to);
     if (marks.length === 0) return true;
     const last = this.getLastUnsentIntent();
     if (last?.kind !== "splice") return false;

@@ -239,7 +239,7 @@ record CursorOperations(
       new MarkResizer(edit).markInsertion(family, changed, removed, run, insertedMarks);
     }
     if (deleteCount > 0) {
-      marks.removeEmptyMarks(family, removed);
+      marks.removeEmptyMarks(family, removed, changed);
     }
     Revision text = state.text().replaceFamilyText(family.id, changed, edit.sites);
     Surroundings words = Surroundings.of(text, from, from + insert.length());

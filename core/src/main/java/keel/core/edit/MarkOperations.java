@@ -163,15 +163,16 @@ final class MarkOperations {
   }
 
   /**
-   * Removes the marks that have no character left, so that they do not capture later typing. Those
+   * Removes the marks that have no character left, not even in {@code ownVersion}, so that they do not capture later typing. Those
    * without one of the {@code removed} characters belong to hidden sides, and so to no undo.
    */
-  void removeEmptyMarks(Node family, Text removed) {
+  void removeEmptyMarks(Node family, Text removed, Text ownVersion) {
     List<Entry.Markup> marks = family.getList(EntryKind.MARK);
     List<Entry.Markup> emptied = new ArrayList<>(0);
     for (Entry.Markup markup : marks.reversed()) {
       if (family.text.getRank(markup.first(), edit.sites)
               >= family.text.getRankAfter(markup.last(), edit.sites)
+          && Markups.countCharacters(markup, ownVersion, edit.sites) <= 0
           && !removeIfDuplicate(family, markup, marks)) {
         if (Markups.countCharacters(markup, removed, edit.sites) > 0) {
           removeMarkup(family, markup);

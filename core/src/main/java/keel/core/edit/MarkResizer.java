@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import keel.core.tree.TextDifference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,16 +40,19 @@ record MarkResizer(EditContext edit) {
     Map<Markup, Markup> resized = new LinkedHashMap<>();
     List<Markup> added = new ArrayList<>();
     for (Mark mark : marks) {
+      int from = Math.max(0, start + mark.from());
+      int last = start + Math.min(text.length() - start, mark.to()) - 1;
       Markup requested =
           new Markup(
               PackedIds.NONE,
-              text.getKey(Math.max(0, start + mark.from())),
-              text.getKey(start + Math.min(text.length() - start, mark.to()) - 1),
+              text.getKey(Character.isLowSurrogate(text.charAt(from)) ? from + 1 : from),
+              text.getKey(Character.isHighSurrogate(text.charAt(last)) ? last - 1 : last),
               Arguments.checkName("mark type", mark.type()),
               Arguments.checkAttributes(mark.attributes()));
       Stream<Markup> candidates = Stream.empty();
       if (mark.from() < 0 || mark.to() > inserted.length()) {
-        candidates = streamOverlapping(family, requested, kept);
+        // Since the author's version, others may have removed the mark or moved its ends.
+        candidates = Stream.of(streamOverlapping(family, requested, kept), streamRemoved(family, requested, kept), streamVersions(family, requested)).flatMap(stream -> stream);
       } else if (mark.to() - mark.from() == inserted.length()) {
         candidates = streamEmptied(family, requested, kept, start, removed);
       }
@@ -69,10 +73,11 @@ record MarkResizer(EditContext edit) {
     added.forEach(markup -> edit.insertEntry(family.id, markup.copy(edit.createId())));
   }
 
-  /** Returns the marks with the format and a key of {@code range}, the most similar first. */
+  /** Returns the marks with the format and a key of {@code range}, the most similar and own ones first. */
   private Stream<Markup> streamOverlapping(Node family, Markup range, Text text) {
     return family.<Markup>getList(EntryKind.MARK).stream()
         .filter(markup -> Markups.shareRange(markup, range, edit.sites))
+        .sorted(Comparator.comparing(markup -> !edit.isOwnSite(markup.id())))
         .sorted(
             Comparator.comparingInt(
                 markup ->
@@ -98,18 +103,24 @@ record MarkResizer(EditContext edit) {
    * true.
    */
   boolean tryExtendElement(Node family, Markup part) {
+    Optional<Markup> element = streamVersions(family, part).filter(markup -> areContiguous(markup, part, family.text)).findFirst();
+    element.ifPresent(markup -> resizeMarks(family, Map.of(markup, Markups.uniteRanges(markup, part, edit.sites))));
+    return element.isPresent();
+  }
+
+  /** Returns the marks that share keys with the same resize record as {@code part}. */
+  private Stream<Markup> streamVersions(Node family, Markup part) {
     List<Markup> ranges =
         MarkResizes.listRanges(family).stream()
             .filter(range -> Markups.shareRange(range, part, edit.sites))
             .toList();
-    for (Markup markup : family.<Markup>getList(EntryKind.MARK)) {
-      if (ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites))
-          && areContiguous(markup, part, family.text)) {
-        resizeMarks(family, Map.of(markup, Markups.uniteRanges(markup, part, edit.sites)));
-        return true;
-      }
-    }
-    return false;
+    return family.<Markup>getList(EntryKind.MARK).stream().filter(markup -> ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites)));
+  }
+
+  /** Returns the marks at {@code range} that were removed with characters of {@code version}. */
+  private Stream<Markup> streamRemoved(Node family, Markup range, Text version) {
+    return Markups.listPresentAndRemoved(family).stream().filter(markup -> Markups.shareRange(markup, range, edit.sites)
+       && TextDifference.compute(sliceText(version, markup), family.text, edit.sites).stream().anyMatch(difference -> difference.deleteCount() > 0));
   }
 
   /**
@@ -236,7 +247,7 @@ record MarkResizer(EditContext edit) {
     return Markups.haveSameValue(first, second)
         || (Markups.shareRange(first, second, edit.sites)
             && Stream.of(first, second)
-                .allMatch(
+                .anyMatch(
                     each ->
                         recorded.stream().anyMatch(range -> Markups.haveSameValue(range, each))));
   }

@@ -75,12 +75,18 @@ final class MarkReverter {
   /** If a longer mark replaced {@code markup}, it returns only where others have left that one. */
   void revertRemoval(Node family, Markup markup) {
     int siteIndex = PackedIds.getSiteIndex(markup.id());
-    if (listOverlapping(family, markup).stream()
+    List<Markup> overlapping = listOverlapping(family, markup);
+    if (overlapping.stream()
         .anyMatch(
             other ->
                 Markups.haveSameValue(other, markup)
                     && restoredSites.getOrDefault(other.id(), -1) != siteIndex)) {
       return; // An earlier revert or a resolution has brought it back.
+    }
+    if (!overlapping.isEmpty()
+        && overlapping.stream().noneMatch(other -> restoredSites.containsKey(other.id()))
+        && new MarkResizer(edit).tryExtendElement(family, markup)) {
+      return;
     }
     getList(changed, family).reversed().stream()
         .filter(each -> Markups.shareRange(each.added, markup, edit.sites))
@@ -106,7 +112,7 @@ final class MarkReverter {
     int start = edit.inverses.size();
     Text before = family.text;
     splice.run();
-    for (Markup markup : getList(removed, family)) {
+    for (Markup markup : getList(removed, family).reversed()) {
       if (Markups.countCharacters(markup, before, edit.sites) > 0
           && Markups.countCharacters(markup, family.text, edit.sites) == 0) {
         marks.insertTombstone(family, markup);

@@ -163,7 +163,8 @@ final class TextOperations {
       return;
     }
     if (splice.removed().length() > 0) {
-      marks.removeEmptyMarks(family, splice.removed()); // An undo restores them after their text.
+      // An undo restores the marks after their text.
+      marks.removeEmptyMarks(family, splice.removed(), family.text);
     }
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     if (SideReverter.hasBaseOfSide(before, range)) {
