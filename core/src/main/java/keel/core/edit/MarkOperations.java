@@ -163,8 +163,9 @@ final class MarkOperations {
   }
 
   /**
-   * Removes the marks that have no character left, not even in {@code ownVersion}, so that they do not capture later typing. Those
-   * without one of the {@code removed} characters belong to hidden sides, and so to no undo.
+   * Removes the marks that have no character left, not even in {@code ownVersion}, so that they do
+   * not capture later typing. Those without one of the {@code removed} characters belong to hidden
+   * sides, and so to no undo.
    */
   void removeEmptyMarks(Node family, Text removed, Text ownVersion) {
     List<Entry.Markup> marks = family.getList(EntryKind.MARK);

@@ -1,6 +1,5 @@
 package keel.core.edit;
 
-import keel.core.tree.TextDifference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import keel.core.state.Run;
 import keel.core.state.Text;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
+import keel.core.tree.TextDifference;
 
 /**
  * Changes the range of a mark, which stays one element. An extension keeps the keys of removed
@@ -52,7 +52,12 @@ record MarkResizer(EditContext edit) {
       Stream<Markup> candidates = Stream.empty();
       if (mark.from() < 0 || mark.to() > inserted.length()) {
         // Since the author's version, others may have removed the mark or moved its ends.
-        candidates = Stream.of(streamOverlapping(family, requested, kept), streamRemoved(family, requested, kept), streamVersions(family, requested)).flatMap(stream -> stream);
+        candidates =
+            Stream.of(
+                    streamOverlapping(family, requested, kept),
+                    streamRemoved(family, requested, kept),
+                    streamVersions(family, requested))
+                .flatMap(stream -> stream);
       } else if (mark.to() - mark.from() == inserted.length()) {
         candidates = streamEmptied(family, requested, kept, start, removed);
       }
@@ -73,7 +78,10 @@ record MarkResizer(EditContext edit) {
     added.forEach(markup -> edit.insertEntry(family.id, markup.copy(edit.createId())));
   }
 
-  /** Returns the marks with the format and a key of {@code range}, the most similar and own ones first. */
+  /**
+   * Returns the marks with the format and a key of {@code range}, the most similar and own ones
+   * first.
+   */
   private Stream<Markup> streamOverlapping(Node family, Markup range, Text text) {
     return family.<Markup>getList(EntryKind.MARK).stream()
         .filter(markup -> Markups.shareRange(markup, range, edit.sites))
@@ -103,8 +111,13 @@ record MarkResizer(EditContext edit) {
    * true.
    */
   boolean tryExtendElement(Node family, Markup part) {
-    Optional<Markup> element = streamVersions(family, part).filter(markup -> areContiguous(markup, part, family.text)).findFirst();
-    element.ifPresent(markup -> resizeMarks(family, Map.of(markup, Markups.uniteRanges(markup, part, edit.sites))));
+    Optional<Markup> element =
+        streamVersions(family, part)
+            .filter(markup -> areContiguous(markup, part, family.text))
+            .findFirst();
+    element.ifPresent(
+        markup ->
+            resizeMarks(family, Map.of(markup, Markups.uniteRanges(markup, part, edit.sites))));
     return element.isPresent();
   }
 
@@ -114,13 +127,21 @@ record MarkResizer(EditContext edit) {
         MarkResizes.listRanges(family).stream()
             .filter(range -> Markups.shareRange(range, part, edit.sites))
             .toList();
-    return family.<Markup>getList(EntryKind.MARK).stream().filter(markup -> ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites)));
+    return family.<Markup>getList(EntryKind.MARK).stream()
+        .filter(
+            markup ->
+                ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites)));
   }
 
   /** Returns the marks at {@code range} that were removed with characters of {@code version}. */
   private Stream<Markup> streamRemoved(Node family, Markup range, Text version) {
-    return Markups.listPresentAndRemoved(family).stream().filter(markup -> Markups.shareRange(markup, range, edit.sites)
-       && TextDifference.compute(sliceText(version, markup), family.text, edit.sites).stream().anyMatch(difference -> difference.deleteCount() > 0));
+    return Markups.listPresentAndRemoved(family).stream()
+        .filter(
+            markup ->
+                Markups.shareRange(markup, range, edit.sites)
+                    && TextDifference.compute(sliceText(version, markup), family.text, edit.sites)
+                        .stream()
+                        .anyMatch(difference -> difference.deleteCount() > 0));
   }
 
   /**

@@ -64,7 +64,8 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
             .sum();
     // An undo adds an older mark again, and so does a removal of a part of it.
     return count > 0
-        && MarkResizes.listRanges(family).stream().noneMatch(range -> Markups.shareRange(range, markup, sites))
+        && MarkResizes.listRanges(family).stream()
+            .noneMatch(range -> Markups.shareRange(range, markup, sites))
         && count == Markups.countCharacters(markup, family.text, sites)
         && family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
             .noneMatch(

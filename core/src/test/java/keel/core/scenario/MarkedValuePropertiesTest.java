@@ -12,7 +12,9 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Three authors type, undo and choose in one quantity, and see each other's edits at random times. */
+/**
+ * Three authors type, undo and choose in one quantity, and see each other's edits at random times.
+ */
 class MarkedValuePropertiesTest {
   private static final List<String> TYPES = List.of("quantity", "value");
   private static final int START = "To ".length();
@@ -25,7 +27,8 @@ class MarkedValuePropertiesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a splice against an old revision can miss a resize, and a skipped redo can reverse the nesting",
+      value =
+          "a splice against an old revision can miss a resize, and a skipped redo can reverse the nesting",
       withExceptions = AssertionError.class)
   void allDigitsStayInOneQuantityInRareSchedules() {
     checkSeeds(1000, 20_000);
@@ -58,7 +61,8 @@ class MarkedValuePropertiesTest {
       int kind = random.nextInt(6);
       if (kind < 3) {
         lastEdits[index] = peer.apply(splice);
-        trace.append(" types(" + splice.offset() + "," + splice.deleteCount() + "," + splice.insert() + ")");
+        trace.append(
+            " types(" + splice.offset() + "," + splice.deleteCount() + "," + splice.insert() + ")");
       } else if (kind == 3 && lastEdits[index] != null) {
         peer.restart();
         lastEdits[index] = peer.undoEdit(lastEdits[index]);
@@ -69,7 +73,8 @@ class MarkedValuePropertiesTest {
       }
       String digits = readDigits(peer);
       trace.append(" ").append(digits);
-      List<String> expected = TYPES.stream().filter(_ -> !digits.isEmpty()).map(type -> type + ":" + digits).toList();
+      List<String> expected =
+          TYPES.stream().filter(_ -> !digits.isEmpty()).map(type -> type + ":" + digits).toList();
       if (!peer.describeMarks("t").equals(expected)) {
         trace.append(" gave ").append(peer.describeMarks("t"));
         return false;
@@ -87,7 +92,19 @@ class MarkedValuePropertiesTest {
     int from = random.nextInt(length + 1);
     int deleteCount = random.nextInt(length - from + 1);
     String insert = deleteCount > 0 && random.nextInt(4) == 0 ? "" : "" + random.nextInt(10);
-    List<Mark> marks = TYPES.stream().filter(_ -> !insert.isEmpty()).map(type -> new Mark(-from, length - from - deleteCount + 1, type, Map.of())).toList();
-    return new Operation.Splice(peer.getId("t"), START + from, deleteCount, insert, peer.getRevision("t"), cursor, peer.getNode("t").marks(), marks);
+    List<Mark> marks =
+        TYPES.stream()
+            .filter(_ -> !insert.isEmpty())
+            .map(type -> new Mark(-from, length - from - deleteCount + 1, type, Map.of()))
+            .toList();
+    return new Operation.Splice(
+        peer.getId("t"),
+        START + from,
+        deleteCount,
+        insert,
+        peer.getRevision("t"),
+        cursor,
+        peer.getNode("t").marks(),
+        marks);
   }
 }

@@ -17,13 +17,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Two authors correct one marked value with the editor's requests, in all pairs of corrections. */
 class MarkedValueTest {
   /** Types {@code keys} over a selection; {@code <} is Backspace. */
-  private record Correction(int from, int to, String keys, boolean isMarked) {
+  record Correction(int from, int to, String keys, boolean isMarked) {
     Correction(int from, int to, String keys) {
       this(from, to, keys, true);
     }
   }
 
-  private record Value(String text, List<Mark> marks, List<Correction> corrections) {
+  record Value(String text, List<Mark> marks, List<Correction> corrections) {
     @Override
     public String toString() {
       return text;

@@ -19,6 +19,7 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.text.Marks;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.PictureReferences;
@@ -347,10 +348,25 @@ public final class Presenter {
     return references.generateWords(new Markup("xref", attributes, holder, true), false);
   }
 
-  /** Presents the element {@code mark} of the text of {@code node} by itself. */
+  /**
+   * Presents the element {@code mark} of the text of {@code node}, without the marks that enclose
+   * it.
+   */
   public PresentedText presentMark(NodeView node, Mark mark) {
+    List<Mark> clipped =
+        Marks.sliceMarks(
+            node.marks().stream()
+                .filter(
+                    other ->
+                        other.from() > mark.from()
+                            || other.to() < mark.to()
+                            || other.to() - other.from() == mark.to() - mark.from())
+                .toList(),
+            mark.from(),
+            mark.to(),
+            0);
     return presentContent(
-        node, new InlineContent(node.text(), node.marks()).extractRange(mark.from(), mark.to()));
+        node, new InlineContent(node.text().substring(mark.from(), mark.to()), clipped));
   }
 
   /** Presents {@code content}, a part of the text of {@code holder}, by itself. */
