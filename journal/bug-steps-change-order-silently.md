@@ -37,6 +37,24 @@ Ordering a child's crossing by its id listed conflicts for one author across a r
 placement decides now. Pruning keep markers once for each edit fixed neither of its two seeds. A record of both neighbours at
 every insert was rejected on paper: each insert would become a conflict candidate.
 
-**Open:** The expected failures of `KnownTreeFaultsTest`; no fix was built for them. About half of the remaining reports of a changed order
-look like a fault of the checker: an author moves a section and outdents a step from it, and the checker exempts that step's words,
-but not those of a substep that a colleague added. The rule was not changed.
+## A third search
+
+From seed 10000000, 27 of 100,000 `nesting` histories and 6 of 100,000 `structure` histories failed. Ten were [a redo](bug-redo-overrides-later-move.md).
+Three were a fault of the checker: it exempted a step that was moved in its section and then outdented, but not a substep that a colleague had added to it.
+
+| Cause | Fix |
+| --- | --- |
+| The undo of a join put the text after a concurrent insert. A restore left it behind its moved host. | Its key is adjacent to the host. The restore is a `concurrent_join`. |
+| The undo of a move left a concurrent insert, or an indented part, behind. | `concurrent_split` |
+| An indent or outdent left a part that was concurrently split off and deleted. | `changed_order` on that part |
+| An outdent closed a displacement whose cause was deleted at the time, or dropped its ancestor's context. | It keeps both. |
+| Content left a node after an undo, whose placement is older than the crossing. | `CarriedContent` also compares the crossings' ids. |
+| A part of joined text outlived the deletion of an ancestor, or missed a move. | `concurrent_join` |
+| An overridden join returned after its host was moved. | The move writes a keep marker. |
+| An edit and its undo renewed a boundary copy, or pruned a target or a colleague's join. | They leave those; two more targets of other sites are kept. |
+
+**Failed attempts:** Requiring a boundary copy of an ancestor's deletion, and treating every keep marker of an undone move as an insert, each listed
+conflicts in one author's history. Writing the keep marker again at the redo of an insert did not fix seed 11149627, whose successor is joined by then.
+Not retiring a rejected move fixed its redo, but not the undo of that redo (21071997).
+
+**Open:** The expected failures of `KnownTreeFaultsTest`. No fix was built for those that the attempts do not name.

@@ -62,6 +62,18 @@ test("a queued step keeps its position after its sibling is indented", async ({ 
   );
 });
 
+test("a queued split lists a step that was indented meanwhile", async ({ openSection }) => {
+  const steps = ["Stop it. Drain it.", "Open"].map((text) => createLine("step", text));
+  const section = await openSection(createLine("procedure", "", ...steps));
+  const getId = await indexNodes(section.peer);
+  await section.selectText("Stop it. |Drain it.");
+  const node = getId("Open");
+  const operation = { op: "move", node, parent: getId("Stop it. Drain it.") } as const;
+  await raceQueue(section, () => pressKeys(section.page, "Enter"), operation);
+  await openPanel(section.page, "Conflicts");
+  await expect(section.page.getByText("The order has changed")).toBeVisible();
+});
+
 test("a queued deletion keeps a section that was moved in", async ({ openSection }) => {
   const section = await openSection(createParagraph("End"), createSection("Spares", "None"));
   const getId = await indexNodes(section.peer);

@@ -6,7 +6,10 @@ import type { Intent } from "./intents";
 const getSite = (id: string) => id.split("-")[0];
 const getCounter = (id: string) => parseInt(id.split("-")[1]!, 36);
 
-/** Gives the inserts, moves and deletes of a session their base versions. */
+/** These intents have a base version, as do the operations `move` and `delete`. */
+export const VERSIONED_KINDS = new Set<Intent["kind"]>(["insert", "splitText", "joinText"]);
+
+/** Gives the structural intents of a session their base versions. */
 export class BaseVersions {
   private pageVersion: string | undefined;
 
@@ -19,7 +22,9 @@ export class BaseVersions {
   /** `intent` gets no version, and so acts on the current state, if none covers all that it names. */
   assignVersion(model: PageModel, intent: Intent): void {
     const operation = intent.kind === "operation" ? intent.operation : undefined;
-    if (intent.kind === "insert" || operation?.op === "move") intent.baseVersion = this.pageVersion;
+    if (VERSIONED_KINDS.has(intent.kind) || operation?.op === "move") {
+      intent.baseVersion = this.pageVersion;
+    }
     if (operation?.op !== "delete") return;
     if (isLoaded(model, operation.node)) intent.baseVersion = this.pageVersion;
   }

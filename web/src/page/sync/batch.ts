@@ -13,7 +13,7 @@ import {
   type LocalNode,
   type SeenText,
 } from "./intents";
-import { mergeVersions } from "./base-version";
+import { mergeVersions, VERSIONED_KINDS } from "./base-version";
 import { applyIntent, findMarkRanges, locateSplice, previewIntents } from "./preview";
 
 /** A request that is stored before it is sent, and repeated unchanged until it has an answer. */
@@ -127,7 +127,7 @@ function canJoinBatch(intent: Intent, first: Intent, localIds: Set<string>) {
 }
 
 function isStructural(intent: Intent): boolean {
-  if (intent.kind !== "operation") return intent.kind === "insert";
+  if (intent.kind !== "operation") return VERSIONED_KINDS.has(intent.kind);
   return intent.operation.op === "move" || intent.operation.op === "delete";
 }
 

@@ -139,14 +139,18 @@ record BoundaryCopies(EditContext edit) {
     listChildBoundaryKeys(node).forEach(key -> removeAnchorCopies(node.childFamily, key, owner));
   }
 
-  /** Returns whether a value of {@code part} has been written since it was last split off. */
+  /**
+   * Returns whether a value of {@code part} has been written since it was last split off, or
+   * restored by another site.
+   */
   boolean hasValueCopy(Node part) {
     EntryKind kind = part.getSplitKind();
     return Arrays.stream(part.getEntries())
         .anyMatch(
             entry ->
-                entry instanceof Entry.Value
-                    && !listCopies(part.getFamily(kind), kind, entry.id()).isEmpty());
+                entry instanceof Entry.Value value
+                    && (PackedIds.getSiteIndex(value.origin()) != PackedIds.getSiteIndex(value.id())
+                        || !listCopies(part.getFamily(kind), kind, entry.id()).isEmpty()));
   }
 
   private List<Entry.Boundary> listCopies(long family, EntryKind kind, long owner) {

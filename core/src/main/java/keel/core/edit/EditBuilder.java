@@ -339,7 +339,7 @@ public final class EditBuilder {
   }
 
   private void applyInverses(List<Inverse> inverses) {
-    if (new MergedCells(edit, workspace.view()).wouldDropValue(inverses)) {
+    if (new MergedCells(edit, workspace.view()).wouldDropOrDuplicateValue(inverses)) {
       edit.reportSkipped(inverses.getFirst().node());
       return;
     }

@@ -1,5 +1,7 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Blob;
@@ -187,8 +189,12 @@ record KeepMarkers(EditContext edit) {
 
   /** Returns the node that follows the subtree of the visible {@code node} in document order. */
   @Nullable Node findSuccessor(Node node) {
+    // With the moves of this edit, the placements that its author saw can form a cycle.
+    LongSet visitedIds = new LongOpenHashSet();
     for (Node ancestor = node;
-        edit.getSeenTree().isVisible(ancestor) && ancestor.placement.family() != PackedIds.NONE;
+        visitedIds.add(ancestor.id)
+            && edit.getSeenTree().isVisible(ancestor)
+            && ancestor.placement.family() != PackedIds.NONE;
         ancestor = edit.nodes.getOwner(edit.getSeenTree().getPlacement(ancestor))) {
       Node sibling = findNextSibling(ancestor);
       if (sibling != null) {

@@ -37,8 +37,8 @@ record MergedCells(EditContext edit, DocumentView view) {
     return List.of();
   }
 
-  /** Returns whether {@code inverses} would leave a part of a merged cell without its one value. */
-  boolean wouldDropValue(List<Inverse> inverses) {
+  /** Returns whether {@code inverses} would drop or duplicate the value of a merged cell. */
+  boolean wouldDropOrDuplicateValue(List<Inverse> inverses) {
     return wouldSeparateColumns(inverses) || wouldRestoreCopyBesideSource(inverses);
   }
 

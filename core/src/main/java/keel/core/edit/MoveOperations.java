@@ -244,7 +244,7 @@ final class MoveOperations {
     if (node.state != NodeState.LIVE
         || !canReturn(node, move.key(), move.previous())
         || isJoinedSince(nodes.getOwner(move.previous()), node.placement.timestamp())
-        || wouldRevealMoveIntoJoinedNode(node)
+        || wouldRevealWrongMove(node)
         || crossings.wouldReorder(node, move.key(), node.placement, move.previous())
         || hasContentBetweenRegroupedParts(node)) {
       return false;
@@ -266,7 +266,10 @@ final class MoveOperations {
     crossings.recordReturn(node, node.placement, move.previous());
     if (canWithdraw(node, move.previous()) && (hides || move.prior().state() == NodeState.LIVE)) {
 
-      withdrawTarget(node, isMoved, hides);
+      // The withdrawal of a restore can put a concurrent move in effect.
+      boolean revealsMove =
+          !Candidates.getNext(node, node.placement).hasSamePosition(node.placement);
+      withdrawTarget(node, isMoved || revealsMove, hides);
     } else if (isMoved) {
       Entry.Placement undone = node.placement;
       edit.runWithoutInverses(() -> returnNode(node, move.previous()));
@@ -379,11 +382,17 @@ final class MoveOperations {
         && parent.getDeleteMarkers().stream().anyMatch(marker -> marker.timestamp() >= timestamp);
   }
 
-  /** As {@link #isJoinedSince}, for the concurrent move that an undo would put in effect. */
-  private boolean wouldRevealMoveIntoJoinedNode(Node node) {
+  /**
+   * Returns whether an undo would put a concurrent move in effect that leads into a joined node, or
+   * that another author's restore has overridden.
+   */
+  private boolean wouldRevealWrongMove(Node node) {
     return Candidates.listLosingTargets(node).stream()
         .limit(1)
-        .anyMatch(target -> Joins.findHost(nodes, target.family()) != target.family());
+        .anyMatch(
+            target ->
+                !edit.isByUndoingAuthor(node.placement.id())
+                    || Joins.findHost(nodes, target.family()) != target.family());
   }
 
   /** Returns whether the target in effect is the node's own, and replaced {@code previous}. */

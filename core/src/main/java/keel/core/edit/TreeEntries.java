@@ -255,13 +255,17 @@ final class TreeEntries {
       boolean isCurrent =
           placement.id() == node.placement.id()
               || (placement.kind() == EntryKind.TARGET && !node.isSuperseded(placement.id()));
-      // The undos of all this site's moves return to the latest ones of other sites.
+      // The undos of all this site's moves return to the latest ones of other sites, whose authors
+      // may undo those concurrently.
       boolean isBase =
           !edit.isOwnSite(placement.id())
               && otherSiteTargets.stream()
-                  .noneMatch(
-                      later ->
-                          later.supersedes(placement.id()) || placement.kind() != EntryKind.TARGET);
+                      .filter(
+                          later ->
+                              later.supersedes(placement.id())
+                                  || placement.kind() != EntryKind.TARGET)
+                      .count()
+                  <= RECENT_PLACEMENT_COUNT;
       if (!edit.isOwnSite(placement.id())) {
         otherSiteTargets.add(placement);
       }

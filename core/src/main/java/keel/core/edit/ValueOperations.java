@@ -132,7 +132,12 @@ final class ValueOperations {
     long id = edit.createId();
     edit.insertEntry(
         node.id, value.withIds(id, value.origin() == PackedIds.NONE ? id : value.origin()));
-    if (!value.isInitial()) {
+    // Whoever can undo the split has seen the values of their own site.
+    boolean isKnownToSplitter =
+        value.origin() != PackedIds.NONE
+            && PackedIds.getSiteIndex(value.origin()) == PackedIds.getSiteIndex(node.id)
+            && !edit.isOwnSite(node.id);
+    if (!value.isInitial() && !isKnownToSplitter) {
       copies.copyStart(node, id);
     }
   }

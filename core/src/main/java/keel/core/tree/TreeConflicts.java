@@ -199,6 +199,9 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     }
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       deletion.addLateText(segment.slice().getText(), ids);
+      if (nodes.getRules() != MergeRules.FORMAT_2) {
+        deletion.excludeUndoneRemovals(segment.slice().family(), segment.slice().getText(), ids);
+      }
     }
     ids.addAll(JoinConflicts.findUnseenJoins(nodes, text, deletion));
     // The deleter may have seen the text in a host that has been moved away.

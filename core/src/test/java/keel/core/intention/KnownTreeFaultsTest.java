@@ -231,16 +231,30 @@ class KnownTreeFaultsTest {
       withExceptions = AssertionError.class)
   void overlappingRegroupingsLeaveNoChangedOrder() {
     checkSeeds(
-        WorkloadType.NESTING, 8441949, 8516264, 10000973, 10049051, 11074358, 11125502, 11149627);
+        WorkloadType.NESTING,
+        8441949,
+        8516264,
+        10000973,
+        10049051,
+        11074358,
+        11125502,
+        11149627,
+        21076808,
+        21079760);
+  }
+
+  @Test
+  void undoneEditKeepsOtherEntries() {
+    checkSeeds(WorkloadType.NESTING, 8047872);
+    checkSeeds(WorkloadType.STRUCTURE, 10001017, 20034394);
   }
 
   @Test
   @ExpectedToFail(
-      value = "the undone edit has pruned or renewed an entry",
+      value = "the undo leaves the skip marker of its move",
       withExceptions = AssertionError.class)
-  void undoneEditKeepsOtherEntries() {
-    checkSeeds(WorkloadType.NESTING, 8047872, 8233810);
-    checkSeeds(WorkloadType.STRUCTURE, 10001017);
+  void undoneMoveRetiresNoRejectedMove() {
+    checkSeeds(WorkloadType.NESTING, 8233810);
   }
 
   @Test
@@ -257,7 +271,22 @@ class KnownTreeFaultsTest {
       value = "each deleter copies the cell into another row",
       withExceptions = AssertionError.class)
   void twoDeletionsDivideNoMergedCell() {
-    checkSeeds(WorkloadType.TABLES, 12013964);
+    checkSeeds(WorkloadType.TABLES, 12013964, 20020109);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "concurrent edits have changed the entries of the undone edit",
+      withExceptions = AssertionError.class)
+  void redoAndItsUndoRestoreTheirStates() {
+    checkSeeds(WorkloadType.NESTING, 20025420, 21071997);
+    checkSeeds(WorkloadType.STRUCTURE, 21016881, 21076228);
+    checkSeeds(WorkloadType.SPANS, 20017688);
+  }
+
+  @Test
+  void deletionOfAMergedCellKeepsItsColumns() {
+    checkSeeds(WorkloadType.TABLES, 20000950, 20046744);
   }
 
   private static void checkSeeds(WorkloadType type, long... seeds) {

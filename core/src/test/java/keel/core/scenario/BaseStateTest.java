@@ -22,6 +22,7 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that names the state that its author saw merges as a concurrent edit does. */
 class BaseStateTest {
@@ -377,5 +378,28 @@ class BaseStateTest {
         .flatMap(conflict -> conflict.sides().stream())
         .map(Conflict.Side::value)
         .toList();
+  }
+
+  /** See journal/bug-delayed-request-reorders-steps.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deletionCoversOwnEditWithoutUndoHistory() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    List<Id> version = List.of(peer.log.getLast().getId());
+    Id ownEdit = peer.replaceText("a", "one", "first");
+    peer.restartWithoutUndoHistory();
+    peer.apply(
+        new Operation.Delete(peer.getId("C")),
+        new Operation.Base(version, Map.of(), List.of(ownEdit)));
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void moveIntoAChildThatHasLeftTerminates() {
+    Peer result =
+        runRequest(
+            peer -> new Operation.Move(peer.getId("D"), peer.getId("x"), Position.LAST),
+            peer -> peer.moveNode("x", "E", 1));
+    assertThat(result.renderTree()).endsWith("E(y'six' x'five'(D)))");
   }
 }

@@ -526,4 +526,18 @@ class JoinTest {
     peer.spliceText("q", 0, 0, "Set 50 Nm. ");
     JOIN.accept(peer);
   }
+
+  @Test
+  void undoneReplacementInJoinedTextIsNoEditOfADeletedNode() {
+    List<Peer> peers = Scenario.createPeers("P(s'Stop. ' t'Set 50 Nm')", 2);
+    Peer peer = peers.getFirst();
+    peer.joinText("t", "s");
+    Peer.synchronize(peers);
+    peers.getLast().deleteNode("s");
+    Id undo = peer.undoEdit(peer.replaceText("s", "50", "65"));
+    Peer.synchronize(peers);
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.undoEdit(undo);
+    assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:s");
+  }
 }

@@ -328,4 +328,23 @@ class OverriddenEditTest {
     Peer.synchronize(peers);
     assertThat(peer.getText("q")).isEqualTo("Open. Wait. Lock.");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void undoneRestoreExposesNoMoveToADeletion(int undoerIndex) {
+    List<Peer> peers = Scenario.createPeers("P(x Q)", 3);
+    peers.getLast().deleteNode("x");
+    Peer.synchronize(peers);
+    Id firstRestore = peers.get(0).restoreNode("x");
+    peers.get(0).moveNode("x", "Q", 0);
+    peers.get(0).relabelNode("Q", "R");
+    List.of("A", "B", "P").forEach(label -> peers.get(1).relabelNode("P", label));
+    Id laterRestore = peers.get(1).restoreNode("x");
+    Peer.synchronize(peers);
+    assertThat(peers.getLast().renderTree()).isEqualTo("P(x R)");
+    peers.get(undoerIndex).undoEdit(undoerIndex == 0 ? firstRestore : laterRestore);
+    peers.getLast().deleteNode("Q");
+    Peer.synchronize(peers);
+    assertThat(peers.getLast().renderTree()).isEqualTo(undoerIndex == 0 ? "P(x)" : "P(R*(x))");
+  }
 }
