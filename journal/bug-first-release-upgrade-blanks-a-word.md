@@ -14,3 +14,5 @@
 - **Tests:** `unchangedWordStaysWhenNeitherFormatKnowsTheTextBeforeIt` and `wordThatBothFormatsReplaceLeavesNoSpace` in `FormatOneEditsTest`;
   `TextPruningTest.unchangedWordAfterPrunedWordsOfTwoAuthorsIsShown`.
 - **Cost:** the last key of such a gap has one more segment. A gap of 0.2.0 lacks the fact.
+- **Open:** a word that both authors changed before they pruned is still blank (`numberThatTwoPruningAuthorsChangedShowsOneOfTheirVersions`, expected to fail), as the state
+  has neither version whole. With the limit lowered to 4 tombstones, the fuzzer still blanked the first word in 4 of 1,500 histories, against 167 of 300 before.

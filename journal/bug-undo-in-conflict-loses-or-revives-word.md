@@ -13,3 +13,6 @@
 | A withdrawal closed a side of equal text that also held another author's undo. | It closes only a side with the same base. | `withdrawalKeepsAnotherAuthorsUndoInTheSameSide` |
 
 - **Cost:** these conflicts stay listed. A resolved one can be listed again if a concurrent merge gave its side another base.
+- **Open:** none of the 20,000 histories loses a word now, but one shows an undone word (`wordStaysUndoneWhenTwoOtherAuthorsUndoTheirSides`, expected to fail).
+  Its author undid it while it was shown to them, which writes no withdrawal. **Failed attempt:** listing a conflict where a promoted word has an unseen removal by its author.
+  That fixed the case, but listed a side a second time and without its marks (`KnownTextFaultsTest.undoOfARedoShowsTheSameSide`).

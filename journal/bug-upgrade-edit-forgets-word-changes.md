@@ -12,3 +12,6 @@
 - **Tests:** `concurrentSplicesShowOnlyAuthoredWordsAfterEachAuthorHasEditedAgain`, `deletionOfFormatOneFusesNoWordAfterAnotherEdit` and
   `typingOfASiteWithoutAHeadDoesNotFuseWithAWordOfFormatOne` in `FormatOneEditsTest`.
 - **Cost:** a paragraph keeps the word changes of 0.1.0 for good, and each merge of it reads its whole text. Not timed.
+- **Open:** of 2,500 such histories, one shows a fragment and ten have a fused word in a side, each in a listed conflict
+  (`lateDeletionBesideAStoredConflictOfFormatOneShowsNoFragment`, expected to fail). **Failed attempt:** a gap wherever a recorded word cannot be aligned.
+  The same history then fused two other words.

@@ -7,4 +7,5 @@
   and its characters are gone, and nothing else records that.
 - **Test:** `FormatTwoEditsTest.undoRemovesNoExponentFromAConcurrentVersion`.
 - **Cost:** one more entry for each such mark, also in a new manual, as a mark does not say which release wrote it.
-- **Limit:** if both edits were made on 0.2.0, neither wrote a record, and the merged state has none to read. The conflict is listed.
+- **Open:** if both edits were made on 0.2.0, neither wrote a record, and the merged state has none to read. The history has the mark, but a merge must give
+  the same result on a peer without history. The conflict is listed (`undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo`, expected to fail).

@@ -26,6 +26,7 @@ import keel.core.text.Words;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges and reverts edits that release 0.1.0 made; see testkit/fixtures/WriteEdits.java. */
 class FormatOneEditsTest {
@@ -228,6 +229,19 @@ class FormatOneEditsTest {
 
     assertThat(Words.split(peers.getLast().getText("p")))
         .isSubsetOf(Words.split("First box " + TEXT));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the version of format 1 has a word whose conflict was already stored",
+      withExceptions = AssertionError.class)
+  void lateDeletionBesideAStoredConflictOfFormatOneShowsNoFragment() {
+    Peer peer = createPeer(1);
+    readBranches("changed letter").forEach(branch -> peer.receiveEdits(branch.edits));
+    peer.spliceText("p", 0, 0, "Stop. ");
+    peer.receiveEdits(readEdits("deletion"));
+
+    assertThat(Words.split(peer.getText("p"))).isSubsetOf(Words.split("Stop. noFw nJw " + TEXT));
   }
 
   @Test

@@ -11,8 +11,10 @@ import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Mark;
 import keel.core.document.Document;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges edits that release 0.2.0 made; see testkit/fixtures/WriteFormatTwoEdits.java. */
 class FormatTwoEditsTest {
@@ -39,6 +41,17 @@ class FormatTwoEditsTest {
 
     peer.spliceText("p", 0, 0, "Stop. ");
     assertThat(String.join("|", listVersions(peer))).isEqualTo("Stop. " + expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "neither edit records the mark", withExceptions = AssertionError.class)
+  void undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo() {
+    List<Edit> edits = readEdits("undone exponent");
+    Peer peer = new Peer(Map.of("p", Document.listCreatedNodes(edits.getFirst()).getFirst()), 1);
+    peer.receiveEdits(edits);
+    peer.receiveEdits(readEdits("changed base of the exponent"));
+
+    assertThat(listVersions(peer)).anyMatch(version -> version.contains("20^6"));
   }
 
   static List<Edit> readEdits(String name) {

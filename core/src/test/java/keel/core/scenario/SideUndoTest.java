@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import keel.core.Conflict;
 import keel.core.Id;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Undoes numbers that several authors typed at one point. In a history, {@code A+1} is A typing
@@ -60,6 +62,14 @@ class SideUndoTest {
   @ValueSource(strings = {"B+1 A+2 C<B B-1 C+3 A<C B<A A-2 B."})
   void withdrawalKeepsAnotherAuthorsUndoInTheSameSide(String history) {
     assertKeepsIntent(history);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an undo shows a side whose author undid it before it was hidden",
+      withExceptions = AssertionError.class)
+  void wordStaysUndoneWhenTwoOtherAuthorsUndoTheirSides() {
+    assertKeepsIntent("B+1 A+2 A<B C+3 B-1 B<A B. C<A C-3 B<C B. A-2");
   }
 
   /** An undone word is shown only in a conflict or after a skipped undo, and no other is lost. */
