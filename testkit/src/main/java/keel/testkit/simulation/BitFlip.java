@@ -63,6 +63,7 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
   private void recordDamage(String name) {
     DiskRecord disk = machine.diskRecord;
     disk.hasDamagedReplies |= name.endsWith(".replies");
+    disk.hasDamagedSoleMirror |= disk.lacksRedundancy && name.endsWith(".mirror");
     disk.flippedBitCount++;
     disk.editCountAtLastFlip = simulation.ledger.getEditCount();
     if (disk.damagedFiles.stream().anyMatch(earlier -> getStem(earlier).equals(getStem(name)))

@@ -152,7 +152,7 @@ final class Clients {
     // Keys belong to a device, and so also to an old copy of its directory.
     DiskRecord disk = peer.machine.diskRecord;
     if (request.deviceId == getDeviceId(peer)) {
-      if (!request.disk.equals(disk) || disk.mayHaveLostLogRecord()) {
+      if (!request.disk.equals(disk) || disk.mayHaveLostLogRecord() || disk.hasDamagedSoleMirror) {
         request.disk = disk;
         request.receipt = null;
       }

@@ -36,6 +36,9 @@ final class DiskRecord {
   /** The files with a flipped bit or an unreadable sector, once for each. */
   final List<String> damagedFiles = new ArrayList<>();
 
+  /** Whether a mirror was damaged after a copy had overwritten its log. */
+  boolean hasDamagedSoleMirror;
+
   boolean hasUnreadableSector;
   int editCountAtLastFlip;
 
@@ -85,6 +88,7 @@ final class DiskRecord {
     copy.hasHadWriteFault = hasHadWriteFault;
     copy.flippedBitCount = flippedBitCount;
     copy.damagedFiles.addAll(damagedFiles);
+    copy.hasDamagedSoleMirror = hasDamagedSoleMirror;
     copy.hasUnreadableSector = hasUnreadableSector;
     copy.editCountAtLastFlip = editCountAtLastFlip;
     copy.hasDamagedReplies = hasDamagedReplies;
