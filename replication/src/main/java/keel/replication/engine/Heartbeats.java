@@ -137,6 +137,10 @@ final class Heartbeats {
     connection.roundTrip.readTimestamps(
         reader, context.getMillis(), context.scheduler.getWallClockMillis());
     connection.remote = NeighborState.readFrom(reader);
+    connection.unheardMillis =
+        connection.remote.neighborCount() > 0
+            ? Long.MAX_VALUE
+            : Math.min(connection.unheardMillis, context.getMillis());
     if (connection.remote.hasManual()) {
       Member member = Objects.requireNonNull(connection.member);
       member.deviceId = reader.readInt(Integer.MAX_VALUE);

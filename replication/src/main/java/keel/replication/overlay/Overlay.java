@@ -32,6 +32,7 @@ public final class Overlay {
   public static final int MAX_NEIGHBOR_COUNT = 6;
 
   private static final long SILENCE_TIMEOUT_MILLIS = 15_000;
+  private static final long ONE_WAY_TIMEOUT_MILLIS = 5000;
   private static final long MIN_LINK_AGE_MILLIS = 5000;
   private static final long GOODBYE_BACKOFF_MILLIS = 1500;
 
@@ -211,7 +212,7 @@ public final class Overlay {
   /** Closes the links that have been silent for too long, and spare ones. */
   public void retireLinks() {
     for (Connection connection : connections) {
-      if (connection.getSilenceMillis() > SILENCE_TIMEOUT_MILLIS) {
+      if (connection.getSilenceMillis() > SILENCE_TIMEOUT_MILLIS || isOneWay(connection)) {
         onFailure(connection);
       }
     }
@@ -224,6 +225,14 @@ public final class Overlay {
           .limit(excessCount)
           .forEach(connection -> dismiss(connection, Tuning.SHUFFLE_MILLIS));
     }
+  }
+
+  /**
+   * TCP may delay a retransmission for minutes, and a firewall may keep the other end from dialing.
+   */
+  private boolean isOneWay(Connection connection) {
+    return !connection.isSuspect()
+        && connection.unheardMillis < context.getMillis() - ONE_WAY_TIMEOUT_MILLIS;
   }
 
   /** A link between two separate trees becomes part of one long before it is old enough. */

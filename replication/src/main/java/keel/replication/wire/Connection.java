@@ -52,6 +52,9 @@ public final class Connection {
   /** The time of the latest sign that the neighbour is serving a request for state. */
   public long keepaliveMillis = Member.NEVER;
 
+  /** The time since which each heartbeat has said that its sender hears no peer, or the maximum. */
+  public long unheardMillis = Long.MAX_VALUE;
+
   /** The window of the latest download, with which the next one starts. */
   public int windowBytes = 16 << 10;
 
@@ -143,6 +146,7 @@ public final class Connection {
   /** Discounts the time for which this process, not the neighbour, was silent. */
   public void discountPause(long pauseMillis) {
     receivedMillis = Math.min(context.getMillis(), receivedMillis + pauseMillis);
+    unheardMillis = Long.MAX_VALUE;
   }
 
   /** Queues a message of any size; {@link #flush} writes it. */

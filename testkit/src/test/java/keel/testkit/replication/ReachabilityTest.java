@@ -86,4 +86,25 @@ class ReachabilityTest {
     cluster.network.runFor(1500);
     assertThat(laptop.connectCount).isGreaterThan(19);
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void peerBehindAFirewallReplacesALinkThatOnlyReceives(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 2);
+    SimulatedPeer laptop = cluster.peers.getFirst();
+    SimulatedPeer blocked = cluster.peers.getLast();
+    cluster.network.runFor(2000);
+    blocked.isInboundBlocked = true;
+    laptop.setAsleep(true);
+    blocked.makeEdits(1, 100);
+    // The next retransmission is due 25 s after the first.
+    cluster.network.runFor(9000);
+    blocked.setPaused(true); // So that no probe replaces the link while it is silent.
+    cluster.network.runFor(4500);
+    laptop.setAsleep(false);
+    cluster.network.runFor(1200);
+    blocked.setPaused(false);
+
+    assertThat(cluster.awaitConvergence()).isLessThan(10_000);
+  }
 }
