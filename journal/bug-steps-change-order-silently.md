@@ -56,5 +56,6 @@ Three were a fault of the checker: it exempted a step that was moved in its sect
 **Failed attempts:** Requiring a boundary copy of an ancestor's deletion, and treating every keep marker of an undone move as an insert, each listed
 conflicts in one author's history. Writing the keep marker again at the redo of an insert did not fix seed 11149627, whose successor is joined by then.
 Not retiring a rejected move fixed its redo, but not the undo of that redo (21071997).
+Pinning every column when cells are merged kept an empty column (`tables` 20000950), but the pins outlive an undo, and several times as many histories failed.
 
 **Open:** The expected failures of `KnownTreeFaultsTest`. No fix was built for those that the attempts do not name.

@@ -349,8 +349,6 @@ public final class TablePlanner {
       pins.add(TablePins.pinSpanId(entry));
     }
     pins.addAll(spanRows.listPins());
-    // The cell may become the only one in some of its columns.
-    pins.addAll(pinOriginalColumns(_ -> true, null));
     return new TablePlan(List.copyOf(pins), operations);
   }
 

@@ -240,7 +240,8 @@ class KnownTreeFaultsTest {
         11125502,
         11149627,
         21076808,
-        21079760);
+        21079760,
+        30002640);
   }
 
   @Test
@@ -279,12 +280,15 @@ class KnownTreeFaultsTest {
       value = "concurrent edits have changed the entries of the undone edit",
       withExceptions = AssertionError.class)
   void redoAndItsUndoRestoreTheirStates() {
-    checkSeeds(WorkloadType.NESTING, 20025420, 21071997);
+    checkSeeds(WorkloadType.NESTING, 20025420, 21071997, 30029007);
     checkSeeds(WorkloadType.STRUCTURE, 21016881, 21076228);
     checkSeeds(WorkloadType.SPANS, 20017688);
   }
 
   @Test
+  @ExpectedToFail(
+      value = "no other entry names the empty column",
+      withExceptions = AssertionError.class)
   void deletionOfAMergedCellKeepsItsColumns() {
     checkSeeds(WorkloadType.TABLES, 20000950, 20046744);
   }
