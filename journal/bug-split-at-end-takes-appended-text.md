@@ -10,3 +10,5 @@
 - **Later:** A paragraph that the same process had split off and typed to its end kept the former key, which held its run of paragraphs
   together. Such a split now opens a block of keys. Others append inside it, and its device's next boundary follows them there
   (`secondSplitAfterOwnTypingLeavesAppendedText`). Keys in a block have two more segments.
+- **Regression:** An independent tester found that nested blocks got the 501st split at one paragraph's end refused. A key of over 32 segments now opens no block,
+  so paragraphs that two authors add there can interleave, and a boundary no longer nests under the same device's next one (`repeatedSplitsAtTheEndAreNotRefused`).

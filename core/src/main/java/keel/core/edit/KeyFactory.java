@@ -47,6 +47,9 @@ public final class KeyFactory {
   /** Opens the block of the paragraphs that one device adds by splits at the end of a text. */
   private static final int PARAGRAPH_BLOCK_DIGIT = (1 << 20) + 1;
 
+  /** A longer key opens no block, so that nested blocks add a bounded number of segments. */
+  private static final int MAX_PARAGRAPH_BLOCK_KEY_LENGTH = 32 * OrderKeys.SEGMENT_LENGTH;
+
   private static final int TEXT_BOUNDARY_DIGIT = -(1 << 13);
   private static final int[] NO_KEY = {};
 
@@ -179,9 +182,11 @@ public final class KeyFactory {
     if (blockEnd != null && isOwn(getId(blockEnd))) {
       return createDistantKey(left, blockEnd, offset);
     }
-    return OrderKeys.concatenate(
-        createDistantKey(findLastTypedKey(left, right, offset), right, offset),
-        new int[] {PARAGRAPH_BLOCK_DIGIT, siteIndex, offset, 0, siteIndex, offset});
+    int[] key = createDistantKey(findLastTypedKey(left, right, offset), right, offset);
+    return key.length > MAX_PARAGRAPH_BLOCK_KEY_LENGTH
+        ? key
+        : OrderKeys.concatenate(
+            key, new int[] {PARAGRAPH_BLOCK_DIGIT, siteIndex, offset, 0, siteIndex, offset});
   }
 
   private static int @Nullable [] limitToParagraphBlock(
@@ -210,11 +215,13 @@ public final class KeyFactory {
     return null;
   }
 
-  /** Returns the greater of {@code left} and a key in the block directly before {@code right}. */
+  /**
+   * Returns the greater of {@code left} and a key in another device's block before {@code right}.
+   */
   private int @Nullable [] findLastTypedKey(
       int @Nullable [] left, int @Nullable [] right, int offset) {
     int[] key = left;
-    if (right != null) {
+    if (right != null && !isOwn(getId(right))) {
       int[] last =
           OrderKeys.appendSegment(
               OrderKeys.addOffset(right, -1), right.length, 0, siteIndex, offset);

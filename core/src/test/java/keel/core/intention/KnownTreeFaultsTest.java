@@ -272,7 +272,7 @@ class KnownTreeFaultsTest {
       value = "each deleter copies the cell into another row",
       withExceptions = AssertionError.class)
   void twoDeletionsDivideNoMergedCell() {
-    checkSeeds(WorkloadType.TABLES, 12013964, 20020109);
+    checkSeeds(WorkloadType.TABLES, 12013964, 20020109, 30040657);
   }
 
   @Test
@@ -283,6 +283,7 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.NESTING, 20025420, 21071997, 30029007);
     checkSeeds(WorkloadType.STRUCTURE, 21016881, 21076228);
     checkSeeds(WorkloadType.SPANS, 20017688);
+    checkSeeds(WorkloadType.TABLES, 30049432);
   }
 
   @Test
@@ -290,7 +291,7 @@ class KnownTreeFaultsTest {
       value = "no other entry names the empty column",
       withExceptions = AssertionError.class)
   void deletionOfAMergedCellKeepsItsColumns() {
-    checkSeeds(WorkloadType.TABLES, 20000950, 20046744);
+    checkSeeds(WorkloadType.TABLES, 20000950, 20046744, 30025692);
   }
 
   private static void checkSeeds(WorkloadType type, long... seeds) {

@@ -273,23 +273,40 @@ final class StructureRules {
         .anyMatch(
             regroup ->
                 regroup.before().contains(move)
-                    && lineages.containsRelative(findPath(regroup.before(), word, view), node));
+                    && lineages.containsRelative(findPath(regroup, word, view), node));
   }
 
   /**
-   * Returns the path of {@code word} in {@code other}. If that lacks the word, it is the path of
-   * the innermost known node that has the word both in {@code view} and in the merged view.
+   * Returns the path of {@code word} before {@code regroup}. If its author lacked the word, it is
+   * the path of the innermost known node that has the word both in {@code view} and in the merged
+   * view.
    */
-  private List<Id> findPath(View other, String word, View view) {
+  private List<Id> findPath(Action regroup, String word, View view) {
+    View other = regroup.before();
     if (!other.getWordPath(word).isEmpty()) {
       return other.getWordPath(word);
     }
     return view.getWordPath(word).stream()
         .filter(other.nodes::containsKey)
         .findFirst()
-        .filter(node -> merged.getWordPath(word).contains(node) || isRegroupedSince(view, word))
+        .filter(
+            node ->
+                merged.getWordPath(word).contains(node) || isRegroupedAfter(regroup, node, word))
         .map(other::getPath)
         .orElse(List.of());
+  }
+
+  /**
+   * Returns whether someone who saw {@code word} in {@code holder} after {@code earlier} has taken
+   * it out.
+   */
+  private boolean isRegroupedAfter(Action earlier, Id holder, String word) {
+    return regroups.stream()
+        .anyMatch(
+            later ->
+                later.before().contains(earlier)
+                    && later.before().getWordPath(word).contains(holder)
+                    && !later.after().getWordPath(word).contains(holder));
   }
 
   private boolean isRegroupedSince(View view, String word) {

@@ -61,7 +61,7 @@ final class TableRules {
     addSlots(merged.grid, shown);
     for (String value : merged.words) {
       if (!shown.containsKey(value)) {
-        if (isListedCopy(value)) {
+        if (isListedCopy(value) && isReplaced(value)) {
           continue;
         }
         throw new Violation("value outside the grid", value);
@@ -126,6 +126,21 @@ final class TableRules {
             .filter(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_SPLIT)
             .flatMap(conflict -> conflict.sides().stream().skip(1))
             .anyMatch(side -> entry.equals(side.target()));
+  }
+
+  /**
+   * Returns whether typing, an undo or the other side of a text conflict has replaced {@code
+   * value}.
+   */
+  private boolean isReplaced(String value) {
+    return merged.listSideWords().contains(value)
+        || history.hasAction(
+            merged,
+            action ->
+                action.getOriginal().kind() == Kind.TYPE
+                    && (action.hidesWord(value)
+                        || (action.undone() != null
+                            && action.undone().listAddedWords().contains(value))));
   }
 
   private void checkHiddenValue(String value) {

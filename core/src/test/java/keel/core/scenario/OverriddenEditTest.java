@@ -347,4 +347,23 @@ class OverriddenEditTest {
     Peer.synchronize(peers);
     assertThat(peers.getLast().renderTree()).isEqualTo(undoerIndex == 0 ? "P(x)" : "P(R*(x))");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedSplitsAtTheEndAreNotRefused(boolean typesBetweenBreaks) {
+    Peer peer = Scenario.createPeers("P(p'Stop.')", 1).getFirst();
+    Id node = peer.getId("p");
+    int roundCount = 600;
+    for (int round = 0; round < roundCount; round++) {
+      Id part =
+          peer.commitEdit(List.of(new Operation.SplitText(node, 5, null))).getCreated().getFirst();
+      if (typesBetweenBreaks) {
+        peer.apply(new Operation.SplitText(part, 0, null));
+        peer.apply(new Operation.Splice(part, 0, 0, "Open.", null));
+        node = part;
+      }
+    }
+    assertThat(peer.document.getChildren(peer.getId("P")))
+        .hasSize(1 + roundCount * (typesBetweenBreaks ? 2 : 1));
+  }
 }
