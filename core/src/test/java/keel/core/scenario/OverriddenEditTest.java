@@ -366,4 +366,17 @@ class OverriddenEditTest {
     assertThat(peer.document.getChildren(peer.getId("P")))
         .hasSize(1 + roundCount * (typesBetweenBreaks ? 2 : 1));
   }
+
+  /** The simulator reports this removal of q as unrelated to the move (seed 36004727). */
+  @Test
+  void undoOfAMoveIntoAnUndonePartRevertsItsSplit() {
+    Peer peer = Scenario.createPeers("P(x p'A B')", 1).getFirst();
+    peer.undoEdit(peer.splitText("p", "B", "q"));
+    Id deletion = peer.deleteNode("p");
+    Id move = peer.moveNode("x", "q", 0);
+    peer.undoEdit(deletion);
+    assertThat(peer.renderTree()).isEqualTo("P(p'A ' q'B'(x))");
+    peer.undoEdit(move);
+    assertThat(peer.renderTree()).isEqualTo("P(x p'A B')");
+  }
 }
