@@ -6,3 +6,4 @@
 - **Fix:** If the HTML has removed text or scripts, the listing takes the text of the parsed HTML.
 - **Test:** `imported-blocks.spec.ts`.
 - **Later finds:** An independent tester of the fix (a model) found that it lost outer spaces, list numbers and spanned columns; `listing-text.ts` keeps them.
+  A further tester (a model) found that a lettered list got numbers. It now keeps its letters, and is pasted as a list after the listing.

@@ -8,4 +8,5 @@
 - **Test:** `imported-blocks.spec.ts`.
 - **Cost:** The editor cannot add an omitted cell to such a row, and Enter adds no member to a list with columns.
 - **Later finds:** An independent tester of the fix (a model) found that a copy dropped empty values, and that Enter and pasted lines fused two.
-  Enter now selects the next value, and each line overwrites one.
+  Enter now selects the next value, and several lines are refused with a notice.
+- **Failed attempt:** Overwriting one value with each line erased or shifted values in four ways, as a further tester (a model) showed.

@@ -88,7 +88,8 @@ test("keys and pasted lines in a segmented list keep each value under its headin
   await pressKeys(section.page, "Enter", "Backspace", "Backspace", "Enter", "6", "Enter", "4");
   await expectPrinted(section, "Bolt: M10 Dry: 6 Oiled: 4 ");
   await pasteAt(section, "6|", { "text/plain": "120\n100" });
-  await expectPrinted(section, "Bolt: M10 Dry: 120 Oiled: 100");
+  await expect(section.page.getByTestId("notices")).toContainText("one value at a time");
+  await expectPrinted(section, "Bolt: M10 Dry: 6 Oiled: 4 ");
 });
 
 test("a copy of a segmented list keeps an empty value", async ({ openImport }) => {
@@ -117,7 +118,7 @@ test("a reuse has the copied paragraphs that are pasted over its target", async 
   await expectPrinted(section, "Reuse Top Wait. End");
 });
 
-test("an outdent keeps the parent's condition, and puts no warning under one", async ({
+test("an outdent adds no condition of the parent item, and puts no warning under one", async ({
   openImport,
 }) => {
   const section = await openImport(
@@ -127,7 +128,7 @@ test("an outdent keeps the parent's condition, and puts no warning under one", a
   );
   await section.selectText("|Vent");
   await pressKeys(section.page, "Shift+Tab");
-  await expectPrinted(section, "2. Vent [product: tug]");
+  await expectPrinted(section, "2. Vent 3. Stop");
   await section.selectText("|Drain");
   await pressKeys(section.page, "Shift+Tab");
   await expect(section.page.getByTestId("notices")).toContainText("not outdented");
@@ -175,4 +176,15 @@ test("a paste into a listing omits struck-out text and keeps exponents", async (
     "text/plain": "max 4550\n103",
   });
   await expectPrinted(section, "Set:max 50 10³");
+});
+
+test("a lettered list with an exponent keeps both if it is pasted in a listing", async ({
+  openImport,
+}) => {
+  const section = await openImport(createDocBook("<screen>Do:</screen>"));
+  await pasteAt(section, "Do:|", {
+    "text/html": "<ol type=a><li>2 m<sup>3</sup><li>Stop</ol>",
+    "text/plain": "a. 2 m3\nb. Stop",
+  });
+  await expectPrinted(section, "Do: a. 2 m^3 b. Stop");
 });

@@ -150,7 +150,7 @@ class Copier {
     };
     if (role === "table") this.addRows(copy, readGrid(model, node));
     if (this.extent.coversBlock(node)) return [{ ...copy, original: { node: node.id } }];
-    if (isListCell(model, node)) return [copy];
+    if (isListCell(model, node) && node.text === "") return [copy];
     if (!label && !copy.text && children.length === 0) return [];
     const holdsOnlyItems =
       isItem(node) && !copy.text && children.every((child) => getCopiedRole(child) === "item");

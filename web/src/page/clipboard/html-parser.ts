@@ -129,12 +129,23 @@ function parseMarker(marker: string): number | undefined {
   return ROMAN_NUMERALS.indexOf(letters) + 1 || Number.parseInt(letters[0]!, 36) - 9;
 }
 
-/** Without a `start`, the list has bullets. */
-function createList(start: number | undefined): NewNode {
+const NUMERATIONS = new Map([
+  ["a", "loweralpha"],
+  ["A", "upperalpha"],
+  ["i", "lowerroman"],
+  ["I", "upperroman"],
+]);
+
+/** Without a `start`, the list has bullets. `markerType` is the `type` of an HTML `ol`. */
+function createList(start: number | undefined, markerType = ""): NewNode {
   if (start === undefined) return { type: "itemizedlist", children: [] };
+  const numeration = NUMERATIONS.get(markerType);
   return {
-    type: "procedure",
-    attributes: start === 1 ? {} : { startingnumber: String(start) },
+    type: numeration ? "orderedlist" : "procedure",
+    attributes: {
+      ...(start !== 1 && { startingnumber: String(start) }),
+      ...(numeration && { numeration }),
+    },
     children: [],
   };
 }
@@ -177,7 +188,8 @@ function parseLists(element: Element): NewNode[] {
     } else {
       const value =
         ordered && child.hasAttribute("value") ? (child as HTMLLIElement).value : number;
-      if (!list || value !== number || ordered?.reversed) blocks.push((list = createList(value)));
+      if (!list || value !== number || ordered?.reversed)
+        blocks.push((list = createList(value, ordered?.type)));
       list.children!.push(parseContainer(getItemType(list), child));
       number = value === undefined ? undefined : value + (ordered!.reversed ? -1 : 1);
     }

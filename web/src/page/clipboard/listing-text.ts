@@ -3,8 +3,17 @@ import { layOutEntries } from "../model/grid";
 import { getCopiedRole, listRows, type CopiedNode } from "./content";
 import { flattenScripts } from "./scripts";
 
+/** Returns "" for a list with letters or Roman numerals, which is then pasted as a list. */
+export function formatListingText(nodes: CopiedNode[]): string {
+  return nodes.some(hasNumeration) ? "" : flattenNodes(nodes);
+}
+
+function hasNumeration({ attributes, children = [] }: CopiedNode): boolean {
+  return (attributes?.numeration ?? "arabic") !== "arabic" || children.some(hasNumeration);
+}
+
 /** Returns a line for each block or row, with a tab between columns. */
-export function flattenNodes(nodes: CopiedNode[]): string {
+function flattenNodes(nodes: CopiedNode[]): string {
   let nextNumber = 1;
   return nodes
     .map((node) => {

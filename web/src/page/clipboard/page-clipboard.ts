@@ -11,7 +11,7 @@ import type { Editor } from "../view/editor";
 import { countFiles, createContent, listMarkIds, omitMarkIds, type CopiedNode } from "./content";
 import { copySelection, copySubtree, cutSelection } from "./copy";
 import { hasRemovedText, parseHtml } from "./html-parser";
-import { flattenNodes } from "./listing-text";
+import { formatListingText } from "./listing-text";
 import { pasteContent } from "./paste";
 import { hasScripts } from "./scripts";
 import { serializeCells, serializeSelection } from "./serialize";
@@ -138,7 +138,7 @@ export class PageClipboard {
       const content = createContent(pasted, text);
       // The plain text of another program has struck-out words, and 103 for 10³.
       if (!json && (hasRemovedText(html) || nodes.some(hasScripts)))
-        content.text = flattenNodes(content.nodes);
+        content.text = formatListingText(content.nodes);
       pasteContent(draft, content, deleted);
       if (source && draft.hasChanges) this.pastedCut = { ...source, deleted: [], origins };
       if (cut && draft.hasChanges) this.setCut(null);

@@ -2,7 +2,7 @@
 import { deleteSelection } from "../commands/delete-selection";
 import type { Draft } from "../commands/draft";
 import { appendRow } from "../commands/table-commands";
-import { insertText, listFollowingCells } from "../commands/text-commands";
+import { insertText } from "../commands/text-commands";
 import { replaceWithinValue } from "../commands/value-marks";
 import { REUSE_ATTRIBUTES } from "../model/attributes";
 import {
@@ -84,21 +84,6 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
       setCellContent(draft, target, blocks);
     }
   }
-}
-
-/** Overwrites the values of a list with columns, from the caret's on, with one line each. */
-export function pasteListCells(draft: Draft, lines: CopiedNode[]): void {
-  const fields = listFollowingCells(draft);
-  if (lines.length > fields.length) {
-    draft.refusal = `Nothing was pasted: ${lines.length} values do not fit from this one on.`;
-    return;
-  }
-  if (!deleteSelection(draft, "replace")) return;
-  lines.forEach(({ text = "", marks }, index) => {
-    const { node, field } = fields[index]!;
-    const range = { node, field, from: 0, to: draft.getText({ node, field }).length };
-    draft.setCaret(replaceWithinValue(draft, range, text, marks));
-  });
 }
 
 function findObstacle(

@@ -26,7 +26,7 @@ import { getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary
 import type { LocalNode } from "../sync/intents";
 import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
 import type { ClipboardContent, CopiedNode } from "./content";
-import { pasteCells, pasteListCells, wouldFuseCellValues } from "./paste-cells";
+import { pasteCells, wouldFuseCellValues } from "./paste-cells";
 import { flattenScripts } from "./scripts";
 
 /** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
@@ -46,8 +46,10 @@ export function pasteContent(
     return pasteCells(draft, [[{ ...content.nodes[0]!, type: "entry", isFragment: false }]]);
   const nodes = onlyEntry ? unwrapNode(onlyEntry) : content.nodes;
   if (nodes.length === 0) return;
-  if (nodes.length > 1 && nodes.every(isPlainText) && isListCell(draft.model, draft.node))
-    return pasteListCells(draft, nodes);
+  if (nodes.length > 1 && isListCell(draft.model, draft.node)) {
+    draft.refusal = "Nothing was pasted: a list with columns takes one value at a time.";
+    return;
+  }
   if (
     nodes.every((node) => isPlainText(node) && !node.original) &&
     (isLabel || nodes.length === 1)

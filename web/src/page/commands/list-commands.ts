@@ -48,13 +48,13 @@ export function outdentItems(draft: Draft): void {
   }
   const afterList = parent === owner ? [] : listLaterSiblings(draft.model, parent);
   const later = listLaterSiblings(draft.model, last);
-  const conditions = readConditions([parent, owner]);
+  const conditions = parent === owner ? undefined : readConditions([parent]);
   const hasOtherValue = (node: PageNode) =>
     Object.entries(conditions ?? {}).some(
       ([name, value]) => (node.attributes[name] ?? value) !== value,
     );
   if (
-    [owner, ...items, ...later].some(hasOtherValue) ||
+    [...items, ...later].some(hasOtherValue) ||
     (afterList.length > 0 && readConditions([last, parent])) ||
     (later.length > 0 && readConditions([last]))
   ) {

@@ -148,7 +148,7 @@ function leaveListCell(draft: Draft): void {
 }
 
 /** Returns the fields of a list with columns, from the caret's on. */
-export function listFollowingCells(draft: Draft): Field[] {
+function listFollowingCells(draft: Draft): Field[] {
   const fields = draft.fields.slice(draft.indexOf(draft.from));
   const list = listPath(draft.model, draft.from.node).find(({ type }) => type.endsWith("list"));
   return fields.filter(

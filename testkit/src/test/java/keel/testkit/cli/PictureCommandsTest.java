@@ -145,7 +145,9 @@ class PictureCommandsTest {
       Path backup = directory.resolve("backup");
       CommandResult result = KEEL.runCommand("backup", "--data", data, "--to", backup);
       assertThat(result.exitStatus()).isEqualTo(1);
-      assertThat(result.errorOutput()).contains(name, "holds everything else");
+      assertThat(result.errorOutput())
+          .contains(name, "holds everything else")
+          .doesNotContain("\tat ", "Exception", "internal error");
       assertThat(backup.resolve(name)).doesNotExist();
       assertThat(Workspace.queryPeer("verify", backup)).contains("is valid");
       assertThat(Workspace.queryPeer("export", backup))
