@@ -9,5 +9,4 @@
 - **Test.** `QuantityMergeTest`.
 - **Regressions.** The checker then found sides whose keys lay outside their bounds, so that a choice lost a word (`hot_paragraph` 12000022), and an undo that showed
   an extended side (`marks` 12029400). `KnownTextFaultsTest` keeps the seeds.
-- **Open.** Backspaces that fuse the typist's own latest word with a number can put that unfinished word into a hidden side (`characters` 12011947).
 - **Cost.** Such a conflict is a word wider, and a choice reverts the change of that word. Whole words that are added beside a range still stay outside it.

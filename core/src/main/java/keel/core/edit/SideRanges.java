@@ -154,7 +154,9 @@ final class SideRanges {
     int end = Words.findEnd(old, to);
     String oldText = old.subSequence(start, end);
     String finishedText =
-        isBeingTyped(old, start, end) ? readForeignText(old, start, end) : oldText;
+        Words.split(oldText).size() == 1 && isBeingTyped(old, start, end)
+            ? readForeignText(old, start, end)
+            : oldText;
     String newText = after.subSequence(start, end + after.length() - old.length());
     boolean isAfter = span.to() < from;
     String middle = isAfter ? old.subSequence(span.to(), start) : old.subSequence(end, span.from());

@@ -211,9 +211,8 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void backspacesThatFuseWordsPutNoFragmentIntoASide() {
-    assertHistoriesPass(WorkloadType.CHARACTERS, 12011947);
+    assertHistoriesPass(WorkloadType.CHARACTERS, 12011947, 13010063);
   }
 
   @Test
@@ -226,6 +225,18 @@ class KnownTextFaultsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void retypedChoiceDoublesNoWord() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 12000237);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undosOfTwoEqualExponentsInventNoNumber() {
+    assertHistoriesPass(WorkloadType.EXPONENTS, 13016867);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfARedoAfterAChoiceShowsTheChosenSide() {
+    assertHistoriesPass(WorkloadType.MARKS, 13008295);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
