@@ -9,4 +9,8 @@
 - **Test.** `QuantityMergeTest`.
 - **Regressions.** The checker then found sides whose keys lay outside their bounds, so that a choice lost a word (`hot_paragraph` 12000022), and an undo that showed
   an extended side (`marks` 12029400). `KnownTextFaultsTest` keeps the seeds.
+- **Narrowed.** An independent tester of the fix (a model) found three more. A disputed verb took the next number without its changed unit ("Use 50 lbf"); two ranges took the
+  one word between them and mixed their authors; and a sentence typed before the previous word entered the range. A side is no longer extended in those cases.
+- **Open.** So a chosen word before a number ("above", "below") gets that number's later value, and so does a number whose unit lies directly before another conflict.
+  Extending those sides was the attempt that failed. `QuantityMergeTest` has the expected failure.
 - **Cost.** Such a conflict is a word wider, and a choice reverts the change of that word. Whole words that are added beside a range still stay outside it.

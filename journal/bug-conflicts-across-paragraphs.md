@@ -44,4 +44,4 @@ These changes were made together, so each seed's cause is from its history and m
 | W 125266, 9030390 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | Ignoring one author's changes that cancel passed neither seed, and lost a word in 17 of 3,000 histories. |
 | `hot_paragraph` 12000237 | a choice shows a word twice, as its side did | Typing beside a range puts keys of its side outside it, so a choice types them again. | Giving words that are inserted before a range keys below those of its sides passed an earlier seed. It was dropped: it covers neither single keystrokes nor the end of a range. |
 
-`words` 8117839 and `hot_paragraph` 9001592 had the last two causes. They pass only because other rules have changed their histories.
+`words` 8117839 and `hot_paragraph` 9001592 and 12000237 had the last two causes. They pass only because other rules have changed their histories.

@@ -160,7 +160,12 @@ final class SideRanges {
     String newText = after.subSequence(start, end + after.length() - old.length());
     boolean isAfter = span.to() < from;
     String middle = isAfter ? old.subSequence(span.to(), start) : old.subSequence(end, span.from());
-    return entry.sides().stream()
+    // Two ranges with a common word would form one conflict, whose sides mix their authors.
+    boolean isBetweenRanges =
+        sides.stream().anyMatch(other -> isAfter ? to < other.span.from() : other.span.to() < from);
+    return !isBetweenRanges
+        && (isAfter || !Words.isPrefixed(finishedText, newText))
+        && entry.sides().stream()
             .anyMatch(
                 side ->
                     Words.changesQuantity(side.text(), middle, oldText, newText, isAfter)

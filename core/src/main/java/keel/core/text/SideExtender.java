@@ -2,6 +2,7 @@ package keel.core.text;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import keel.core.MergeRules;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
@@ -32,6 +33,8 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
       int start = findBound(before, -1, sides, viewers);
       int end = findBound(after, 1, sides, viewers);
       if ((start == before && end == after)
+          || (start != before && isBoundOfSide(family, start, TextSides::upper))
+          || (end != after && isBoundOfSide(family, end, TextSides::lower))
           || !sides.stream()
               .allMatch(
                   side ->
@@ -71,6 +74,14 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
       patch.removedEntries().add(new Patch.Item<>(family.id, entry));
       patch.insertedEntries().add(new Patch.Item<>(family.id, extended));
     }
+  }
+
+  private boolean isBoundOfSide(Node family, int index, Function<TextSides, int[]> bound) {
+    return isShownSpace(index)
+        && family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+            .filter(entry -> !entry.isClosed())
+            .map(bound)
+            .anyMatch(key -> OrderKeys.compare(cells.get(index).getFirstKey(), key, sites) == 0);
   }
 
   /** Returns the index of the shown space {@code key}, or -1. */

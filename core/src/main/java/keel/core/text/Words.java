@@ -105,6 +105,9 @@ public final class Words {
       String text, String middle, String oldText, String newText, boolean isAfter) {
     List<String> words = split(oldText);
     return !words.isEmpty()
+        && (isAfter
+            ? hasDigit(text.substring(findStart(text, text.length())))
+            : !isPrefixed(oldText, newText))
         && !split(newText).contains(isAfter ? words.getFirst() : words.getLast())
         // Erasing a space or a full stop can form a quantity too.
         && Stream.of(
@@ -115,6 +118,13 @@ public final class Words {
                     isAfter
                         ? formsQuantity(text, middle, other)
                         : formsQuantity(other, middle, text));
+  }
+
+  /**
+   * Returns whether {@code text} may be a new word that is being typed in front of {@code word}.
+   */
+  public static boolean isPrefixed(String word, String text) {
+    return text.endsWith(word) && !hasDigit(word);
   }
 
   /**

@@ -222,7 +222,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retypedChoiceDoublesNoWord() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 12000237);
   }

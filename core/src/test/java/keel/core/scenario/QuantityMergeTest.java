@@ -3,11 +3,13 @@ package keel.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No merge, undo or resolution shows a quantity that nobody wrote. */
 class QuantityMergeTest {
@@ -78,6 +80,62 @@ class QuantityMergeTest {
           .as("concurrent with a stored merge, hasSeenConflict=%s", hasSeenConflict)
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void sideBeforeANumberRestoresNoPartOfItsQuantity() {
+    createPeers("Apply 50 Nm now.");
+    first.replaceText("t", "Apply", "Use");
+    second.replaceText("t", "Apply", "Set");
+    mergeText();
+    second.replaceText("t", "Nm", "lbf");
+    second.replaceText("t", "50", "37");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo("Use 37 lbf now.");
+  }
+
+  @Test
+  void chosenUnitKeepsItsNumber() {
+    createPeers("Cut 5 mm off.");
+    first.replaceText("t", "mm", "cm");
+    second.replaceText("t", "mm", "in");
+    mergeText();
+    second.replaceText("t", "5", "0.2");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo("Cut 5 cm off.");
+  }
+
+  /** See journal/bug-chosen-side-takes-other-unit.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void chosenLimitKeepsItsNumber() {
+    createPeers("Keep at 50 bar.");
+    first.replaceText("t", "at", "above");
+    second.replaceText("t", "at", "below");
+    mergeText();
+    second.replaceText("t", "50", "90");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo("Keep above 50 bar.");
+  }
+
+  @Test
+  void changedWordBetweenTwoConflictsUnitesNone() {
+    createConflict("Set 50 to 20 bar.");
+    first.replaceText("t", "20", "21");
+    second.replaceText("t", "20", "40");
+    mergeText();
+    second.replaceText("t", "to", "through");
+    mergeText();
+    assertThat(first.document.listConflicts())
+        .flatExtracting(Conflict::sides)
+        .extracting(Conflict.Side::value)
+        .containsExactly("60", "55", "40", "21");
+  }
+
+  @Test
+  void choiceKeepsSentencesThatAreTypedBeforeThePreviousWord() {
+    createConflict("Apply 50 Nm.");
+    mergeText();
+    first.typeText("t", 0, "Stop. ");
+    second.typeText("t", 0, "Wait. ");
+    assertThat(chooseOnlyHiddenSide()).contains("Stop. ", "Wait. ").endsWith("Apply 55 Nm.");
   }
 
   @Test
