@@ -13,4 +13,6 @@
   one word between them and mixed their authors; and a sentence typed before the previous word entered the range. A side is no longer extended in those cases.
 - **Open.** So a chosen word before a number ("above", "below") gets that number's later value, and so does a number whose unit lies directly before another conflict.
   Extending those sides was the attempt that failed. `QuantityMergeTest` has the expected failure.
+- **Open, and caused by this fix.** If a later key than the first extends a side, that hidden side has the unfinished word (`characters` 15000307; 7 of 100,000 histories).
+  The fix stays, as the former fault gave a wrong unit in ordinary use.
 - **Cost.** Such a conflict is a word wider, and a choice reverts the change of that word. Whole words that are added beside a range still stay outside it.

@@ -41,7 +41,10 @@ These changes were made together, so each seed's cause is from its history and m
 | C 8010316, 8212907, 8216557, 9013241 | a space is added | A join that an undo brings back, or a stored space, is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
 | C 12008614 | words fuse, in a listed conflict | The undo of a move reorders two texts that are joined to one target, after their merge was stored. | Counting only the join in effect fixed it without the stored merge. |
 | `marks` 13008295 | the undo of a redo shows the old text, in a listed conflict | Not diagnosed; a choice lies between the first undo and the redo. | None. |
+| C 15021016, 15039396 | a word that nobody wrote is shown, in a listed conflict | Not diagnosed; each history ends with an undo. | None. |
 | W 125266, 9030390 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | Ignoring one author's changes that cancel passed neither seed, and lost a word in 17 of 3,000 histories. |
 | `hot_paragraph` 12000237 | a choice shows a word twice, as its side did | Typing beside a range puts keys of its side outside it, so a choice types them again. | Giving words that are inserted before a range keys below those of its sides passed an earlier seed. It was dropped: it covers neither single keystrokes nor the end of a range. |
 
 `words` 8117839 and `hot_paragraph` 9001592 and 12000237 had the last two causes. They pass only because other rules have changed their histories.
+
+From seed 15000000, of 50,000 histories each, `traced_characters` failed 6, `characters` 4, `live_typing` 1, and `words`, `resolutions` and `replacements` none.

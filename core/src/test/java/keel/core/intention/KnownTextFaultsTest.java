@@ -177,7 +177,7 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void firstKeyAgainstAnOutdatedMergeDividesNoSentence() {
-    assertHistoriesPass(WorkloadType.LIVE_TYPING, 10014456);
+    assertHistoriesPass(WorkloadType.LIVE_TYPING, 10014456, 15036348);
   }
 
   @Test
@@ -236,6 +236,18 @@ class KnownTextFaultsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfARedoAfterAChoiceShowsTheChosenSide() {
     assertHistoriesPass(WorkloadType.MARKS, 13008295);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keysBesideARangePutNoUnfinishedWordIntoASide() {
+    assertHistoriesPass(WorkloadType.CHARACTERS, 15000307, 15009341, 15009587, 15022444);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoInsideAConflictInventsNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 15021016, 15039396);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
