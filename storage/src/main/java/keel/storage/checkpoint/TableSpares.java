@@ -6,6 +6,7 @@ import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
+import keel.storage.file.MonitoredDisk;
 import keel.storage.table.RecordTable;
 
 /**
@@ -25,9 +26,7 @@ public record TableSpares(Disk disk) {
   }
 
   public static boolean isSpareName(String name) {
-    FileNames.Numbered file = FileNames.parse(name);
-    return file != null
-        && (file.kind() == FileNames.Kind.LIVE_SPARE || file.kind() == FileNames.Kind.MEMORY_SPARE);
+    return FileNames.isTableSpare(name);
   }
 
   public List<String> listNames() throws IOException {
@@ -36,6 +35,9 @@ public record TableSpares(Disk disk) {
 
   /** Copies those of {@code tables} that lack a spare. A failed copy is left out. */
   public void writeMissingFiles(List<RecordTable> tables) {
+    if (MonitoredDisk.hasBeenFull(disk)) {
+      return; // Another copy could fill the disk during a save. The next start writes the spares.
+    }
     try {
       List<String> existing = listNames();
       for (RecordTable table : tables) {

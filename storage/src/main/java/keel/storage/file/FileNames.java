@@ -127,4 +127,9 @@ public final class FileNames {
     return name.endsWith(TEMPORARY_SUFFIX)
         && isReserved(name.substring(0, name.length() - TEMPORARY_SUFFIX.length()));
   }
+
+  public static boolean isTableSpare(String name) {
+    Numbered file = parse(name);
+    return file != null && (file.kind() == Kind.LIVE_SPARE || file.kind() == Kind.MEMORY_SPARE);
+  }
 }

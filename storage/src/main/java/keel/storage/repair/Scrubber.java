@@ -1,6 +1,7 @@
 package keel.storage.repair;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import keel.core.document.StoredTreeHash;
@@ -109,7 +110,11 @@ public final class Scrubber {
       checkArchiveFile(disk, file.toString());
     }
     for (String name : new TableSpares(disk).listNames()) {
-      checkTableSpare(disk, name);
+      try {
+        checkTableSpare(disk, name);
+      } catch (NoSuchFileException ignored) {
+        // A concurrent write to a full disk has deleted the spare.
+      }
     }
   }
 

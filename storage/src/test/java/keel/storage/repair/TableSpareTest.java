@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import keel.core.FixedVersion;
 import keel.core.Operation;
@@ -77,6 +78,55 @@ class TableSpareTest {
     runtime.await(laptop.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY)));
 
     assertThat(new TableSpares(disk).listNames()).isEmpty();
+  }
+
+  @Test
+  void historyUsesTheSpaceOfTheSpares() throws IOException {
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    runtime.await(laptop.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY)));
+
+    assertThat(new TableSpares(disk).listNames()).isEmpty();
+    assertVerifies(disk.copyAfterKill());
+  }
+
+  @Test
+  void savesUseTheSpaceOfTheSparesUntilTheNextStart() throws IOException {
+    // The spares must be larger than one extension of the log and its mirror.
+    byte[] bytes = new byte[200_000];
+    runtime.random.nextBytes(bytes);
+    runtime.await(Fixtures.submitInsert(laptop, HexFormat.of().formatHex(bytes), null));
+    runtime.await(laptop.writeCheckpoint());
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    // The first saves use the preallocated bytes of the log.
+    do {
+      saveInserts(runtime, laptop, 1);
+    } while (!new TableSpares(disk).listNames().isEmpty());
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    runtime.await(laptop.writeCheckpoint());
+    assertThat(new TableSpares(disk).listNames()).isEmpty();
+    MemoryDisk restarted = disk.copyAfterKill();
+    startPeer(restarted);
+
+    assertEachTableIsRestored(restarted);
+  }
+
+  @Test
+  void fullDiskKeepsTheSpareOfADamagedTable() throws IOException {
+    String name = new TableSpares(disk).listNames().getFirst();
+    disk.makeUnreadable(TableSpares.getTableName(name), 0);
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    assertThatThrownBy(() -> runtime.await(laptop.scrubFiles()))
+        .hasMessageContaining(TableSpares.getTableName(name));
+    assertThatThrownBy(
+            () ->
+                runtime.await(
+                    laptop.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY))))
+        .hasMessageContaining("disk is full");
+
+    assertThat(disk.listFiles()).contains(name);
   }
 
   private void assertEachTableIsRestored(MemoryDisk source) throws IOException {
