@@ -10,3 +10,5 @@
   "120" joined a corrected "M14", an erased condition returned on the next sentence, and a pasted value had two conditions.
 - **Test:** `retyped-values.spec.ts`.
 - **Cost:** Words that are typed straight after a wholly replaced phrase become part of it.
+- **Later find:** A tester of the marks (a model) found that erasing and retyping a conditional ±5 or M12 dropped its condition.
+  Any erased digit now keeps it.

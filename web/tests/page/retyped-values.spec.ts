@@ -41,6 +41,8 @@ const PHRASES: [selection: string, keys: string[], expected: string][] = [
   ["VG 32|", [...".5"], "VG 32.5"],
   ["VG |32|", [..."1 5", "Backspace", ..."500"], "VG 1 500"],
   ["M12|", ["Backspace", "4"], "M14"],
+  ["M12|", ["Backspace", "Backspace", "Backspace", ..."M8"], "M8"],
+  ["|±5|", ["Backspace", "6"], "6"],
 ];
 
 for (const [selection, keys, expected] of PHRASES) {
@@ -212,4 +214,21 @@ test("a key and its marks are one edit", async ({ openImport }) => {
   await pressKeys(section.page, ..."65");
   await expectPrinted(section, "To 10^12 Pa Use 65 Reuse 65;");
   expect(new Set(operations)).toEqual(new Set(["text"]));
+});
+
+test("a retyped value stays after a break that its author had not seen", async ({ openImport }) => {
+  const section = await openImport(createDita("<p>Fill tank 2 150 litres remain.</p>"));
+  const { page, peer } = section;
+  const node = await peer.findNodeId("Fill tank 2 150 litres remain.");
+  let releaseRequests = () => {};
+  const released = new Promise<void>((resolve) => (releaseRequests = resolve));
+  await page.route("**/edits", (route) => released.then(() => route.continue()));
+  await section.selectText("Fill tank 2 150| litres remain.");
+  await pressKeys(page, "Backspace", "Backspace", "Backspace", ..."270");
+  await peer.submitEdit("Bo", { op: "splitText", node, offset: 12 });
+  releaseRequests();
+  await waitUntilSaved(page);
+  const texts = (await peer.exportNodes()).map(({ text }) => text);
+  test.fail(true, "the value lands at the end of the previous paragraph");
+  expect(texts).toContain("270 litres remain.");
 });

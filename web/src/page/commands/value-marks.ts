@@ -20,6 +20,8 @@ export interface EditedValue {
   isPrefix: boolean;
   /** All of a phrase, or several of its words, were removed, so that a space does not end it. */
   isRewritten: boolean;
+  /** The condition of an erased number or code applies to its replacement; that of words does not. */
+  hasErasedDigit: boolean;
   /** The state before `excludePrefix`, which is restored if the text typed since is deleted. */
   beforeExclusion?: EditedValue;
 }
@@ -66,8 +68,9 @@ export function replaceWithinValue(
   const node = draft.getNode(range.node);
   const number = findPrecedingNumber(node, edited, range, text);
   const valueMarks = listValueMarks(node, edited, number, range, text);
-  const erasesWords =
-    text === "" && !/^[-+−]?\d|^[-+−]$/.test(node.text.slice(range.from, range.to));
+  const hasErasedDigit =
+    !!edited?.hasErasedDigit || /\d/.test(node.text.slice(range.from, range.to));
+  const erasesWords = text === "" && !hasErasedDigit;
   const marks = listKeptMarks(valueMarks, insertedMarks, range, text).filter(
     (mark) => !erasesWords || hasXmlId(mark) || !hasCondition(mark) || !containsRange(range, mark),
   );
@@ -87,6 +90,7 @@ export function replaceWithinValue(
     marks: isIncomplete
       ? number.marks.map((mark) => (mark.to > range.to ? shiftEnd(mark) : mark))
       : shifted,
+    hasErasedDigit,
     isPrefix: edited?.isPrefix ?? (isInsertion && marks.at(-1)?.from === range.from),
     isRewritten: !marks.some(isQuantity) && (!!edited?.isRewritten || marks.some(removesWords)),
     beforeExclusion,
