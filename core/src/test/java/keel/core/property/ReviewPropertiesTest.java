@@ -210,6 +210,7 @@ class ReviewPropertiesTest {
 
   @Test
   void nodesThatPassTheHistoryCheckHaveTheSameChangesWithAGap() {
+    int[] exactCount = {0};
     int[] checkedCount = {0};
     RandomHistory.forEachSeed(
         50,
@@ -231,6 +232,10 @@ class ReviewPropertiesTest {
           List<Id> nodes = Dumps.listAllNodes(snapshot).stream().map(NodeView::id).toList();
           ChangeHistory expected = snapshot.readChangeHistory(nodes, createReader(all), false);
           ChangeHistory actual = snapshot.readChangeHistory(nodes, createReader(stored), true);
+          Set<Id> affected = new HashSet<>();
+          all.subList(Math.max(0, gapEnd - 10), gapEnd)
+              .forEach(edit -> affected.addAll(EditedNodes.list(edit)));
+          listReplayableNodes(snapshot, stored).forEach(affected::remove);
           for (Id node : nodes) {
             List<Change> changes = actual.listUnreadChanges(node, read, "reader");
             List<Change> complete = expected.listUnreadChanges(node, read, "reader");
@@ -238,9 +243,34 @@ class ReviewPropertiesTest {
             assertThat(complete).doesNotContain(unknown);
             assertThat(changes).isIn(complete, List.of(unknown));
             checkedCount[0] += changes.equals(complete) ? changes.size() : 0;
+            if (Collections.disjoint(affected, listRequiredNodes(snapshot, node, read, all))) {
+              assertThat(changes).isEqualTo(complete);
+              exactCount[0]++;
+            }
           }
         });
     assertThat(checkedCount[0]).isGreaterThan(100);
+    assertThat(exactCount[0]).isGreaterThan(50);
+  }
+
+  /** Returns the component of {@code node}, and those of its ancestors that have an unread edit. */
+  private static Set<Id> listRequiredNodes(
+      DocumentSnapshot snapshot, Id node, ReadMark read, List<Edit> edits) {
+    Set<Id> requested = new HashSet<>();
+    EditReader reader =
+        (nodes, consumer) -> {
+          requested.addAll(nodes);
+          createReader(edits).forEachEdit(nodes, consumer);
+        };
+    ChangeHistory history = snapshot.readChangeHistory(List.of(node), reader, false);
+    Set<Id> required = new HashSet<>(requested);
+    history.listUnreadChanges(node, read, "reader"); // Requests the ancestors.
+    edits.stream()
+        .filter(edit -> !read.version().contains(edit.getId()))
+        .flatMap(edit -> EditedNodes.list(edit).stream())
+        .filter(requested::contains)
+        .forEach(required::add);
+    return required;
   }
 
   @Test
