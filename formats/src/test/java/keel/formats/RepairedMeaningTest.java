@@ -72,6 +72,33 @@ class RepairedMeaningTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listConditionalSteps")
+  void stepKeepsAConditionThatIsDisjointFromItsContent(
+      String stepType, String attribute, String source) throws Exception {
+    Document document =
+        importSources(directory, "a.xml", source.replace("Two</li>", "<p>Two</p></li>"));
+    List<Id> steps = listIds(document, stepType);
+    applyEdit(
+        document,
+        new Operation.SetAttribute(
+            document.getChildren(steps.getLast()).getFirst(), attribute, "cold"));
+    insertWarningAfter(document, steps.getFirst());
+    String countPath =
+        "count(//text()[contains(., '%s')]/ancestor::*[contains(@" + attribute + ", '%s')])";
+    assertThat(evaluatePath(document, countPath.formatted("Hot", "tug"))).isEqualTo("0");
+    assertThat(evaluatePath(document, countPath.formatted("Two", "cold"))).isEqualTo("1");
+    assertThat(evaluatePath(document, "count(//cmd/following-sibling::*[self::cmd or self::note])"))
+        .isEqualTo("0");
+    if (stepType.equals("proceduralStep")) {
+      assertThat(evaluatePath(document, countPath.formatted("Two", "tug"))).isEqualTo("1");
+    } else {
+      assertThat(evaluatePath(document, "/"))
+          .containsSubsequence("Hot", "[" + attribute + ": tug", "Two");
+      assertThat(evaluatePath(document, countPath.formatted(": tug", "tug"))).isEqualTo("0");
+    }
+  }
+
   @Test
   void warningBesideAReusedStepIsInNoContentReference() throws Exception {
     for (int index = 0; index < 2; index++) {

@@ -348,6 +348,60 @@ class SourceScopeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOfACompositeFileNamesItsFirstImportedTopic(boolean isEarlierImport) throws IOException {
+    String topic = "<topic id='%1$s'><title>%1$s</title><body><p id='v'>%2$s</p></body></topic>";
+    for (String deleted : List.of("pump", "50 Nm", "winch")) {
+      Document document =
+          importKeyedFile(
+              "<dita>\n<!-- Values -->\n"
+                  + topic.formatted("pump", "50 Nm")
+                  + topic.formatted("winch", "900 Nm")
+                  + "</dita>",
+              isEarlierImport);
+      applyEdit(document, new Operation.Delete(findNode(document, deleted).id()));
+      assertThat(printText(document))
+          .endsWith(deleted.equals("winch") ? "Use 50 Nm" : "Use [missing: a/v]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOfADeletedRootTopicFindsOnlyItsOwnElements(boolean isEarlierImport) throws IOException {
+    String topic =
+        "<topic id='%1$s'><title>%1$s</title><body><p id='v'>%2$s</p></body>%3$s</topic>";
+    for (String moved : List.of("50 Nm", "900 Nm")) {
+      Document document =
+          importKeyedFile(
+              topic.formatted("pump", "50 Nm", topic.formatted("winch", "900 Nm", "")),
+              isEarlierImport);
+      applyEdit(
+          document,
+          new Operation.Move(
+              findNode(document, moved).id(), listIds(document, "body").getLast(), Position.FIRST));
+      applyEdit(document, new Operation.Delete(listIds(document, "topic").getFirst()));
+      assertThat(printText(document))
+          .endsWith(moved.equals("50 Nm") ? "Use 50 Nm" : "Use [missing: a/v]");
+    }
+  }
+
+  private Document importKeyedFile(String source, boolean isEarlierImport) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref keys='a' href='a.dita'/><topicref href='b.dita'/>"),
+            "a.dita",
+            source,
+            "b.dita",
+            formatTopic("b", "<p>Use</p><p conkeyref='a/v'/>"));
+    if (isEarlierImport) {
+      removeScopes(document);
+    }
+    return document;
+  }
+
   @Test
   void referenceFindsWhatAnEarlierReleasePastedIntoAnotherTopic() throws IOException {
     Document imported =

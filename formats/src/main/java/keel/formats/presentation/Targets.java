@@ -274,7 +274,13 @@ public final class Targets {
     String qualifier = topicId.equals(".") ? scope.qualifier() : topicId;
     String xmlId =
         definition != null && keyParts.length > 1 ? keyParts[1] : DitaReferences.getTargetId(uri);
-    Target target = findInTopic(path, qualifier, xmlId);
+    // A fragment of one id may name any element.
+    boolean hasSingleId =
+        qualifier.equals(xmlId)
+            && !uri.contains("#" + topicId + "/")
+            && (definition == null || keyParts.length == 1);
+    Target target =
+        hasSingleId ? findInScope(path, qualifier, xmlId) : findInTopic(path, qualifier, xmlId);
     // The host of a joined element also has text that was never reused.
     return target != null && uriAttribute.equals("conref") && target.isJoinedId(xmlId)
         ? null
@@ -282,16 +288,18 @@ public final class Targets {
   }
 
   /**
-   * An empty {@code topicId} names the root of the file {@code path}. Its other topics may repeat
-   * {@code xmlId}, so their imported elements never stand in for a deleted one.
+   * An empty {@code topicId} names the first topic of the file {@code path}. Its other topics may
+   * repeat {@code xmlId}, so their imported elements never stand in for a deleted one.
    */
   private @Nullable Target findInTopic(String path, String topicId, String xmlId) {
     NodeView root = tree.findNode(index.get().findNode(TargetIndex.createIdKey(path, "", "")));
     String qualifier =
-        topicId.isEmpty() && root != null ? tree.getOrigin(root).source().qualifier() : topicId;
-    Target target = findInScope(path, qualifier, xmlId);
-    if (target == null || topicId.equals(xmlId)) { // A fragment of one id may name any element.
-      return target;
+        topicId.isEmpty()
+            ? findFirstTopicId(root != null ? root : findDeletedRoot(path, xmlId))
+            : topicId;
+    Target target = qualifier == null ? null : findInScope(path, qualifier, xmlId);
+    if (qualifier == null || target == null) {
+      return null;
     }
     // An element that an earlier release pasted into another topic does not state its own.
     boolean isUnboundCopy =
@@ -301,6 +309,39 @@ public final class Targets {
     return isUnboundCopy
         ? target
         : findElement(xmlId, TargetIndex.createIdKey(path, qualifier, xmlId));
+  }
+
+  /** Returns the root of {@code path} from the initial parents of its element {@code xmlId}. */
+  private @Nullable NodeView findDeletedRoot(String path, String xmlId) {
+    Target element = findInScope(path, "", xmlId);
+    NodeView node = element == null ? null : element.node();
+    while (node != null && !node.attributes().containsKey(Reserved.FILE)) {
+      node = tree.findNode(tree.getDocument().findInitialParent(node.id()));
+    }
+    return node != null && tree.getOrigin(node).scope().equals(path) ? node : null;
+  }
+
+  /**
+   * Returns the id of the topic that was first at the import of {@code root}, or null if unknown.
+   */
+  private @Nullable String findFirstTopicId(@Nullable NodeView root) {
+    NodeView node = root;
+    while (node != null && (node.type().equals("dita") || node.type().startsWith("#"))) {
+      node = findNextImportedNode(node);
+    }
+    return node == null ? null : tree.getOrigin(node).source().qualifier();
+  }
+
+  /**
+   * An import assigns counters in document order, which no move or deletion changes. Only those of
+   * the label and attributes of {@code node} precede that of the next node.
+   */
+  private @Nullable NodeView findNextImportedNode(NodeView node) {
+    NodeView next = null;
+    for (int offset = 1; next == null && offset <= node.attributes().size() + 2; offset++) {
+      next = tree.findNode(new Id(node.id().site(), node.id().counter() + offset));
+    }
+    return next;
   }
 
   /** Returns the S1000D module, or the entry of a repository, that has the code of {@code link}. */

@@ -56,22 +56,68 @@ public final class Conditions {
       return;
     }
     element.setChildren(Translator.wrapInlineRuns(element.getChildren(), paragraphName));
+    if (element.name.equals("proceduralStep") && !listDisjointNames(element).isEmpty()) {
+      wrapInSubstep(element);
+    }
+    List<XmlNode> notices =
+        listDisjointNames(element).stream()
+            .map(name -> createNotice(name, element.attributes.getOrDefault(name, "")))
+            .toList();
     conditions.forEach(
         (name, value) -> {
           element.setAttribute(name, null);
           for (XmlNode child : element.getChildren()) {
             // DITA and S1000D allow no condition on a title.
             if (child.isElement() && !child.name.equals("title")) {
-              child.setAttribute(
-                  name, combineValues(name, value, child.attributes.getOrDefault(name, "")));
+              String inner = child.attributes.getOrDefault(name, "");
+              String combined = combineValues(name, value, inner);
+              child.setAttribute(name, combined.isEmpty() ? inner : combined);
             }
           }
         });
+    if (!notices.isEmpty()) {
+      element.insertChildren(
+          findContentStart(element), List.of(XmlNode.createElement(paragraphName, notices)));
+    }
+  }
+
+  /** Returns the text for a condition that no attribute can hold. */
+  static XmlNode createNotice(String name, String value) {
+    return XmlNode.createText("[" + name + ": " + value + "] ");
+  }
+
+  /** Returns the conditions of {@code element} that share no value with that of some child. */
+  private static List<String> listDisjointNames(XmlNode element) {
+    List<String> names = new ArrayList<>();
+    selectAttributes(element)
+        .forEach(
+            (name, value) -> {
+              if (element.getChildren().stream()
+                  .map(child -> combineValues(name, value, child.attributes.getOrDefault(name, "")))
+                  .anyMatch(String::isEmpty)) {
+                names.add(name);
+              }
+            });
+    return names;
+  }
+
+  private static void wrapInSubstep(XmlNode step) {
+    List<XmlNode> children = new ArrayList<>(step.getChildren());
+    List<XmlNode> content = children.subList(findContentStart(step), children.size());
+    XmlNode substep = XmlNode.createElement(step.name, new ArrayList<>(content));
+    content.clear();
+    children.add(substep);
+    step.setChildren(children);
+  }
+
+  /** Returns the index after the title of {@code element}, or 0 if it has none. */
+  private static int findContentStart(XmlNode element) {
+    return element.getChildren().stream().map(child -> child.name).toList().indexOf("title") + 1;
   }
 
   /**
    * An inner condition restricts an outer one. A flag, such as a deletion, replaces the inner
-   * value.
+   * value. Returns the empty string if {@code outer} and {@code inner} are disjoint.
    */
   private static String combineValues(String name, String outer, String inner) {
     if (inner.isBlank() || !(CONDITION_ATTRIBUTES.contains(name) || name.equals("applicRefId"))) {
@@ -79,6 +125,6 @@ public final class Conditions {
     }
     List<String> shared = new ArrayList<>(List.of(inner.strip().split("[;\\s]+", -1)));
     shared.retainAll(List.of(outer.strip().split("[;\\s]+", -1)));
-    return shared.isEmpty() ? inner : String.join(inner.contains(";") ? ";" : " ", shared);
+    return String.join(inner.contains(";") ? ";" : " ", shared);
   }
 }

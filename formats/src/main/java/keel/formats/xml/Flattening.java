@@ -25,8 +25,7 @@ public final class Flattening {
       }
     }
     Conditions.selectAttributes(element)
-        .forEach(
-            (name, value) -> nodes.addFirst(XmlNode.createText("[" + name + ": " + value + "] ")));
+        .forEach((name, value) -> nodes.addFirst(Conditions.createNotice(name, value)));
     return nodes;
   }
 }
