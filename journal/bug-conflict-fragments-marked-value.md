@@ -7,7 +7,7 @@
 - **Fix:** A splice extends its marks (`insertedMarks`), and records their ranges. From those a merge finds each author's version of the
   element, and shows one mark. A choice extends that mark.
 - **Test:** `MarkedValueTest`, over all pairs of corrections of five values.
-- **Cost:** A text keeps up to 32 records. A program that removes a mark and adds a longer one still creates a new element.
+- **Cost:** A resized mark keeps up to 32 records. A program that removes a mark and adds a longer one still creates a new element.
 - **Open:** Of 20,000 random schedules of three authors in one quantity, 8 ended with a mark that was cut, doubled or nested in reverse
   (`MarkedValuePropertiesTest`, expected to fail). Each has an undo or a choice, and most a splice against an older revision. Finding the
   author's mark through tombstones and records reduced them from 38. It cannot help a deletion, which names no mark to extend.

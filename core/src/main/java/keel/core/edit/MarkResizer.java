@@ -13,12 +13,14 @@ import keel.core.Mark;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
+import keel.core.tree.Joins;
 import keel.core.tree.TextDifference;
 
 /**
@@ -26,7 +28,7 @@ import keel.core.tree.TextDifference;
  * characters in the range, so those are marked when an undo or a choice restores them.
  */
 record MarkResizer(EditContext edit) {
-  /** A record matters only to a concurrent edit or an open conflict, so a text keeps a few. */
+  /** A record matters only to a concurrent edit or an open conflict, so a mark keeps a few. */
   private static final int MAX_RECORD_COUNT = 32;
 
   /**
@@ -39,9 +41,17 @@ record MarkResizer(EditContext edit) {
     Text kept = text.replace(start, inserted.length(), null, "");
     Map<Markup, Markup> resized = new LinkedHashMap<>();
     List<Markup> added = new ArrayList<>();
+    long host = findHost(family, inserted.key());
     for (Mark mark : marks) {
       int from = Math.max(0, start + mark.from());
       int last = start + Math.min(text.length() - start, mark.to()) - 1;
+      // After a split that the author has not seen, only the part in host is extended.
+      while (from < start && findHost(family, text.getKey(from)) != host) {
+        from++;
+      }
+      while (last >= end && findHost(family, text.getKey(last)) != host) {
+        last--;
+      }
       Markup requested =
           new Markup(
               PackedIds.NONE,
@@ -76,6 +86,12 @@ record MarkResizer(EditContext edit) {
     resizeMarks(family, resized);
     // The undo of the splice removes these with their characters.
     added.forEach(markup -> edit.insertEntry(family.id, markup.copy(edit.createId())));
+  }
+
+  /** Returns the paragraph that currently shows {@code key}. */
+  private long findHost(Node family, int[] key) {
+    return Joins.findHost(
+        edit.nodes, KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites));
   }
 
   /**
@@ -287,7 +303,7 @@ record MarkResizer(EditContext edit) {
   }
 
   private void insertRecord(Node family, Markup range) {
-    List<Markup> records = MarkResizes.listRanges(family);
+    List<Markup> records = listEvictableRecords(family, range);
     int count = records.size();
     for (Markup other : records) {
       if (Markups.haveSameValue(other, range) && edit.isOwnSite(other.id())) {
@@ -295,12 +311,27 @@ record MarkResizer(EditContext edit) {
         count--;
       }
     }
-    MarkResizes.listRanges(family).stream()
+    listEvictableRecords(family, range).stream()
         .filter(other -> !edit.isNew(other.id()))
         .sorted(Comparator.comparing(other -> edit.isOwnSite(other.id())))
         .limit(Math.max(0, count + 1 - MAX_RECORD_COUNT))
         .forEach(other -> edit.removeEntry(family.id, other.id()));
     edit.insertEntry(family.id, MarkResizes.createRecord(edit.createId(), range));
+  }
+
+  /**
+   * Returns the records of the element at {@code range} and those of no element. A merge needs the
+   * records of every other element, as a resize leaves no tombstone.
+   */
+  private List<Markup> listEvictableRecords(Node family, Markup range) {
+    List<Markup> marks = Markups.listPresentAndRemoved(family);
+    return MarkResizes.listRanges(family).stream()
+        .filter(
+            record ->
+                Markups.shareRange(record, range, edit.sites)
+                    || marks.stream()
+                        .noneMatch(mark -> Markups.shareRange(record, mark, edit.sites)))
+        .toList();
   }
 
   private int countCharacters(Markup markup, Text text) {

@@ -43,6 +43,7 @@ record ResizedMark(Node family, Markup extent, Heads heads, SiteTable sites) {
     List<Markup> recorded = MarkResizes.listRanges(family);
     Stream<Markup> removed =
         family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+            .filter(each -> !MarkResizes.isRecord(each))
             .filter(
                 each ->
                     recorded.stream()
