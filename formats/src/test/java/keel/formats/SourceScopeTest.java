@@ -648,4 +648,13 @@ class SourceScopeTest {
             new NodeContent("para", "", "New", Map.of("warningRefs", "w"), List.of(), List.of())));
     assertThat(printText(document)).endsWith("Deck hazard New");
   }
+
+  @Test
+  @ExpectedToFail(value = "the topic is found first", withExceptions = AssertionError.class)
+  void referenceFindsAnElementThatHasTheIdOfItsTopic() throws IOException {
+    String body = "<p id='a'>Hot.</p><p>Reuse</p><p conref='#a/a'/>";
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+
+    assertThat(printText(document)).endsWith("Reuse Hot.");
+  }
 }
