@@ -71,6 +71,8 @@ test("a queue that the first release stored is sent after the upgrade", async ({
   });
   await peer.start();
   const page = await openEditor(peer, "Ann", stored.section);
+  // The queue has a request in flight, which expires 23 hours after the fixture was written.
+  await page.clock.setSystemTime("2027-01-08T12:00:00Z");
   await page.evaluate((entries) => void Object.assign(localStorage, entries), stored.localStorage);
   await page.reload();
   await expect(page.locator(".ProseMirror")).toContainText(
