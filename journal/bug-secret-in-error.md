@@ -7,4 +7,5 @@
 - **Fix:** `Failures` removes invitations and administrator keys from each message, and `--token-file` does not quote a name that
   looks like a token.
 - **Test:** `ArgumentsTest.secretInPlaceOfAFileNameIsNotPrinted`.
-- **Later find:** An independent operator tester (a model) found that a wrapped invitation was still printed. The pattern now spans white space.
+- **Later find:** An independent operator tester (a model) found that a wrapped invitation was still printed. A pattern that needed 30 adjacent characters
+  still missed narrow columns, and hid long file names. It now spans any white space and needs five capital letters (`fileNameThatStartsLikeAnInvitationIsPrinted`).

@@ -26,9 +26,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class Failures {
   private static final String DEBUG_VARIABLE = "KEEL_DEBUG";
 
-  /** An invitation or administrator key, which a user may pass where a file name is expected. */
+  /**
+   * An invitation or administrator key, perhaps wrapped, which a user may pass where a file name is
+   * expected. Unlike most names, its 72 or more random base64 digits have five capital letters.
+   */
   private static final Pattern SECRET_PATTERN =
-      Pattern.compile("(keel(?:-admin)?[0-9]+\\.)[-\\w\\h\\v]*?[\\w-]{30}[-\\w\\h\\v]*");
+      Pattern.compile("(keel(?:-\\s*admin)?[0-9]+\\.)(?:[-_>a-z0-9\\h\\v]*[A-Z]){5}[->\\w\\h\\v]*");
 
   private Failures() {}
 

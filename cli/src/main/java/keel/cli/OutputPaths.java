@@ -36,8 +36,11 @@ final class OutputPaths {
   private static Path resolveLinks(Path path) throws IOException {
     Path absolute = path.toAbsolutePath();
     Path parent = absolute.getParent();
-    return parent == null || Files.exists(absolute)
-        ? absolute.toRealPath()
-        : resolveLinks(parent).resolve(absolute.getFileName()).normalize();
+    if (parent == null || Files.exists(absolute)) {
+      return absolute.toRealPath();
+    }
+    // ".." after a missing directory leads back into the part that exists.
+    Path resolved = resolveLinks(parent).resolve(absolute.getFileName()).normalize();
+    return Files.exists(resolved) ? resolved.toRealPath() : resolved;
   }
 }

@@ -123,7 +123,7 @@ final class PeerNetwork implements NetworkControl {
         .getFirstAdmission()
         .whenComplete(
             (_, refusal) -> {
-              if (refusal != null && (!isRejoin || getExclusion() != null)) {
+              if (refusal != null && (!isRejoin || transport.getExclusion() != null)) {
                 result.completeExceptionally(refusal);
               }
             });
@@ -219,7 +219,7 @@ final class PeerNetwork implements NetworkControl {
 
   @Override
   public @Nullable Exclusion getExclusion() {
-    return transport.getExclusion();
+    return access.getExclusion();
   }
 
   @Override

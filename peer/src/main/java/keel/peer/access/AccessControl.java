@@ -111,6 +111,11 @@ public final class AccessControl {
     started.schedulePeriodicExchange();
   }
 
+  /** Returns why this device was last refused, in any run, or null if it was admitted since. */
+  public @Nullable Exclusion getExclusion() {
+    return exclusionFile.getExclusion(ownEnrollment == null ? null : ownEnrollment.id());
+  }
+
   public byte[] requireCurrentSecret() throws AccessException {
     requireNotRevoked();
     return state.requireCurrentSecret();
@@ -120,9 +125,7 @@ public final class AccessControl {
    * A refusal is unsigned and may come from the lost device, so it counts only without any link.
    */
   private void requireNotRevoked() throws AccessException {
-    if (transport != null
-        && transport.getExclusion() == Exclusion.REVOKED
-        && !transport.hasAdmittedLink()) {
+    if (transport != null && getExclusion() == Exclusion.REVOKED && !transport.hasAdmittedLink()) {
       throw new AccessException(REVOKED_MESSAGE);
     }
   }

@@ -48,7 +48,7 @@ public final class StoredAccess {
   /** Returns why {@code self} was last refused, or null if a peer has admitted it since. */
   public static @Nullable Exclusion readExclusion(
       DataDirectory directory, @Nullable DeviceId self) {
-    return self == null ? null : new ExclusionFile(directory).readExclusion(self);
+    return self == null ? null : new ExclusionFile(directory).getExclusion(self);
   }
 
   public static List<Device> readDevices(

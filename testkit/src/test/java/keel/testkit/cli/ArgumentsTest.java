@@ -98,6 +98,22 @@ class ArgumentsTest extends ProcessFixture {
   }
 
   @Test
+  void linkAfterAMissingDirectoryIsResolved() throws Exception {
+    Files.createSymbolicLink(directory.resolve("link"), data);
+    Path target = directory.resolve("missing/../link/backup");
+
+    assertFailure(KEEL.runCommand("backup", "--data", data, "--to", target), 1, "is inside");
+    assertThat(data.resolve("backup")).doesNotExist();
+  }
+
+  @Test
+  void fileNameThatStartsLikeAnInvitationIsPrinted() throws Exception {
+    String name = "keel2.invitation-for-the-laptops-of-the-north-dock";
+
+    assertFailure(runServe(data, "--join-file", name), 1, name);
+  }
+
+  @Test
   void secretInPlaceOfAFileNameIsNotPrinted() throws Exception {
     String invitation = queryPeer("invite", data).strip();
     String token = "0123456789abcdef".repeat(3);
@@ -107,6 +123,7 @@ class ArgumentsTest extends ProcessFixture {
             runServe(data, "--join-file", invitation),
             runServe(data, "--join-file", invitation.replace(".", ".\n  ")),
             runServe(data, "--join-file", invitation.replaceAll(".{40}", "$0 ")),
+            runServe(data, "--join-file", invitation.replaceAll(".{12}", "$0\n")),
             runServe(data, invitation),
             runServe(data, "--token-file", token))) {
       assertThat(result.exitStatus()).isNotZero();

@@ -7,14 +7,38 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import keel.testkit.process.Directories;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeviceListTest {
   @TempDir Path directory;
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-holders-of-plain-copies.md",
+      withExceptions = AssertionError.class)
+  void holdersDoesNotConfirmAnOfflineCopy() throws Exception {
+    try (Workspace workspace = new Workspace(directory)) {
+      Path original = workspace.createManual("original");
+      Path copy = directory.resolve("copy");
+      PeerProcess peer = workspace.startPeer(original);
+      Polling.waitUntil(
+          "the device has a key",
+          () -> !peer.createClient().getJson("/devices").get("devices").isEmpty());
+      peer.stop();
+      Directories.copyRecursively(original, copy);
+      PeerClient client = workspace.startPeer(copy).createClient();
+      String edit = client.postEdit(Workspace.createInsert("root", "New")).get("edit").asText();
+
+      assertThat(client.getJson("/edits/" + edit + "/holders").get("devices"))
+          .anyMatch(device -> !device.get("holds").asBoolean());
+    }
+  }
 
   @Test
   void statusDevicesAndHoldersAgreeAndOmitARevokedDevice() throws Exception {

@@ -393,6 +393,25 @@ class RevocationTest {
   }
 
   @Test
+  void revokedPeerIssuesNothingAfterAnOfflineRestart() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    Path data = lost.getDataDirectory();
+    awaitDeviceCount(office, 2);
+    awaitDeviceCount(lost, 2);
+    revoke(office, Instant.now(), "lost").requireSuccess();
+    waitUntil("the peer is refused", () -> queryPeer("status", data).contains("REFUSED"));
+    lost.stop();
+    office.stop();
+
+    lost = startPeer("lost");
+
+    assertThat(queryPeer("status", data)).containsPattern("REFUSED +this device has been revoked");
+    assertFailure(KEEL.runCommand("invite", "--data", data), 1, "has been revoked");
+    assertFailure(revoke(lost, Instant.now(), "office"), 1, "has been revoked");
+  }
+
+  @Test
   void stoppedPeerReportsItsExclusionUntilItIsAdmittedAgain() throws Exception {
     PeerProcess office = startPeer("office");
     startPeer("lost", "--join", createInvitation(office)).stop();
@@ -408,6 +427,7 @@ class RevocationTest {
     insertText(office, "later edit");
     spare = startPeer("spare", "--join", createInvitation(office));
     awaitText(spare, "later edit");
+    assertThat(queryPeer("status", data)).doesNotContain("REFUSED");
     spare.stop();
 
     assertThat(queryPeer("status", data)).doesNotContain("REFUSED");
