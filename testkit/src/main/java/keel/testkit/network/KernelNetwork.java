@@ -42,6 +42,16 @@ public final class KernelNetwork implements Network {
     setLossPercent(lossPercent);
   }
 
+  /** Never drops packets of {@code port}, whose clients stand for programs on a peer's machine. */
+  public void exemptLocalPort(int port) throws IOException, InterruptedException {
+    Nftables.applyScript(
+        """
+        insert rule ip keel receive tcp sport %d accept
+        insert rule ip keel receive tcp dport %d accept
+        """
+            .formatted(port, port));
+  }
+
   /** Limits all traffic from and to {@code peers}, together, to {@code megabitsPerSecond}. */
   public SharedMedium addSharedMedium(List<Integer> peers, double megabitsPerSecond)
       throws IOException, InterruptedException {

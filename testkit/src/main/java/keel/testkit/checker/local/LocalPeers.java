@@ -115,7 +115,11 @@ final class LocalPeers implements AutoCloseable {
   }
 
   private String getHttpAddress(int peer) {
-    return PeerAddresses.getHost(peer) + ":" + (addresses.listenPort() + 2);
+    return PeerAddresses.getHost(peer) + ":" + getHttpPort();
+  }
+
+  int getHttpPort() {
+    return addresses.listenPort() + 2;
   }
 
   private static String formatAddress(InetSocketAddress address) {

@@ -52,6 +52,9 @@ public record LocalRun(
                 addresses,
                 peerCount)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
+      if (kernel != null) {
+        kernel.exemptLocalPort(peers.getHttpPort());
+      }
       peers.startPeers(manual);
       FaultInjector injector =
           new FaultInjector(peers, proxy, kernel, schedule, settings.seed(), faultMillis);
