@@ -12,6 +12,8 @@ interface Scenario {
   /** The button to click, and the text of the side that it belongs to. */
   choice: [label: string, side?: string];
   expected: (getId: GetId) => [content: string, Partial<ManualNode>];
+  /** Whether one of the operations creates the expected node. */
+  isNewNode?: boolean;
 }
 
 const TORQUE = "Torque to 50 Nm.";
@@ -88,6 +90,16 @@ const SCENARIOS: Scenario[] = [
     expected: (getId) => ["Hull", { parent: getId("Deck") }],
   },
   {
+    headline: "Split while “condition” was changed",
+    operations: (getId) => [
+      { op: "split", node: getId("Hull"), at: getId("Anodes"), label: "Protection" },
+      { op: "setAttribute", node: getId("Hull"), name: "condition", value: "steel" },
+    ],
+    statements: ["Ada split off", "Ben set it to steel"],
+    choice: ["Change all parts"],
+    expected: () => ["Protection", { attributes: { condition: "steel" } }],
+  },
+  {
     headline: "Moved and deleted at the same time",
     operations: (getId) => [
       { op: "move", node: getId("Deck"), parent: getId("Engine") },
@@ -109,7 +121,7 @@ const SCENARIOS: Scenario[] = [
   },
 ];
 
-for (const { headline, operations, statements, choice, expected } of SCENARIOS) {
+for (const { headline, operations, statements, choice, expected, isNewNode } of SCENARIOS) {
   test(`a conflict is explained and resolved with one click: ${headline} (${statements[0]})`, async ({
     startPeers,
     openEditor,
@@ -132,7 +144,8 @@ for (const { headline, operations, statements, choice, expected } of SCENARIOS) 
 
     await waitForConvergence(first, second);
     const [content, fields] = expected(getId);
-    expect(await second.api.getNode(getId(content))).toMatchObject(fields);
+    const id = (isNewNode ? await indexNodes(second) : getId)(content);
+    expect(await second.api.getNode(id)).toMatchObject(fields);
     expect((await second.api.requestJson<ItemPage<unknown>>("GET", "/conflicts")).items).toEqual(
       [],
     );

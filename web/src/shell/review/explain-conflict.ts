@@ -140,6 +140,22 @@ export function explainConflict(
       };
     }
     case "concurrent_split":
+      if (conflict.attribute) {
+        const [name, value] = [conflict.attribute, sides.at(-1)!.value];
+        const operations = sides
+          .slice(0, -1)
+          .map(({ target }): Operation => ({ op: "setAttribute", node: target!, name, value }));
+        const change = value === null ? { deed: "removed it" } : { deed: "set it to", value };
+        return {
+          headline: `Split while “${name}” was changed`,
+          outcome: "Only the first part has the change.",
+          sides: [...sides.slice(0, -1).map(describeDeed), change],
+          resolutions: [
+            { label: "Change all parts", operations },
+            { label: "Keep as it is", operations: [] },
+          ],
+        };
+      }
       if (sides[0]!.action === "edit") {
         return {
           headline: "A merged cell has several values",

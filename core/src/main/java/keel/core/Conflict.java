@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * same ones.
  *
  * @param id URL-safe; changes when another party joins the conflict
- * @param attribute the attribute's name, for {@link Kind#CONCURRENT_ATTRIBUTE}
+ * @param attribute the attribute's name, for {@link Kind#CONCURRENT_ATTRIBUTE}, and for a {@link
+ *     Kind#CONCURRENT_SPLIT} whose parts lack a change of it
  * @param from with {@code to}, the affected text range for {@link Kind#CONCURRENT_TEXT}; else 0
  * @param sides what each party did; where one side is in effect, it is the first
  */

@@ -139,7 +139,11 @@ final class BaseVersion {
     siblingKey = null;
     edit.requestVersion =
         switch (operation) {
-          case Operation.Split _, Operation.SplitText _, Operation.JoinText _ -> this;
+          case Operation.Split _,
+              Operation.SplitText _,
+              Operation.JoinText _,
+              Operation.SetAttribute _ ->
+              this;
           default -> edit.baseVersion;
         };
     if (operation instanceof Operation.Insert insert && insert.parent() != null) {

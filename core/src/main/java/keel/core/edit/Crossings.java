@@ -15,6 +15,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import keel.core.tree.AttributeScopes;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Displacement;
 import keel.core.tree.Joins;
@@ -433,6 +434,7 @@ record Crossings(EditContext edit) {
 
   private static boolean hasKey(Node node, int[] key) {
     return Arrays.equals(key, Regroupings.WITHDRAWN_KEY)
+        || AttributeScopes.isRecordKey(key)
         || (node.isPart() && Arrays.equals(key, node.getBoundaryKey()))
         || Placements.hasKey(node, key);
   }

@@ -22,6 +22,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.table.EntryPinner;
 import keel.core.table.RowCopies;
+import keel.core.table.SpanDivider;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
@@ -117,7 +118,11 @@ public final class EditBuilder {
               ? null
               : new BaseVersion(edit, base.version(), base.ownEdits(), workspace.undoHistory());
     }
+    SpanDivider divider = new SpanDivider(workspace.view());
     for (Operation requested : operations) {
+      if (!SpanDivider.maySeparateRows(requested)) {
+        divideSpans(author, divider);
+      }
       edit.baseVersion =
           switch (requested) {
             case Operation.Insert _, Operation.Move _, Operation.Delete _ -> baseVersion;
@@ -128,13 +133,27 @@ public final class EditBuilder {
       for (Operation pin : pinner.listPins(operation)) {
         edit.runWithoutInverses(() -> applyOperation(author, pin));
       }
-      for (Operation change :
-          new MergedCells(edit, workspace.view()).listImpliedChanges(operation)) {
-        applyOperation(author, change);
-      }
-      applyOperation(author, operation);
+      divider.recordSpans(operation);
+      applyWithImpliedChanges(author, operation);
     }
+    divideSpans(author, divider);
     textReverter.updateConflicts();
+  }
+
+  /** The copies have the present content, whatever the author of the request saw. */
+  private void divideSpans(String author, SpanDivider divider) {
+    for (Operation change : divider.takeChanges()) {
+      edit.baseVersion = null;
+      edit.requestVersion = null;
+      applyWithImpliedChanges(author, change);
+    }
+  }
+
+  private void applyWithImpliedChanges(String author, Operation operation) {
+    for (Operation change : new MergedCells(edit, workspace.view()).listImpliedChanges(operation)) {
+      applyOperation(author, change);
+    }
+    applyOperation(author, operation);
   }
 
   private void applyOperation(String author, Operation operation) {

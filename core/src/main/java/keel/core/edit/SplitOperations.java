@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
+import keel.core.tree.AttributeScopes;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
@@ -65,6 +67,14 @@ final class SplitOperations {
     copies = new BoundaryCopies(edit);
     keys = new ChildKeys(edit);
     crossings = new Crossings(edit);
+  }
+
+  /**
+   * Returns whether the attribute {@code name} describes all the content of its node, as a
+   * condition does.
+   */
+  static boolean appliesToParts(String name) {
+    return !IDENTIFYING_ATTRIBUTES.contains(name) && !name.startsWith("keel-");
   }
 
   void splitChildren(Node node, Node at, @Nullable String label) {
@@ -305,6 +315,10 @@ final class SplitOperations {
     }
     attributes.keySet().removeAll(IDENTIFYING_ATTRIBUTES);
     edit.insertInitialValues(id, label, attributes);
+    LongList scopeIds = AttributeScopes.listScopeIds(nodes, source);
+    if (!scopeIds.isEmpty()) {
+      edit.insertEntry(id, AttributeScopes.createAcknowledgement(edit.createId(), scopeIds));
+    }
     if (source.getFirstPlacement().kind() == EntryKind.TARGET || source.hasKind(EntryKind.UNDO)) {
       // The part inherits the entries of the node's move conflicts.
       for (Entry.Dismissal dismissal : source.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
@@ -380,16 +394,20 @@ final class SplitOperations {
         joins.moveTail(part, text.segments().subList(headCount, text.segments().size()));
         if (part.isNew()) {
           crossings.recordTextSplit(host, part);
-          if (owner.id != host.id
-              && owner.getDeleteMarkers().stream()
-                  .noneMatch(marker -> edit.isKnownToAuthor(marker.id()))) {
+          boolean hasUnseenJoin =
+              text.listMembers().stream()
+                  .skip(Math.max(1, headCount - 1))
+                  .anyMatch(this::isJoinUnseen);
+          if (hasUnseenJoin) {
             crossings.removeKnownChildren(host, part); // The author saw the text in its own node.
           }
           if (owner.id != host.id
               && owner.childFamily
                   != host.childFamily) { // Others may see it separate, and give it a child.
             crossings.recordTextMove(owner, part, true);
-            crossings.markEarlierSplitsSeen(host);
+            if (!hasUnseenJoin) {
+              crossings.markEarlierSplitsSeen(host);
+            }
           }
         } else {
           crossings.recordTextMove(host, part, true);
@@ -397,6 +415,11 @@ final class SplitOperations {
       }
       edit.inverses.add(new Inverse.JoinText(part.id, family.id));
     }
+  }
+
+  private boolean isJoinUnseen(Node member) {
+    return member.getDeleteMarkers().stream()
+        .noneMatch(marker -> edit.isKnownToAuthor(marker.id()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -8,6 +9,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import keel.core.tree.AttributeScopes;
 import org.jspecify.annotations.Nullable;
 
 /** Relabel and set attribute: the operations that replace the values that they saw. */
@@ -39,12 +41,13 @@ final class ValueOperations {
 
   private void setValue(
       Node node, EntryKind kind, String name, @Nullable String value, @Nullable String seen) {
-    List<Entry.Value> values = new ArrayList<>(listValues(node, kind, name));
+    List<Entry.Value> before = listValues(node, kind, name);
+    List<Entry.Value> values = new ArrayList<>(before);
     values.removeIf(entry -> seen == null || seen.equals(entry.value()));
     if (value != null) {
       values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
     }
-    replaceValues(node, kind, name, values);
+    replaceValues(node, kind, name, before, values);
   }
 
   /**
@@ -85,7 +88,7 @@ final class ValueOperations {
         .noneMatch(value -> value.id() == value.origin() && hasOrigin(added, value.origin()))) {
       removeRetractions(node, result, _ -> true);
     }
-    replaceValues(node, sample.kind(), sample.name(), result);
+    replaceValues(node, sample.kind(), sample.name(), current, result);
     removeRetractions(
         node,
         subtractValues(change.before(), change.after()),
@@ -93,15 +96,21 @@ final class ValueOperations {
     return true;
   }
 
-  /** Makes {@code values} those of a label or attribute. One without an origin is new. */
-  private void replaceValues(Node node, EntryKind kind, String name, List<Entry.Value> values) {
-    List<Entry.Value> before = listValues(node, kind, name);
+  /**
+   * Replaces {@code before} by {@code values} in a label or attribute. One without an origin is
+   * new.
+   */
+  private void replaceValues(
+      Node node, EntryKind kind, String name, List<Entry.Value> before, List<Entry.Value> values) {
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
       if (entry.name().equals(name) && !hasOrigin(values, entry.origin())) {
         copies.removeEntry(node, entry);
         // An attribute's new value can be removed later, which would uncover a restored one.
+        // A restored side of a conflict would reopen that.
         boolean staysReplaced =
-            hasOrigin(values, PackedIds.NONE) && (kind == EntryKind.LABEL || entry.isLayout());
+            before.size() == 1
+                && hasOrigin(values, PackedIds.NONE)
+                && (kind == EntryKind.LABEL || entry.isLayout());
         if (before.contains(entry) && !staysReplaced) {
           retractValue(node, entry);
         }
@@ -113,7 +122,18 @@ final class ValueOperations {
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
+    if (kind == EntryKind.ATTRIBUTE && SplitOperations.appliesToParts(name)) {
+      recordScope(node, name);
+    }
     edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
+  }
+
+  private void recordScope(Node node, String name) {
+    AttributeScopes.listScopes(node, name)
+        .forEach(earlier -> edit.removeEntry(node.id, earlier.id()));
+    LongList seenIds = AttributeScopes.listExtentIds(edit.nodes, node);
+    seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
+    edit.insertEntry(node.id, AttributeScopes.createScope(edit.createId(), name, seenIds));
   }
 
   private void removeRetractions(Node node, List<Entry.Value> values, LongPredicate isSelected) {

@@ -47,14 +47,23 @@ public final class EntryPinner {
     NodeView node = document.getNode(move.node());
     Set<Operation> pins = new LinkedHashSet<>(pinForRemoval(node.id()));
     pins.addAll(pinForArrival(node.type(), move.parent(), move.position()));
-    if (node.type().equals("row")
-        && (!pins.isEmpty()
-            || SpanRows.namesAnySpan(node)
-            || listEntries(document.getRestorableChildren(node.id())).stream()
-                .anyMatch(SpanIds::hasSpanId))) {
+    if (node.type().equals("row") && (!pins.isEmpty() || affectsPinnedSpan(move))) {
       pins.add(new Operation.SetAttribute(node.id(), SpanRows.MOVED, "true"));
     }
     return List.copyOf(pins);
+  }
+
+  /** Returns whether {@code move} takes a row out of a span that has pins, or into one. */
+  boolean affectsPinnedSpan(Operation.Move move) {
+    NodeView node = document.getNode(move.node());
+    return node.type().equals("row")
+        && (SpanRows.namesAnySpan(node)
+            || listEntries(document.getRestorableChildren(node.id())).stream()
+                .anyMatch(SpanIds::hasSpanId)
+            || listChildrenFrom(move.parent(), move.position()).stream()
+                .limit(1)
+                .map(document::getNode)
+                .anyMatch(SpanRows::namesAnySpan));
   }
 
   /** A row that an earlier format deleted is no longer counted by {@code morerows}. */

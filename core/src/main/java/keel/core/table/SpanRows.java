@@ -230,7 +230,8 @@ final class SpanRows {
     boolean hasMovedRow = getAttributes(rowIndex).containsKey(MOVED);
     for (int index = end; index < rows.size() && index - end <= MAX_GAP_LENGTH; index++) {
       hasMovedRow |= getAttributes(index).containsKey(MOVED);
-      if ("false".equals(getAttributes(index).get(key.formatName(MERGED)))) {
+      if ("false".equals(getAttributes(index).get(key.formatName(MERGED)))
+          || (index > end && hasCopy(index))) {
         break;
       } else if (hasPin(index, key) && (index == end || !hasMovedRow)) {
         end = index + 1;
@@ -242,6 +243,11 @@ final class SpanRows {
       }
     }
     return end;
+  }
+
+  private boolean hasCopy(int index) {
+    return rows.get(index).entries().stream()
+        .anyMatch(other -> SpanIds.getSpanId(other.node()).equals(currentKey.spanId));
   }
 
   private boolean hasPin(int index, PinKey key) {

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -158,7 +160,11 @@ public final class TablePlanner {
           changedEntries.add(entry.id());
           if (cell.columnSpan() > 1) {
             operations.add(
-                copyEntry(findEntry(rowIndex, entry), row, columnIndex + 1, cell.columnSpan() - 1));
+                copyEntry(
+                    findEntry(rowIndex, entry),
+                    row.node().id(),
+                    columnIndex + 1,
+                    cell.columnSpan() - 1));
           }
           operations.add(new Operation.Delete(entry.id()));
         }
@@ -242,7 +248,7 @@ public final class TablePlanner {
           operations.add(
               copyEntry(
                   findEntry(rowIndex, entry),
-                  rows.get(rowIndex + 1),
+                  rows.get(rowIndex + 1).node().id(),
                   cell.columnIndex(),
                   cell.columnSpan()));
         }
@@ -264,6 +270,33 @@ public final class TablePlanner {
       }
     }
     return new TablePlan(pins, operations);
+  }
+
+  /**
+   * Replaces the cell of {@code entryId} by a copy in each of {@code targetRows}, unless it still
+   * covers all {@code formerRows}. The entry is deleted, so that a concurrent change of its value
+   * is a conflict.
+   */
+  List<Operation> planDivideCell(Id entryId, List<Id> formerRows, Supplier<List<Id>> targetRows) {
+    int rowIndex = tablePins.findRow(formerRows.getFirst());
+    List<Operation> operations = new ArrayList<>();
+    for (Grid.Cell cell : rowIndex < 0 ? List.<Grid.Cell>of() : grid.rows().get(rowIndex).cells()) {
+      if (cell.entries().stream().noneMatch(entry -> entry.id().equals(entryId))
+          || grid.rows().subList(rowIndex, rowIndex + cell.rowSpan()).stream()
+              .map(row -> row.node().id())
+              .collect(Collectors.toSet())
+              .containsAll(formerRows)) {
+        continue;
+      }
+      for (NodeView entry : cell.entries()) {
+        operations.add(new Operation.Delete(entry.id()));
+        for (Id row : targetRows.get()) {
+          operations.add(
+              copyEntry(findEntry(rowIndex, entry), row, cell.columnIndex(), cell.columnSpan()));
+        }
+      }
+    }
+    return operations;
   }
 
   /** Pins the undeclared columns, except {@code deletedColumn}, that only removed entries reach. */
@@ -373,7 +406,7 @@ public final class TablePlanner {
    * Repeats a merged entry in the slots that remain of it. Moving it would take along a value that
    * someone concurrently types for the deleted row or column; that is a conflict instead.
    */
-  private Operation copyEntry(SourceEntry entry, Grid.Row row, int columnIndex, int columnSpan) {
+  private Operation copyEntry(SourceEntry entry, Id row, int columnIndex, int columnSpan) {
     List<String> columns = listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan));
     int lastIndex = endIndexes.getOrDefault(entry.lastColumn(), columnIndex);
     String lastColumn = columns.get(Math.clamp(lastIndex - columnIndex, 0, columnSpan - 1));
@@ -384,7 +417,7 @@ public final class TablePlanner {
     attributes.put(SpanIds.COLUMNS + lastColumn, SpanIds.formatIds(columns));
     attributes.put(SpanRows.getPinName(entry.node()), "true");
     return new Operation.Insert(
-        row.node().id(), Position.LAST, source.copies.createCopy(entry.node(), attributes));
+        row, Position.LAST, source.copies.createCopy(entry.node(), attributes));
   }
 
   private void deleteEmptyCell(int rowIndex, Grid.Cell cell, List<Operation> operations) {

@@ -66,6 +66,10 @@ public final class ConflictFinder {
     }
     if (node.state.isVisible()) {
       tree.addChangedOrderConflicts();
+      AttributeScopes.findConflictSides(nodes, node)
+          .forEach(
+              (name, sides) ->
+                  finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, name, 0, 0, sides, 0));
       List<Conflict.Side> copies = RowCopies.listConflictSides(nodes, node);
       if (!copies.isEmpty()) {
         finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, copies);

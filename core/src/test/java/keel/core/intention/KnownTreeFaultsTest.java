@@ -282,6 +282,10 @@ class KnownTreeFaultsTest {
   void redoAndItsUndoRestoreTheirStates() {
     checkSeeds(WorkloadType.NESTING, 20025420, 21071997, 30029007);
     checkSeeds(WorkloadType.STRUCTURE, 21016881, 21076228);
+  }
+
+  @Test
+  void undoOfARedoWithdrawsAValueThatAColleagueRestored() {
     checkSeeds(WorkloadType.SPANS, 20017688);
     checkSeeds(WorkloadType.TABLES, 30049432);
   }

@@ -402,4 +402,17 @@ class BaseStateTest {
             peer -> peer.moveNode("x", "E", 1));
     assertThat(result.renderTree()).endsWith("E(y'six' x'five'(D)))");
   }
+
+  @ParameterizedTest
+  @CsvSource({"b, 0", "s, 4"})
+  void splitThatTakesUnseenJoinedTextPastAChildIsListed(String node, int offset) {
+    List<Peer> peers = Scenario.createPeers("P(b'Open it. '(s'Cut off. ' u'Drain.'))", 2);
+    Peer peer = peers.getLast();
+    Operation base = new Operation.Base(List.of(peer.log.getLast().getId()), Map.of());
+    Operation split = new Operation.SplitText(peer.getId(node), offset, peer.getRevision(node));
+    peers.getFirst().joinText("s", "b");
+    Peer.synchronize(peers);
+    peer.apply(split, base);
+    assertThat(peer.describeConflicts()).containsExactly("changed_order:u");
+  }
 }

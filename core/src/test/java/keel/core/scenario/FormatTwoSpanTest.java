@@ -317,7 +317,7 @@ class FormatTwoSpanTest {
     peer.apply(
         new Operation.Move(
             getRow(peer, 3), peer.document.getRootId(), new Position.After(getRow(peer, 4))));
-    assertThat(describeSpan(peer)).isEqualTo("bolt nut B C");
+    assertThat(describeSpan(peer)).isEqualTo("bolt nut B C stud B C");
   }
 
   @Test

@@ -33,7 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A merged cell keeps its rows and columns. See {@link TableTest} for the notation. */
 class MergedCellTest {
   /** The row "pin" has a missing cell, which does not end a span. */
-  private static void insertTable(Peer peer) {
+  static void insertTable(Peer peer) {
     insertRoot(
         peer,
         createNode(
@@ -51,7 +51,7 @@ class MergedCellTest {
             createRow("pin")));
   }
 
-  private static Peer createPeer() {
+  static Peer createPeer() {
     Peer peer = new Peer(Map.of(), 0);
     insertTable(peer);
     return peer;
@@ -93,7 +93,7 @@ class MergedCellTest {
             peer.apply(
                 new Operation.Move(getRow(peer, 3), peer.document.getRootId(), Position.LAST)),
         _ -> {},
-        "title _ _|bolt 50[2x1] x|nut y|pin _ _|stud _ z");
+        "title _ _|bolt 50[2x1] x|nut y|pin _ _|stud 50 z");
   }
 
   @Test

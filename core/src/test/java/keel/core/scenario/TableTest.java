@@ -607,7 +607,7 @@ class TableTest {
                             getRow(peer, 2),
                             readGrid(peer).rows().get(2).group().id(),
                             Position.FIRST))),
-        "A B C|_ b2 c2|a b[1x2]|_ _ c3");
+        "A B C|a b2 c2|a b[1x2]|_ _ c3");
   }
 
   @Test

@@ -288,4 +288,22 @@ class TreeMergeTest {
       peer.insertNode("C", 1 + index, prefix + index);
     }
   }
+
+  @Test
+  void undoneRelabelReopensNoResolvedConflict() {
+    Scenario.parseTree("R(A)")
+        .editOffline(peer -> peer.relabelNode("A", "Pump"))
+        .editOffline(peer -> peer.relabelNode("A", "Valve"))
+        .forEachOutcome(
+            peers -> {
+              Peer resolver = peers.getFirst();
+              resolver.apply(
+                  new Operation.Resolve(resolver.document.listConflicts().getFirst().id(), 1));
+              String expected = resolver.renderTree();
+              peers.getLast().undoEdit(peers.getLast().relabelNode("A", "Hose"));
+              Peer.synchronize(peers);
+              assertThat(resolver.describeConflicts()).isEmpty();
+              assertThat(resolver.renderTree()).isEqualTo(expected);
+            });
+  }
 }

@@ -1,0 +1,113 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+
+/** A part that lacks a concurrent change of an attribute, such as a condition, is listed. */
+class AttributeSplitTest {
+  private static final String TREE = "R(S(a'Drain. Flush. Vent. ' b'Fill. Close.'))";
+
+  private static Consumer<Peer> setCondition(String node, String value) {
+    return peer -> peer.setAttribute(node, "condition", value);
+  }
+
+  private static Scenario createScenario(Consumer<Peer> preparation) {
+    Consumer<Peer> insertTree = peer -> peer.insertNode(null, 0, TREE);
+    return new Scenario(insertTree.andThen(preparation));
+  }
+
+  @Test
+  void changeDuringEitherKindOfSplitIsListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("a", "diesel").andThen(setCondition("S", "tug")))
+        .editOffline(
+            peer -> {
+              peer.splitText("a", "Flush", "t");
+              peer.splitNode("S", "b", "T");
+            })
+        .assertConflicts("concurrent_split:a", "concurrent_split:S");
+  }
+
+  @Test
+  void removalDuringASplitOfJoinedTextIsListed() {
+    createScenario(setCondition("a", "diesel").andThen(peer -> peer.joinText("b", "a")))
+        .editOffline(setCondition("a", null))
+        .editOffline(peer -> peer.splitText("a", "Close", "t"))
+        .assertConflicts("concurrent_split:a");
+  }
+
+  @Test
+  void conflictIsOpenUntilEveryPartHasAChosenValue() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("a", "diesel"))
+        .editOffline(
+            peer -> {
+              peer.splitText("a", "Flush", "t");
+              peer.splitText("t", "Vent", "u");
+            })
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              peer.setAttribute("t", "condition", "diesel");
+              Conflict conflict = peer.document.listConflicts().getFirst();
+              assertThat(conflict.attribute()).isEqualTo("condition");
+              assertThat(conflict.sides())
+                  .extracting(Conflict.Side::target)
+                  .containsExactly(peer.getId("u"), null);
+              assertThat(conflict.sides().getLast().value()).isEqualTo("diesel");
+              Id edit = peer.setAttribute("u", "condition", "electric");
+              assertThat(peer.describeConflicts()).isEmpty();
+              peer.undoEdit(edit);
+              assertThat(peer.document.listConflicts()).containsExactly(conflict);
+            });
+  }
+
+  @Test
+  void undoneChangeOrNewIdIsNoConflict() {
+    Scenario.parseTree(TREE)
+        .editOffline(
+            peer -> {
+              peer.undoEdit(peer.setAttribute("a", "condition", "diesel"));
+              peer.setAttribute("a", "id", "drain");
+            })
+        .editOffline(peer -> peer.splitText("a", "Flush", "t"))
+        .assertConflicts();
+  }
+
+  @Test
+  void successiveChangesAndSplitsAreNoConflict() {
+    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    List<Consumer<Peer>> steps =
+        List.of(
+            setCondition("a", "diesel"),
+            peer -> peer.splitText("a", "Flush", "t"),
+            setCondition("t", "electric"),
+            peer -> peer.splitText("t", "Vent", "u"),
+            setCondition("t", null),
+            peer -> peer.splitText("b", "Close", "v"),
+            setCondition("u", "steam"),
+            peer -> peer.joinText("b", "u"),
+            setCondition("a", "sail"));
+    for (int index = 0; index < steps.size(); index++) {
+      steps.get(index).accept(peers.get(index % peers.size()));
+      Peer.synchronize(peers);
+      assertThat(peers.getFirst().describeConflicts()).as("step %d", index).isEmpty();
+    }
+  }
+
+  @Test
+  void delayedChangeAfterAnUnseenSplitIsListed() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    Operation base = new Operation.Base(List.of(peer.log.getLast().getId()), Map.of());
+    peer.splitText("a", "Flush", "t");
+    peer.apply(new Operation.SetAttribute(peer.getId("a"), "condition", "diesel"), base);
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
+  }
+}

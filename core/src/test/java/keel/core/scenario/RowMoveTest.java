@@ -1,0 +1,133 @@
+package keel.core.scenario;
+
+import static keel.core.scenario.TableTest.applyPlan;
+import static keel.core.scenario.TableTest.getRow;
+import static keel.core.scenario.TableTest.readGrid;
+import static keel.core.scenario.TableTest.renderGrid;
+import static keel.core.scenario.TableTest.typeInCell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.table.Grid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A move of rows changes no row's values. See {@link TableTest} for the notation. */
+class RowMoveTest {
+  private static Operation createMove(Peer peer, int rowIndex, int previousIndex) {
+    return new Operation.Move(
+        getRow(peer, rowIndex),
+        peer.document.getRootId(),
+        new Position.After(getRow(peer, previousIndex)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 4, title _ _|nut 50[2x1] y|stud z|pin _ _|bolt 50 x",
+    "2, 4, title _ _|bolt 50[2x1] x|stud z|pin _ _|nut 50 y",
+    "1, 2, title _ _|nut 50 y|bolt 50[2x1] x|stud z|pin _ _",
+    "2, 3, title _ _|bolt 50[3x1] x|stud z|nut y|pin _ _",
+    "4, 1, title _ _|bolt 50 x|pin _ _|nut 50[2x1] y|stud z"
+  })
+  void separatedRowsKeepTheMergedValue(int rowIndex, int previousIndex, String expected) {
+    Peer peer = MergedCellTest.createPeer();
+    String initial = renderGrid(peer);
+    Id move = peer.apply(createMove(peer, rowIndex, previousIndex));
+    assertThat(renderGrid(peer)).isEqualTo(expected);
+    Id undo = peer.undoEdit(move);
+    assertThat(renderGrid(peer)).isEqualTo(initial);
+    Id redo = peer.undoEdit(undo);
+    assertThat(renderGrid(peer)).isEqualTo(expected);
+    peer.revertEdits(redo);
+    assertThat(renderGrid(peer)).isEqualTo(initial);
+  }
+
+  @Test
+  void moveOfAllItsRowsKeepsTheCell() {
+    Peer peer = MergedCellTest.createPeer();
+    peer.apply(createMove(peer, 1, 4), createMove(peer, 2, 1), createMove(peer, 3, 2));
+    assertThat(renderGrid(peer)).isEqualTo("title _ _|pin _ _|bolt 50[3x1] x|nut y|stud z");
+    assertThat(peer.document.listMemoryRoots()).isEmpty();
+  }
+
+  @Test
+  void equalMovesShowTheValueOnce() {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(peer -> peer.apply(createMove(peer, 2, 4)))
+        .editOffline(peer -> peer.apply(createMove(peer, 2, 4)))
+        .assertConflicts("concurrent_move:_")
+        .forEachOutcome(
+            peers ->
+                assertThat(renderGrid(peers.getFirst()))
+                    .isEqualTo("title _ _|bolt 50[2x1] x|stud z|pin _ _|nut 50 y"));
+  }
+
+  @Test
+  void concurrentChangeOfTheValueIsListed() {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(peer -> peer.apply(createMove(peer, 3, 4)))
+        .editOffline(peer -> typeInCell(peer, 1, 1, "55"))
+        .assertConflicts("edited_while_deleted:_");
+  }
+
+  @Test
+  void randomMovesKeepEveryValue() {
+    for (int seed = 0; seed < 1000; seed++) {
+      Random random = new Random(seed);
+      Peer peer = MergedCellTest.createPeer();
+      for (int step = 0; step < 8; step++) {
+        int rowCount = readGrid(peer).rows().size();
+        int rowIndex = random.nextInt(rowCount);
+        Id row = getRow(peer, rowIndex);
+        String before = renderGrid(peer);
+        Map<List<Object>, String> expected = readValues(peer);
+        int kind = random.nextInt(6);
+        Id edit;
+        if (kind == 0) {
+          edit = applyPlan(peer, planner -> planner.planInsertRow(rowIndex));
+        } else if (kind == 1 && rowCount > 2) {
+          edit = applyPlan(peer, planner -> planner.planDeleteRow(rowIndex));
+          expected.keySet().removeIf(slot -> slot.contains(row));
+        } else {
+          edit =
+              peer.apply(
+                  createMove(peer, rowIndex, (rowIndex + random.nextInt(1, rowCount)) % rowCount));
+        }
+        Map<List<Object>, String> actual = readValues(peer);
+        actual.keySet().removeIf(slot -> kind == 0 && slot.contains(getRow(peer, rowIndex)));
+        assertThat(actual)
+            .as("seed %d: %s became %s", seed, before, renderGrid(peer))
+            .isEqualTo(expected);
+        if (random.nextInt(4) == 0) {
+          peer.undoEdit(edit);
+          assertThat(renderGrid(peer)).as("undo in seed %d", seed).isEqualTo(before);
+        }
+      }
+    }
+  }
+
+  /** Returns the texts by row id and column index. */
+  private static Map<List<Object>, String> readValues(Peer peer) {
+    Map<List<Object>, String> values = new HashMap<>();
+    List<Grid.Row> rows = readGrid(peer).rows();
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      for (Grid.Cell cell : rows.get(rowIndex).cells()) {
+        for (Grid.Row row : rows.subList(rowIndex, rowIndex + cell.rowSpan())) {
+          for (NodeView entry : cell.entries()) {
+            values.merge(
+                List.of(row.node().id(), cell.columnIndex()), entry.text(), String::concat);
+          }
+        }
+      }
+    }
+    return values;
+  }
+}
