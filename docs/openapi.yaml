@@ -642,6 +642,7 @@ paths:
         merged cell whole; a move that would divide one, or change its first column, is 400. `deleteRow` takes `row`,
         and a cell that spans from it moves to the next row. `deleteColumn` takes `column`. `setSpans` takes `row`,
         `column`, `rowSpan` and `columnSpan`, and the cells that it comes to cover must be empty.
+        A column command is 400 if a content reference shares rows between this table and another.
 
         A command is one atomic edit, which is also the only item of the reply's `edits`. Edits that make entries name
         the columns that they are in may precede it; they change no grid.
@@ -1720,6 +1721,14 @@ components:
         offset: { type: integer }
         rowSpan: { type: integer }
         columnSpan: { type: integer }
+        end:
+          description: For `setSpans`, its last slot. If the counts no longer reach exactly that, the reply is `bad_range`.
+          type: object
+          properties: { row: { type: string }, column: { type: string } }
+        base:
+          description: For `deleteRow` and `deleteColumn`, as in `POST /edits`. A later change is then a conflict.
+          type: object
+          properties: { version: { type: string } }
     Anchors:
       type: object
       required: [items]

@@ -5,10 +5,7 @@ Independent testers of the fixes (models) and a developer (a model) found these.
 | Fault | Test |
 | --- | --- |
 | `conref="#a/a"` finds the topic, not its element | `SourceScopeTest`, expected to fail |
-| An undo does not restore a retyped nested exponent, since splices extend marks | None; it did not show with both digits in one input |
-| A delayed key restores a bold that a colleague removed | None |
 | An undo that is planned from the history differed from the stored one in 8 of 250 histories; four left words fused | None; not repeated |
 | Simulator seed 36004727 reports that an undo removed an unrelated node | `OverriddenEditTest` has the history and loses nothing, so `LocalEditChecker` may be wrong |
 | "55 ± 4 lbf" and "2 1/2 ft" merge from two authors with no conflict | None; not repeated |
-| An attribute that is set during a concurrent split reaches only the first part | None; not repeated |
 | `dismiss` against a concurrent opposite `resolve` lists no conflict | None; not repeated |

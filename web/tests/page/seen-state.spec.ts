@@ -13,7 +13,7 @@ async function raceQueue(
 ) {
   await peer.kill();
   await input();
-  await page.route("**/api/v1/edits", (route) => route.abort());
+  await page.route(/\/api\/v1\/(tables\/[^/]+\/)?edits$/, (route) => route.abort());
   await peer.start();
   await peer.submitEdit("Bo", operation);
   // After a restart the peer edits under another site, as if Bo had used another peer.
@@ -279,5 +279,28 @@ test("a deletion keeps a paragraph whose move to the same position the page had 
   await section.expectExport("para:Stop", "para:Lock", "para:Open");
   expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({
     items: [{ kind: "moved_while_deleted", node }],
+  });
+});
+
+test("a queued merge covers no row that a colleague has inserted", async ({ openSection }) => {
+  const section = await openSection(createTable(["M8", "25"], ["M9", ""]));
+  const { page, peer } = section;
+  const row = await peer.api.getNode((await peer.api.getNode(await peer.findNodeId("25"))).parent!);
+  await section.selectText("|25");
+  const content = createTable(["M4", ""]).children![0]!;
+  const operation = { op: "insert", parent: row.parent!, after: row.id, node: content } as const;
+  await raceQueue(section, () => clickAction(page, "Merge down"), operation);
+  await expect(page.getByTestId("notices")).toContainText("The table has changed meanwhile");
+  await expect(page.locator(".ProseMirror [rowspan='2']")).toHaveCount(0);
+});
+
+test("a queued row deletion conflicts with a colleague's value", async ({ openSection }) => {
+  const section = await openSection(createTable(["M8", "25"], ["M9", "40"]));
+  const node = await section.peer.findNodeId("25");
+  await section.selectText("|25");
+  const operation = { op: "text", node, offset: 1, delete: 1, insert: "8" } as const;
+  await raceQueue(section, () => clickAction(section.page, "Delete row"), operation);
+  expect(await section.peer.api.requestJson("GET", "/conflicts")).toMatchObject({
+    items: [{ kind: "edited_while_deleted", node }],
   });
 });

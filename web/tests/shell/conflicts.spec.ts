@@ -98,6 +98,7 @@ const SCENARIOS: Scenario[] = [
     statements: ["Ada split off", "Ben set it to steel"],
     choice: ["Change all parts"],
     expected: () => ["Protection", { attributes: { condition: "steel" } }],
+    isNewNode: true,
   },
   {
     headline: "Moved and deleted at the same time",

@@ -154,6 +154,10 @@ export function runTableAction(draft: Draft, action: TableAction): void {
   const plan: ReturnType<Plan> = TABLE_PLANS[action](cell);
   if (plan.command === "setSpans") {
     draft.setCaret({ ...draft.from, node: draft.createEntry(draft.from.node) });
+    const rows = listRows(draft.model, table);
+    const endRow = rows[rows.findIndex(({ id }) => id === row.id) + plan.rowSpan! - 1];
+    const endColumn = table.columns![cell.columnIndex + plan.columnSpan! - 1]!;
+    if (endRow) plan.end = { row: endRow.id, column: endColumn.id };
   }
   const command = { ...plan, row: row.id, column: table.columns![cell.columnIndex]!.id };
   draft.addChange({ kind: "table", table: table.id, command });

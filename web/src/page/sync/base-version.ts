@@ -25,6 +25,10 @@ export class BaseVersions {
     if (VERSIONED_KINDS.has(intent.kind) || operation?.op === "move") {
       intent.baseVersion = this.pageVersion;
     }
+    if (intent.kind === "table") {
+      const scope = intent.command.command === "deleteRow" ? intent.command.row : intent.table;
+      if (isLoaded(model, scope)) intent.baseVersion = this.pageVersion;
+    }
     if (operation?.op !== "delete") return;
     if (isLoaded(model, operation.node)) intent.baseVersion = this.pageVersion;
   }

@@ -65,7 +65,8 @@ export function createBatch(
     path: "/edits",
   };
   if (first.kind === "table") {
-    return { ...batch, path: `/tables/${first.table}/edits`, body: first.command, createdIds: [] };
+    const body = { ...first.command, base: { version: first.baseVersion } };
+    return { ...batch, path: `/tables/${first.table}/edits`, body, createdIds: [] };
   }
   const operations: Operation[] = [];
   const createdIds: NodeId[] = [];

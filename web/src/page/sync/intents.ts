@@ -22,6 +22,8 @@ export interface TableCommand {
   offset?: number;
   rowSpan?: number;
   columnSpan?: number;
+  /** The last slot of a span, as its author saw it. */
+  end?: { row: NodeId; column: string };
 }
 
 /** The text of a node as the page showed it before a change. */

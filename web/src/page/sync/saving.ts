@@ -107,6 +107,12 @@ function describeRefusal(intent: Intent, { code, message }: ApiError): string {
   }
   if (intent.kind === "undo" && code === "unknown_edit") return LOST_UNDO_MESSAGE;
   if (intent.kind === "table" && code === "unknown_node") return "That row or column is gone.";
+  if (intent.kind === "table" && code === "bad_range") {
+    return "The table has changed meanwhile, so that command was not applied.";
+  }
+  if (intent.kind === "table" && message.includes("shares reused rows")) {
+    return `That command was not applied: ${message}.`;
+  }
   if (intent.kind === "table" && intent.command.command === "setSpans") {
     return "A cell can only be merged with empty cells that are not merged themselves.";
   }
@@ -116,9 +122,6 @@ function describeRefusal(intent: Intent, { code, message }: ApiError): string {
     code === "bad_request"
   ) {
     return "That move would change a merged cell. Move the merged cell itself, or split it first.";
-  }
-  if (intent.kind === "table" && code === "bad_range") {
-    return "The table has changed meanwhile, so that command was not applied.";
   }
   if (intent.kind === "joinText" && (code === "bad_range" || code === "not_live")) {
     return "Someone rearranged those paragraphs meanwhile, so they were not joined.";

@@ -190,6 +190,47 @@ class PageApiTest {
     assertThat(last.get("number").asText()).isEqualTo("5000");
   }
 
+  @Test
+  void columnCommandsAreRefusedInTablesThatShareARow() throws Exception {
+    String target = FULL_ROW.replace("'row',", "'row','attributes':{'id':'shared'},");
+    String reference = "{'type':'row','attributes':{'conref':'#shared'}}";
+    List<String> rows =
+        List.of(target, FULL_ROW + "," + reference, target.replace("shared", "unshared"));
+    String topic =
+        peer.insertNode("root", "{'type':'topic','attributes':{'id':'torques'}}").getFirst();
+    List<String> tables = new ArrayList<>();
+    for (String content : rows) {
+      tables.add(
+          peer.insertNode(topic, "{'type':'table','children':[" + content + "]}").getFirst());
+    }
+    for (String name : List.of("moveColumn", "insertColumn", "deleteColumn")) {
+      String command = "{'command':'%s','column':'1','offset':1}".formatted(name);
+      assertThat(sendCommand(tables.get(0), command)).as(name).isEqualTo(400);
+      assertThat(sendCommand(tables.get(1), command)).as(name).isEqualTo(400);
+      assertThat(sendCommand(tables.get(2), command)).as(name).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void delayedColumnDeletionListsOnlyTheUnseenValue() throws Exception {
+    List<String> ids =
+        insertSection("{'type':'table','children':[" + repeatRow(FULL_ROW, 2) + "]}");
+    String version = readPage(ids.get(0)).get("baseVersion").asText();
+    peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':1,'insert':'80'}", ids.get(3));
+    assertThat(sendCommand(ids.get(1), "{'command':'insertRow','row':'%s'}".formatted(ids.get(2))))
+        .isEqualTo(200);
+    assertThat(
+            sendCommand(
+                ids.get(1),
+                "{'command':'deleteColumn','column':'1','base':{'version':'%s'}}"
+                    .formatted(version)))
+        .isEqualTo(200);
+    assertThat(listCellTexts(ids.get(1))).containsExactly("0:", "0:b", "0:b");
+    assertThat(parseJson(peer.sendGet("/conflicts").body()).get("items"))
+        .extracting(item -> item.get("node").asText())
+        .containsExactly(ids.get(3));
+  }
+
   private static List<String> insertSection(String children) throws Exception {
     return peer.insertNode("root", "{'type':'section','children':[" + children + "]}");
   }

@@ -3,9 +3,12 @@ package keel.core.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.CachingView;
 
@@ -25,6 +28,32 @@ public record TablePlan(List<Operation> pins, List<Operation> changes) {
   /** Returns the plan as one edit, for a caller that never undoes it. */
   public List<Operation> listOperations() {
     return Stream.concat(pins.stream(), changes.stream()).toList();
+  }
+
+  /**
+   * Returns the changes for an author who saw {@code base}. An empty entry that is newer stays in
+   * its deleted column, as it does after a concurrent deletion, since deleting it would be a
+   * conflict.
+   */
+  public List<Operation> listChangesAtVersion(DocumentView planned, Operation.Base base) {
+    return changes.stream()
+        .filter(
+            change ->
+                !(change instanceof Operation.Delete(Id node)
+                    && Objects.requireNonNull(base.version()).stream()
+                        .noneMatch(
+                            latest ->
+                                latest.site() == node.site() && latest.counter() >= node.counter())
+                    && isPlainEmptyEntry(planned, planned.getNode(node))))
+        .toList();
+  }
+
+  private static boolean isPlainEmptyEntry(DocumentView document, NodeView node) {
+    return node.type().equals("entry")
+        && node.text().isEmpty()
+        && node.label().isEmpty()
+        && node.attributes().keySet().equals(Set.of(TableAttributes.COLUMN))
+        && document.getChildren(node.id()).isEmpty();
   }
 
   /**

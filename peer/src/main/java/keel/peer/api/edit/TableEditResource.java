@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
@@ -35,6 +36,7 @@ public final class TableEditResource implements Handler {
   private static final int MAX_OPERATION_COUNT = 256;
 
   private final ApiContext context;
+
   private final EditSubmissionResource edits;
 
   /** The commands in progress by idempotency key. Owned by the event loop. */
@@ -94,7 +96,11 @@ public final class TableEditResource implements Handler {
       return first != null
           ? first
           : CompletableFuture.supplyAsync(
-                  () -> command.iterateSlices(snapshot), context.requestWorker())
+                  () -> {
+                    command.checkSharedRows(snapshot);
+                    return command.iterateSlices(snapshot);
+                  },
+                  context.requestWorker())
               .thenComposeAsync(
                   slices -> savePins(planPins(slices), slices), context.requestWorker());
     }
@@ -106,7 +112,10 @@ public final class TableEditResource implements Handler {
         TablePlan plan = command.planSlice(slices.next());
         if (plan != null) {
           pins.addAll(plan.pins());
-          changes.addAll(plan.changes());
+          changes.addAll(
+              command.getBase() == null
+                  ? plan.changes()
+                  : plan.listChangesAtVersion(snapshot, command.getBase()));
         }
       }
       return pins;
@@ -131,10 +140,17 @@ public final class TableEditResource implements Handler {
       return saved.thenComposeAsync(_ -> savePins(nextPins, slices), context.requestWorker());
     }
 
-    /** A value that was saved after the snapshot is concurrent with its deletion. */
+    /**
+     * A value that was saved after the base version, or else the snapshot, is concurrent with its
+     * deletion.
+     */
     private CompletableFuture<EditReceipt> saveChanges(List<Operation> operations) {
+      Operation base = command.getBase();
       return saveEdit(
-          TablePlan.addBaseVersion(operations, snapshot, context.replica().getDocument()), key);
+          base == null
+              ? TablePlan.addBaseVersion(operations, snapshot, context.replica().getDocument())
+              : Stream.concat(operations.stream(), Stream.of(base)).toList(),
+          key);
     }
 
     private CompletableFuture<EditReceipt> saveEdit(

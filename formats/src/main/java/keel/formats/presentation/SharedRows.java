@@ -1,0 +1,67 @@
+package keel.formats.presentation;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Id;
+import keel.core.NodeView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the content references that show the rows of one table in another, whose columns must then
+ * agree.
+ */
+public final class SharedRows {
+  private SharedRows() {}
+
+  /**
+   * Returns a table whose rows {@code table} reuses, or that reuses its rows, or null. May read the
+   * whole manual.
+   */
+  public static @Nullable NodeView findOtherTable(Presenter presenter, Id table) {
+    ManualTree tree = presenter.tree;
+    boolean hasXmlId = false;
+    for (NodeView part : listRowsAndGroups(tree, table, false)) {
+      NodeView source = findSourceTable(presenter, part);
+      if (source != null && !source.id().equals(table)) {
+        return source;
+      }
+      hasXmlId |= part.attributes().containsKey("id");
+    }
+    for (NodeView part :
+        hasXmlId
+            ? listRowsAndGroups(tree, tree.getDocument().getRootId(), true)
+            : List.<NodeView>of()) {
+      NodeView source = findSourceTable(presenter, part);
+      if (source != null
+          && source.id().equals(table)
+          && !Grids.findTable(tree, part).id().equals(table)) {
+        return Grids.findTable(tree, part);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable NodeView findSourceTable(Presenter presenter, NodeView part) {
+    NodeView source = presenter.findReusedNode(part);
+    return source == null ? null : Grids.findTable(presenter.tree, source);
+  }
+
+  /**
+   * Returns those with attributes: of the table {@code root}, or if {@code isRecursive} of all
+   * tables below it.
+   */
+  private static List<NodeView> listRowsAndGroups(ManualTree tree, Id root, boolean isRecursive) {
+    List<NodeView> parts = new ArrayList<>();
+    tree.getDocument()
+        .walkSubtree(
+            root,
+            (node, depth) -> {
+              boolean holdsCells = Grids.holdsCells(node.type());
+              if (holdsCells && !node.attributes().isEmpty()) {
+                parts.add(node);
+              }
+              return isRecursive || holdsCells || depth == 0;
+            });
+    return parts;
+  }
+}
