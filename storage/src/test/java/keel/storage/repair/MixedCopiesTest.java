@@ -15,6 +15,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import keel.storage.composition.CompositionCodec;
+import keel.core.codec.Composer;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
@@ -119,6 +121,61 @@ class MixedCopiesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void archiveFileOfTheOtherCopyFillsAHistoryGap(int earlierFileCount) throws IOException {
+    Replica author = join(runtime, replica, new MemoryDisk());
+    saveInserts(runtime, author, earlierFileCount + 3);
+    List<Edit> edits = readMissing(runtime, author, replica.getSendableVersion());
+    List<Edit> earlierEdits = edits.subList(0, earlierFileCount);
+    List<Edit> composedEdits = edits.subList(earlierFileCount, edits.size());
+    MemoryDisk otherDisk = disk.copyAfterKill();
+    Replica other = open(runtime, otherDisk);
+    earlierEdits.forEach(edit -> archiveEdits(replica, List.of(edit)));
+    archiveEdits(replica, composedEdits);
+    other.appendRemoteEdits(earlierEdits);
+    runtime.await(
+        other.mergeComposition(
+            CompositionCodec.compress(Composer.composeEdits(composedEdits)).bytes()));
+    for (int count = 0; count < 4; count++) {
+      saveInserts(runtime, other, 1);
+      runtime.await(other.writeCheckpoint());
+    }
+
+    Replica merged = openAfterCopy(otherDisk, disk);
+    runtime.runAllTasks();
+
+    assertThat(merged.hasHistory()).isTrue();
+    assertThat(readMissing(runtime, merged, FixedVersion.EMPTY))
+        .doesNotHaveDuplicates()
+        .containsSequence(edits);
+  }
+
+  @Test
+  void archiveFileIsNotSelectedAfterAGapThatHasItsEdits() throws IOException {
+    Replica author = join(runtime, replica, new MemoryDisk());
+    saveInserts(runtime, author, 3);
+    List<Edit> edits = readMissing(runtime, author, replica.getSendableVersion());
+    MemoryDisk otherDisk = disk.copyAfterKill();
+    Replica other = open(runtime, otherDisk);
+    archiveEdits(replica, edits.subList(0, 1));
+    archiveEdits(replica, edits.subList(1, 2));
+    archiveEdits(other, edits.subList(0, 1));
+    archiveEdits(replica, edits.subList(2, 3));
+    runtime.await(
+        other.mergeComposition(
+            CompositionCodec.compress(Composer.composeEdits(edits.subList(1, 3))).bytes()));
+    for (int count = 0; count < 3; count++) {
+      runtime.await(other.writeCheckpoint());
+      saveInserts(runtime, other, 1);
+    }
+    MemoryDisk mixed = mixCopies(otherDisk, disk);
+
+    new Repair(mixed).repairFiles();
+
+    assertThat(new DataDirectory(mixed).verify().problems()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"damaged", "Torque damaged"})
   void damagedRecordOfAMirrorWhoseLogIsOverwrittenIsReported(String damagedWords)
       throws IOException {
@@ -199,11 +256,15 @@ class MixedCopiesTest {
    * Kills the peer of {@code target}, and starts it with the files of {@code source} copied over.
    */
   private Replica openAfterCopy(MemoryDisk source, MemoryDisk target) throws IOException {
+    return new DataDirectory(mixCopies(source, target)).openOrRepair(runtime.createEnvironment()).replica();
+  }
+
+  private static MemoryDisk mixCopies(MemoryDisk source, MemoryDisk target) throws IOException {
     MemoryDisk mixed = target.copyAfterKill();
     for (String name : source.listFiles()) {
       mixed.copyFileFrom(source, name);
     }
-    return new DataDirectory(mixed).openOrRepair(runtime.createEnvironment()).replica();
+    return mixed;
   }
 
   private static void flipBitInMirror(MemoryDisk target, String text) throws IOException {

@@ -88,8 +88,8 @@ class ReachabilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void peerBehindAFirewallReplacesALinkThatOnlyReceives(long seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void peerBehindAFirewallReplacesALinkThatOnlyReceives(long seed, boolean hasOtherNeighbor) {
     SimulatedCluster cluster = new SimulatedCluster(seed, 2);
     SimulatedPeer laptop = cluster.peers.getFirst();
     SimulatedPeer blocked = cluster.peers.getLast();
@@ -102,6 +102,9 @@ class ReachabilityTest {
     blocked.setPaused(true); // So that no probe replaces the link while it is silent.
     cluster.network.runFor(4500);
     laptop.setAsleep(false);
+    if (hasOtherNeighbor) {
+      cluster.joinPeer(laptop).isInboundBlocked = true;
+    }
     cluster.network.runFor(1200);
     blocked.setPaused(false);
 

@@ -79,6 +79,33 @@ class SlowLinkTest {
     cluster.network.runUntil(cluster::hasConverged, computeTimeout(2_000_000, 1));
   }
 
+  /** The first download has run long enough for a takeover, and the second one has not. */
+  @Test
+  void fastSourceTakesOverTwoSlowDownloadsWithoutALivelock() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    SimulatedPeer receiver = cluster.peers.getFirst();
+    SimulatedPeer fastSource = cluster.peers.getLast();
+    List<SimulatedPeer> slowSources = cluster.peers.subList(1, 3);
+    receiver.replicator.setOnline(false);
+    for (SimulatedPeer source : slowSources) {
+      source.replica.isDiskFull = true; // So that each offers only its own edit.
+      source.makeEdit(1_000_000, 1);
+    }
+    cluster.network.runUntil(() -> fastSource.replica.edits.size() == 3, 20_000);
+    cluster.peers.forEach(peer -> peer.replicator.setOnline(peer.equals(receiver)));
+    for (SimulatedPeer source : slowSources) {
+      cluster.network.runFor(2000);
+      source.accessLink = new AccessLink(0.256, 10);
+      source.replicator.setOnline(true);
+      cluster.network.runUntil(() -> source.equals(receiver.partSource), 10_000);
+    }
+
+    fastSource.replicator.setOnline(true);
+
+    cluster.network.runUntil(() -> receiver.replica.edits.size() == 3, 5000);
+    assertThat(receiver.partSource).isSameAs(fastSource);
+  }
+
   /** The live edits alone would take 1.5 times the link; as compositions they take half of it. */
   @Test
   void healEndsOnALinkThatIsSlowerThanTheLiveEdits() {

@@ -14,6 +14,9 @@ public final class SimulatedNetwork {
   private static final long POLL_MILLIS = 5;
   private static final int HANDSHAKE_BYTES = 1200;
 
+  /** More events without an advance of the virtual clock are a livelock. */
+  private static final int MAX_SIMULTANEOUS_EVENT_COUNT = 200_000;
+
   private record Event(long micros, long sequence, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -72,8 +75,14 @@ public final class SimulatedNetwork {
 
   public void runFor(long millis) {
     long endMicros = nowMicros + millis * 1000;
+    int simultaneousCount = 0;
     while (!events.isEmpty() && events.element().micros <= endMicros) {
       Event event = events.remove();
+      simultaneousCount = event.micros == nowMicros ? simultaneousCount + 1 : 0;
+      if (simultaneousCount > MAX_SIMULTANEOUS_EVENT_COUNT) {
+        throw new AssertionError(
+            "livelock: " + simultaneousCount + " events at virtual microsecond " + nowMicros);
+      }
       nowMicros = event.micros;
       event.task.run();
     }
