@@ -1,5 +1,7 @@
 package keel.testkit.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +21,9 @@ final class DiskRecord {
 
   /** The edits that it has shown. */
   final BitSet shownCompletely = new BitSet();
+
+  /** By edit index, the edits that it had shown before that edit. */
+  private final Map<Integer, BitSet> predecessorsByEdit = new HashMap<>();
 
   /** The edits that it made and acknowledged, which its later processes can undo. */
   final List<Id> acknowledgedEdits = new ArrayList<>();
@@ -73,6 +78,22 @@ final class DiskRecord {
     promised.set(record.index());
   }
 
+  void addShownEdits(BitSet edits) {
+    BitSet predecessors = (BitSet) shownCompletely.clone();
+    Ledger.subtract(edits, predecessors).stream()
+        .forEach(index -> predecessorsByEdit.putIfAbsent(index, predecessors));
+    shownCompletely.or(edits);
+  }
+
+  /**
+   * Returns whether {@code record} is stored after a destroyed edit that {@code heldEdits} lacks.
+   * An edit does not list its dependencies, so a peer must treat that one as a dependency.
+   */
+  boolean followsDestroyedEdit(EditRecord record, BitSet heldEdits) {
+    return Ledger.subtract(predecessorsByEdit.getOrDefault(record.index(), new BitSet()), heldEdits)
+        .intersects(damaged);
+  }
+
   /** Returns whether a log record may have been damaged without an intact second copy. */
   boolean mayHaveLostLogRecord() {
     return damagedFiles.stream().filter(name -> name.matches(".*\\.(wal|mirror)")).count() > 1;
@@ -82,6 +103,7 @@ final class DiskRecord {
     DiskRecord copy = new DiskRecord();
     copy.promised.or(promised);
     copy.damaged.or(damaged);
+    copy.predecessorsByEdit.putAll(predecessorsByEdit);
     copy.acknowledgedEdits.addAll(acknowledgedEdits);
     copy.intactEdits.addAll(intactEdits);
     copy.deviceId = deviceId;

@@ -20,6 +20,11 @@ final class LocalEditChecker {
   /** Disjoint sets of the nodes that splits and joins relate, as a link towards each set's root. */
   private final Map<Id, Id> lineageParents = new HashMap<>();
 
+  /** For each move into a hidden part of a split, that part, which it may have split off again. */
+  private final Map<Id, Id> hiddenPartsByMove = new HashMap<>();
+
+  private final Set<Id> splitParts = new HashSet<>();
+
   /** Returns the nodes that were live in {@code before} and are not in {@code after}. */
   Set<Id> checkRemovedNodes(Id edit, Operation operation, TreeView before, TreeView after) {
     Set<Id> removed = new HashSet<>();
@@ -47,7 +52,7 @@ final class LocalEditChecker {
       case Operation.Move move ->
           !before.isLive(move.parent()) && isInSubtree(node, move.node(), before);
       case Operation.JoinText join -> node.equals(join.node());
-      case Operation.Undo undo -> isAffected(undo.edit(), node, before);
+      case Operation.Undo undo -> isAffected(undo.edit(), node, before) || node.equals(hiddenPartsByMove.get(undo.edit()));
       default -> false;
     };
   }
@@ -85,13 +90,20 @@ final class LocalEditChecker {
         affected.add(node.id());
       }
       if (previous == null && operation instanceof Operation.Split split) {
+        splitParts.add(node.id());
         uniteLineages(node.id(), split.node());
       } else if (previous == null && operation instanceof Operation.SplitText split) {
+        splitParts.add(node.id());
         uniteLineages(node.id(), split.node());
       }
     }
     switch (operation) {
-      case Operation.Move move -> affected.add(move.node());
+      case Operation.Move move -> {
+        affected.add(move.node());
+        if (splitParts.contains(move.parent()) && !after.isLive(move.parent())) {
+          hiddenPartsByMove.put(edit, move.parent());
+        }
+      }
       case Operation.Delete delete -> affected.add(delete.node());
       case Operation.Restore restore -> affected.add(restore.node());
       case Operation.JoinText join -> uniteLineages(join.node(), join.target());

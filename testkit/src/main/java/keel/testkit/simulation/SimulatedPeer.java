@@ -244,7 +244,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     checkedDigest = document.getVersion().getDigest();
 
     machine.diskRecord.isComplete = true;
-    machine.diskRecord.shownCompletely.or(shownEdits);
+    machine.diskRecord.addShownEdits(shownEdits);
     if (simulation.isTracing()) {
       simulation.trace(machine, "shows " + shownEdits);
     }
@@ -402,6 +402,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
     BitSet missing = Ledger.subtract(machine.diskRecord.promised, edits);
     for (EditRecord record : simulation.ledger.listRecords(missing)) {
       if (!machine.diskRecord.damaged.get(record.index())
+          && !machine.diskRecord.followsDestroyedEdit(record, edits)
           && Ledger.subtract(record.dependencies(), edits).isEmpty()) {
         simulation.reportViolation(
             "P1", machine + " has joined again without its saved edit " + record.index());
