@@ -294,6 +294,7 @@ final class StateDownloads {
       return; // These edits could only wait, and take fewer bytes once there are enough to compose.
     }
     Job resumed = null;
+    List<Job> replacedJobs = new ArrayList<>();
     for (Job job : jobs) {
       Connection current = job.download.getSource();
       if (!job.target.hasCommonSite(lacking)) {
@@ -318,12 +319,18 @@ final class StateDownloads {
         job.isYielding |= isFaster && job.target.isCoveredBy(lacking, held[0], held[1]);
         return;
       }
-      job.download.cancel();
-      if (!takesOver && !job.reservation.admits(source)) {
-        return;
+      if (takesOver) {
+        replacedJobs.add(job);
+      } else {
+        job.download.cancel();
+        if (!job.reservation.admits(source)) {
+          return;
+        }
       }
       resumed = hasPart ? job : resumed;
     }
+    // Only now is the request certain. Without it, a cancelled job would restart in the same round.
+    replacedJobs.forEach(job -> job.download.cancel());
     if (resumed == null) {
       resumed = new Job();
       jobs.add(resumed);

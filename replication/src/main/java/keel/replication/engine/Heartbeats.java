@@ -115,6 +115,7 @@ final class Heartbeats {
             urgent.hasManual,
             urgent.isComplete,
             neighborCount,
+            connection.isSuspect(),
             urgent.isParent,
             urgent.acceptsEdits,
             history.getStoredPartCount())
@@ -138,9 +139,9 @@ final class Heartbeats {
         reader, context.getMillis(), context.scheduler.getWallClockMillis());
     connection.remote = NeighborState.readFrom(reader);
     connection.unheardMillis =
-        connection.remote.neighborCount() > 0
-            ? Long.MAX_VALUE
-            : Math.min(connection.unheardMillis, context.getMillis());
+        connection.remote.isLinkSuspect()
+            ? Math.min(connection.unheardMillis, context.getMillis())
+            : Long.MAX_VALUE;
     if (connection.remote.hasManual()) {
       Member member = Objects.requireNonNull(connection.member);
       member.deviceId = reader.readInt(Integer.MAX_VALUE);

@@ -52,7 +52,7 @@ public final class Connection {
   /** The time of the latest sign that the neighbour is serving a request for state. */
   public long keepaliveMillis = Member.NEVER;
 
-  /** The time since which each heartbeat has said that its sender hears no peer, or the maximum. */
+  /** The time since which each heartbeat has reported this link as suspect, or the maximum. */
   public long unheardMillis = Long.MAX_VALUE;
 
   /** The window of the latest download, with which the next one starts. */

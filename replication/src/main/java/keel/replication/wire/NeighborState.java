@@ -7,6 +7,7 @@ import keel.core.ByteWriter;
  * What a neighbour's latest heartbeat says about it.
  *
  * @param isComplete whether it holds every effect of its edits, and so can serve a join
+ * @param isLinkSuspect whether it has received nothing on this link lately
  * @param isChild whether it has chosen this peer as its parent in the tree
  * @param acceptsEdits false while live edits would only wait in its inbox
  * @param historyPartCount grows whenever it has stored more history
@@ -15,16 +16,18 @@ public record NeighborState(
     boolean hasManual,
     boolean isComplete,
     int neighborCount,
+    boolean isLinkSuspect,
     boolean isChild,
     boolean acceptsEdits,
     long historyPartCount) {
-  static final NeighborState UNKNOWN = new NeighborState(false, false, 0, false, false, 0);
+  static final NeighborState UNKNOWN = new NeighborState(false, false, 0, false, false, false, 0);
 
   public static NeighborState readFrom(ByteReader reader) {
     return new NeighborState(
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readInt(Integer.MAX_VALUE),
+        reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readVarint());
@@ -34,6 +37,7 @@ public record NeighborState(
     writer.writeByte(hasManual ? 1 : 0);
     writer.writeByte(isComplete ? 1 : 0);
     writer.writeVarint(neighborCount);
+    writer.writeByte(isLinkSuspect ? 1 : 0);
     writer.writeByte(isChild ? 1 : 0);
     writer.writeByte(acceptsEdits ? 1 : 0);
     writer.writeVarint(historyPartCount);

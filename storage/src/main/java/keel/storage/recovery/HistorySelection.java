@@ -136,12 +136,22 @@ final class HistorySelection {
         lowerCounters(counters, SiteRanges.decode(gaps.removeLast().ranges()));
       }
       if ((kept.isEmpty() || getLast(file).compareTo(getFirst(kept.getLast())) < 0)
-          && fitsCounters.test(file, counters)) {
+          && fitsCounters.test(file, counters)
+          && followsEarlierGaps(file, gaps)) {
         lowerCounters(counters, getRanges(file));
         kept.add(file);
       }
     }
     return kept;
+  }
+
+  /** Returns whether each gap before {@code file} ends below the counters of that file. */
+  private boolean followsEarlierGaps(Numbered file, Deque<Checkpoint.Gap> gaps) {
+    Map<Long, Integer> counters = new HashMap<>();
+    lowerCounters(counters, getRanges(file));
+    return gaps.stream()
+        .filter(gap -> gap.getPosition().compareTo(getFirst(file)) < 0)
+        .allMatch(gap -> endsAtOrBelow(SiteRanges.decode(gap.ranges()), counters));
   }
 
   /**

@@ -1,5 +1,6 @@
 package keel.storage.repair;
 
+import keel.storage.archive.EditHistory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -166,13 +167,20 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
             () -> {
               SiteRanges predecessors =
                   SiteRanges.decode(segment.openBlocks(disk).readPredecessors(disk));
-              if (salvage.coversEdits(predecessors)) {
+              boolean isCovered = salvage.coversEdits(predecessors);
+              // The file may be the only copy of edits that the checkpoint holds only as state.
+              boolean fillsGap =
+                  !predecessors.isEmpty()
+                      && EditHistory.overlapsGap(
+                          SiteRanges.decode(segment.openBlocks(disk).getSummary()), latest.gaps());
+              if (!isCovered || fillsGap) {
+                writeWaitingSegment(segment, predecessors);
+              }
+              if (isCovered) {
                 BlockSalvage.readSegment(disk, segment, addSteps);
                 completeLogs.add(file.lastNumber());
                 predecessors.addEncoded(segment.openBlocks(disk).getSummary());
                 heldDigests.add(predecessors.addToDigest(0));
-              } else {
-                writeWaitingSegment(segment, predecessors);
               }
             };
         addLossNote(Failures.findDamage(salvageSegment));
