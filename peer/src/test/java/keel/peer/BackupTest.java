@@ -1,5 +1,14 @@
 package keel.peer;
 
+import keel.storage.segment.SiteRanges;
+import keel.storage.segment.NamedIds;
+import keel.storage.archive.ArchiveFile;
+import keel.storage.archive.ArchiveSegment;
+import keel.storage.file.FileNames;
+import keel.storage.file.DiskFiles;
+import keel.storage.disk.Disk;
+import keel.core.Edit;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -171,6 +180,54 @@ class BackupTest {
     assertThat(result.readRepairNotes()).anyMatch(note -> note.contains("saved edits are lost"));
     assertThat(result.openReadOnly().document().getVersion().contains(Id.parse(intactNode)))
         .isTrue();
+  }
+
+  @Test
+  void restoreSortsTheHistoryOfAnEarlierRelease() throws Exception {
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    Disk fixture = Disk.forDirectory(Path.of("../testkit/fixtures/format-2/backup"));
+    Disk backupDisk = Disk.forDirectory(backup);
+    for (String name : fixture.listFiles().stream().filter(FileNames::isReserved).toList()) {
+      DiskFiles.writeFile(backupDisk, name, DiskFiles.readFile(fixture, name));
+    }
+    for (ArchiveSegment segment : ArchiveSegment.selectCurrent(fixture.listFiles())) {
+      List<Edit> edits = readEdits(fixture, List.of(segment.getFileName()));
+      List<Long> sites = edits.stream().map(Edit::site).distinct().toList();
+      edits.sort(Comparator.comparingInt(edit -> -sites.indexOf(edit.site())));
+      segment.writeEdits(backupDisk, edits);
+    }
+    assertThat(listForwardReferences(backupDisk)).isNotEmpty();
+
+    Manuals.restoreManual(backup, directory.resolve("restored"));
+
+    Disk restored = Disk.forDirectory(directory.resolve("restored"));
+    assertThat(listForwardReferences(restored)).isEmpty();
+    assertThat(readEdits(restored, restored.listFiles()))
+        .containsExactlyInAnyOrderElementsOf(readEdits(fixture, fixture.listFiles()));
+  }
+
+  /** Returns the ids that an archived edit names before the archive has them. */
+  private static List<Id> listForwardReferences(Disk disk) throws Exception {
+    SiteRanges earlierEdits = new SiteRanges();
+    List<Id> references = new ArrayList<>();
+    for (Edit edit : readEdits(disk, disk.listFiles())) {
+      new NamedIds().listIds(edit).stream()
+          .filter(id -> id.counter() > earlierEdits.getLastCounter(id.site()))
+          .forEach(references::add);
+      earlierEdits.addEdit(edit);
+    }
+    return references;
+  }
+
+  private static List<Edit> readEdits(Disk disk, List<String> fileNames) throws Exception {
+    List<Edit> edits = new ArrayList<>();
+    for (ArchiveSegment segment : ArchiveSegment.selectCurrent(fileNames)) {
+      ArchiveFile file = segment.openBlocks(disk);
+      for (int index = 0; index < file.getEditBlockCount(); index++) {
+        edits.addAll(file.readBlock(disk, index));
+      }
+    }
+    return edits;
   }
 
   private static int getFirstLog(Path dataDirectory) throws Exception {

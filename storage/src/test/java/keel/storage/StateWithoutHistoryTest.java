@@ -1,5 +1,7 @@
 package keel.storage;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static keel.storage.Fixtures.submitInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,17 +53,18 @@ class StateWithoutHistoryTest {
     assertThat(joiner.readDifference(range, /* maySendState= */ false, true)).isNotNull();
   }
 
-  @Test
-  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned() {
-    assertRetryGetsTheFirstReply(false);
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "7, 1", "0, 1000"})
+  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned(int laterRequestCount, int sentenceCount) {
+    assertRetryGetsTheFirstReply(laterRequestCount, "Open the valve. ".repeat(sentenceCount));
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bug-retry-after-lost-history.md",
       withExceptions = AssertionError.class)
-  void retryOfARequestThatALaterOneFollowedGetsTheFirstReply() {
-    assertRetryGetsTheFirstReply(true);
+  void retryOfARequestThatEightLaterOnesFollowedGetsTheFirstReply() {
+    assertRetryGetsTheFirstReply(8, "Open the valve");
   }
 
   @Test
@@ -83,19 +86,19 @@ class StateWithoutHistoryTest {
         .containsExactly(Conflict.Kind.REPEATED_REQUEST);
   }
 
-  private void assertRetryGetsTheFirstReply(boolean hasLaterRequest) {
+  private void assertRetryGetsTheFirstReply(int laterRequestCount, String text) {
     Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
     MemoryDisk oldCopy = disk.copyAfterKill();
     Replica original = Fixtures.open(runtime, disk);
-    EditReceipt first = runtime.await(submitInsert(original, "Open the valve", "key"));
-    if (hasLaterRequest) {
-      runtime.await(submitInsert(original, "Close the valve", "later key"));
+    EditReceipt first = runtime.await(submitInsert(original, text, "key"));
+    for (int index = 0; index < laterRequestCount; index++) {
+      runtime.await(submitInsert(original, "Close the valve", "later key " + index));
     }
     Replica joiner = Fixtures.join(runtime, original, new MemoryDisk());
     Replica restored = Fixtures.open(runtime, oldCopy);
     runtime.await(restored.mergeComposition(readComposition(joiner, restored)));
 
-    assertThat(runtime.await(submitInsert(restored, "Open the valve", "key"))).isEqualTo(first);
+    assertThat(runtime.await(submitInsert(restored, text, "key"))).isEqualTo(first);
   }
 
   private byte[] readComposition(Replica source, Replica receiver) {

@@ -1,5 +1,6 @@
 package keel.storage.repair;
 
+import keel.storage.archive.ArchiveSegment;
 import static keel.storage.Fixtures.createAndOpen;
 import static keel.storage.Fixtures.dump;
 import static keel.storage.Fixtures.join;
@@ -173,6 +174,38 @@ class MixedCopiesTest {
     new Repair(mixed).repairFiles();
 
     assertThat(new DataDirectory(mixed).verify().problems()).isEmpty();
+  }
+
+  @Test
+  void archiveFileOfAnEarlierFormatWaitsForAnEditThatItNames() throws IOException {
+    assertFileWithoutPredecessorsWaits(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-interrupted-merge-of-copies.md",
+      withExceptions = AssertionError.class)
+  void archiveFileOfAnEarlierFormatWaitsForAnEditOfAnotherNode() throws IOException {
+    assertFileWithoutPredecessorsWaits(1);
+  }
+
+  /** The first edit relabels chapter 0, and the second one {@code chapterIndex}. */
+  private void assertFileWithoutPredecessorsWaits(int chapterIndex) throws IOException {
+    Replica firstAuthor = join(runtime, replica, new MemoryDisk());
+    save(runtime, firstAuthor, new Operation.Relabel(Fixtures.getChapter(replica, 0), "first"));
+    Replica secondAuthor = join(runtime, firstAuthor, new MemoryDisk());
+    Id chapter = Fixtures.getChapter(replica, chapterIndex);
+    save(runtime, secondAuthor, new Operation.Relabel(chapter, "second"));
+    MemoryDisk copiedFiles = new MemoryDisk();
+    new ArchiveSegment(2, 0)
+        .writeEdits(copiedFiles, readMissing(runtime, secondAuthor, firstAuthor.getSendableVersion()));
+
+    Replica merged = openAfterCopy(copiedFiles, disk);
+    assertThat(dump(merged.getDocument())).isEqualTo(dump(replica.getDocument()));
+
+    sendEdits(runtime, firstAuthor, merged);
+    merged.runMaintenance();
+    assertThat(dump(merged.getDocument())).isEqualTo(dump(secondAuthor.getDocument()));
   }
 
   @ParameterizedTest

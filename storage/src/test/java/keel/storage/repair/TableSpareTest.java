@@ -1,5 +1,7 @@
 package keel.storage.repair;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import keel.core.Id;
 import static keel.storage.Fixtures.assertVerifies;
 import static keel.storage.Fixtures.createAndOpen;
 import static keel.storage.Fixtures.dump;
@@ -46,6 +48,45 @@ class TableSpareTest {
     }
 
     assertEachTableIsRestored(disk);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-destroyed-table-hides-joiners-edits.md",
+      withExceptions = AssertionError.class)
+  void editThatIsConcurrentWithADestroyedTableIsShownAfterTheSecondJoin() throws IOException {
+    Replica author = join(runtime, origin, new MemoryDisk());
+    Id edit = runtime.await(Fixtures.submitInsert(author, "received", null)).edit();
+
+    assertThat(rejoinAfterTableLoss(author).getDocument().getVersion().contains(edit)).isTrue();
+  }
+
+  @Test
+  void editBehindADestroyedTableReturnsWithTheEditsOfThatTable() throws IOException {
+    Replica author = join(runtime, origin, new MemoryDisk());
+    Id edit = runtime.await(Fixtures.submitInsert(author, "received", null)).edit();
+    Replica rejoined = rejoinAfterTableLoss(author);
+
+    Fixtures.sendEdits(runtime, laptop, rejoined);
+    rejoined.runMaintenance();
+
+    assertThat(rejoined.getDocument().getVersion().contains(edit)).isTrue();
+  }
+
+  /**
+   * Joins from {@link #laptop}, receives the edits of {@code author}, loses a table and its spare,
+   * and joins from {@link #origin}.
+   */
+  private Replica rejoinAfterTableLoss(Replica author) throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, laptop, joinerDisk);
+    Fixtures.sendEdits(runtime, author, joiner);
+    runtime.await(joiner.flush());
+    MemoryDisk damaged = joinerDisk.copyAfterKill();
+    damaged.deleteFile(TableSpares.getTableName(new TableSpares(damaged).listNames().getFirst()));
+    new TableSpares(damaged).deleteFiles();
+    new Repair(damaged).repairFiles();
+    return join(runtime, origin, damaged);
   }
 
   @Test
