@@ -1,14 +1,5 @@
 package keel.peer;
 
-import keel.storage.segment.SiteRanges;
-import keel.storage.segment.NamedIds;
-import keel.storage.archive.ArchiveFile;
-import keel.storage.archive.ArchiveSegment;
-import keel.storage.file.FileNames;
-import keel.storage.file.DiskFiles;
-import keel.storage.disk.Disk;
-import keel.core.Edit;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,14 +19,22 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Version;
 import keel.formats.ImportedManual;
 import keel.peer.access.AdminKey;
 import keel.replication.PeerAddress;
+import keel.storage.archive.ArchiveFile;
+import keel.storage.archive.ArchiveSegment;
 import keel.storage.directory.DataDirectory;
+import keel.storage.disk.Disk;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileNames;
 import keel.storage.log.LogFormat;
+import keel.storage.segment.NamedIds;
+import keel.storage.segment.SiteRanges;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -190,11 +190,11 @@ class BackupTest {
     for (String name : fixture.listFiles().stream().filter(FileNames::isReserved).toList()) {
       DiskFiles.writeFile(backupDisk, name, DiskFiles.readFile(fixture, name));
     }
+    List<Edit> edits = readEdits(fixture);
+    List<Long> sites = edits.stream().map(Edit::site).distinct().toList();
+    edits.sort(Comparator.comparingInt(edit -> -sites.indexOf(edit.site())));
     for (ArchiveSegment segment : ArchiveSegment.selectCurrent(fixture.listFiles())) {
-      List<Edit> edits = readEdits(fixture, List.of(segment.getFileName()));
-      List<Long> sites = edits.stream().map(Edit::site).distinct().toList();
-      edits.sort(Comparator.comparingInt(edit -> -sites.indexOf(edit.site())));
-      segment.writeEdits(backupDisk, edits);
+      segment.writeEdits(backupDisk, segment.first().sequence() == 0 ? edits : List.of());
     }
     assertThat(listForwardReferences(backupDisk)).isNotEmpty();
 
@@ -202,26 +202,26 @@ class BackupTest {
 
     Disk restored = Disk.forDirectory(directory.resolve("restored"));
     assertThat(listForwardReferences(restored)).isEmpty();
-    assertThat(readEdits(restored, restored.listFiles()))
-        .containsExactlyInAnyOrderElementsOf(readEdits(fixture, fixture.listFiles()));
+    assertThat(readEdits(restored)).containsExactlyInAnyOrderElementsOf(edits);
   }
 
   /** Returns the ids that an archived edit names before the archive has them. */
   private static List<Id> listForwardReferences(Disk disk) throws Exception {
     SiteRanges earlierEdits = new SiteRanges();
     List<Id> references = new ArrayList<>();
-    for (Edit edit : readEdits(disk, disk.listFiles())) {
-      new NamedIds().listIds(edit).stream()
-          .filter(id -> id.counter() > earlierEdits.getLastCounter(id.site()))
-          .forEach(references::add);
+    for (Edit edit : readEdits(disk)) {
+      new NamedIds()
+          .listIds(edit).stream()
+              .filter(id -> id.counter() > earlierEdits.getLastCounter(id.site()))
+              .forEach(references::add);
       earlierEdits.addEdit(edit);
     }
     return references;
   }
 
-  private static List<Edit> readEdits(Disk disk, List<String> fileNames) throws Exception {
+  private static List<Edit> readEdits(Disk disk) throws Exception {
     List<Edit> edits = new ArrayList<>();
-    for (ArchiveSegment segment : ArchiveSegment.selectCurrent(fileNames)) {
+    for (ArchiveSegment segment : ArchiveSegment.selectCurrent(disk.listFiles())) {
       ArchiveFile file = segment.openBlocks(disk);
       for (int index = 0; index < file.getEditBlockCount(); index++) {
         edits.addAll(file.readBlock(disk, index));

@@ -1,7 +1,5 @@
 package keel.storage;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static keel.storage.Fixtures.submitInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,8 @@ import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.composition.CompositionCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer that holds recent edits only as part of its state. */
@@ -55,7 +55,8 @@ class StateWithoutHistoryTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 1", "7, 1", "0, 1000"})
-  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned(int laterRequestCount, int sentenceCount) {
+  void retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned(
+      int laterRequestCount, int sentenceCount) {
     assertRetryGetsTheFirstReply(laterRequestCount, "Open the valve. ".repeat(sentenceCount));
   }
 

@@ -12,24 +12,33 @@ import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
 
 /**
- * The last edit with an idempotency key of each recently active site. It travels with states and
- * compositions, since it is the request that a crash leaves unanswered, and its history may be lost
- * with that disk. It is no part of the tree, and may differ between peers. Not thread-safe.
+ * The last edits with an idempotency key of each recently active site. They travel with states and
+ * compositions, since they are the requests that a crash leaves unanswered, and their history may
+ * be lost with that disk. They are no part of the tree, and may differ between peers. Not
+ * thread-safe.
  *
- * <p>Layout: the counted requests, each its site and hash (8 bytes each), last counter, wall-clock
- * time, and the counted distances of its created nodes from that counter.
+ * <p>Layout: the counted requests. Each has a byte that is 1 if a site (8 bytes) follows, its hash
+ * (8 bytes), its last counter and wall-clock time, and the counted distances of its created nodes
+ * from that counter. Without a site, the counter and time are relative to the previous request.
  */
 public final class LatestRequests {
-  /** An edit is decoded only if it is still the last of its site when it is read. */
+  /** A small edit is decoded only if it is still kept when it is read. */
   private record Slot(int counter, Supplier<KeyedRequest> request) {}
 
   private static final int MAX_SITE_COUNT = 512;
+  private static final int MAX_REQUESTS_PER_SITE = 8;
 
-  /** Bounds the memory and the encoded size. */
-  private static final int MAX_EDIT_BYTES = 4 << 10;
+  /** A larger edit is decoded at once, so that its bytes do not stay in memory. */
+  private static final int MAX_RETAINED_EDIT_BYTES = 4 << 10;
 
-  /** The most recently changed site is last. */
-  private final Long2ObjectLinkedOpenHashMap<Slot> slotsBySite =
+  /** Bounds the time of that decoding. */
+  private static final int MAX_EDIT_BYTES = 256 << 10;
+
+  /** Bounds the encoded size of the request of a large edit. */
+  private static final int MAX_CREATED_NODE_COUNT = 256;
+
+  /** The most recently changed site is last. Copies share the lists, which never change. */
+  private final Long2ObjectLinkedOpenHashMap<List<Slot>> slotsBySite =
       new Long2ObjectLinkedOpenHashMap<>();
 
   public static KeyedRequest describeEdit(Edit edit) {
@@ -39,15 +48,22 @@ public final class LatestRequests {
 
   public static List<KeyedRequest> readRequests(ByteReader input) {
     List<KeyedRequest> requests = new ArrayList<>();
-    for (int count = input.readInt(MAX_SITE_COUNT); count > 0; count--) {
-      long site = input.readLong();
+    long site = 0;
+    int counter = 0;
+    long wallClockMillis = 0;
+    for (int count = input.readInt(MAX_SITE_COUNT * MAX_REQUESTS_PER_SITE); count > 0; count--) {
+      if (input.readInt(1) == 1) {
+        site = input.readLong();
+        counter = 0;
+        wallClockMillis = 0;
+      }
       long hash = input.readLong();
-      int counter = input.readInt(Edit.MAX_COUNTER);
+      counter += input.readInt(Edit.MAX_COUNTER - counter);
       if (site <= 0 || hash <= 0 || counter == 0) {
         throw new MalformedDataException(
             "invalid request: site=" + site + ", hash=" + hash + ", counter=" + counter);
       }
-      long wallClockMillis = input.readSignedVarint();
+      wallClockMillis += input.readSignedVarint();
       List<Id> created = new ArrayList<>();
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         created.add(new Id(site, counter - input.readInt(counter - 1)));
@@ -57,21 +73,41 @@ public final class LatestRequests {
     return requests;
   }
 
+  /** The {@code requests} of each site must be in ascending order of counter. */
   public static void writeRequests(ByteWriter output, List<KeyedRequest> requests) {
     output.writeVarint(requests.size());
+    long site = 0;
+    int counter = 0;
+    long wallClockMillis = 0;
     for (KeyedRequest request : requests) {
-      output.writeLong(request.edit().site());
+      output.writeByte(request.edit().site() == site ? 0 : 1);
+      if (request.edit().site() != site) {
+        site = request.edit().site();
+        counter = 0;
+        wallClockMillis = 0;
+        output.writeLong(site);
+      }
       output.writeLong(request.hash());
-      output.writeVarint(request.edit().counter());
-      output.writeSignedVarint(request.wallClockMillis());
+      output.writeVarint(request.edit().counter() - counter);
+      output.writeSignedVarint(request.wallClockMillis() - wallClockMillis);
       output.writeVarint(request.created().size());
       request.created().forEach(id -> output.writeVarint(request.edit().counter() - id.counter()));
+      counter = request.edit().counter();
+      wallClockMillis = request.wallClockMillis();
     }
   }
 
   public void addEdit(Edit edit) {
-    if (edit.getRequestHash() > 0 && edit.bytes().length <= MAX_EDIT_BYTES) {
+    if (edit.getRequestHash() <= 0 || edit.bytes().length > MAX_EDIT_BYTES) {
+      return;
+    }
+    if (edit.bytes().length <= MAX_RETAINED_EDIT_BYTES) {
       addSlot(edit.site(), new Slot(edit.lastCounter(), () -> describeEdit(edit)));
+      return;
+    }
+    KeyedRequest request = describeEdit(edit);
+    if (request.created().size() <= MAX_CREATED_NODE_COUNT) {
+      addRequest(request);
     }
   }
 
@@ -80,7 +116,10 @@ public final class LatestRequests {
   }
 
   public List<KeyedRequest> listRequests() {
-    return slotsBySite.values().stream().map(slot -> slot.request().get()).toList();
+    return slotsBySite.values().stream()
+        .flatMap(List::stream)
+        .map(slot -> slot.request().get())
+        .toList();
   }
 
   public void assignFrom(LatestRequests source) {
@@ -89,10 +128,15 @@ public final class LatestRequests {
   }
 
   private void addSlot(long site, Slot slot) {
-    Slot previous = slotsBySite.get(site);
-    if (previous == null || previous.counter() < slot.counter()) {
-      slotsBySite.putAndMoveToLast(site, slot);
+    List<Slot> slots = new ArrayList<>(slotsBySite.getOrDefault(site, List.of()));
+    if (!slots.isEmpty() && slots.getLast().counter() >= slot.counter()) {
+      return;
     }
+    if (slots.size() == MAX_REQUESTS_PER_SITE) {
+      slots.removeFirst();
+    }
+    slots.add(slot);
+    slotsBySite.putAndMoveToLast(site, slots);
     if (slotsBySite.size() > MAX_SITE_COUNT) {
       slotsBySite.removeFirst();
     }

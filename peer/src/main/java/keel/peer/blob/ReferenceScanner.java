@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keel.core.Edit;
+import keel.core.Release;
 import keel.core.document.BlobReferences;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
@@ -18,9 +19,9 @@ import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 
 /**
- * Knows which blobs the visible manual and the stored releases name. Only the status and the
- * holders need that, so a merge merely marks the result as outdated, and the next request scans a
- * snapshot on a worker. Owned by the event loop.
+ * Knows which blobs the visible manual and the releases name. Only the status and the holders need
+ * that, so a merge merely marks the result as outdated, and the next request scans a snapshot on a
+ * worker. Owned by the event loop.
  */
 final class ReferenceScanner implements ReplicaListener {
   /** A delete or a restore changes the references without writing a hash, and shows this late. */
@@ -95,11 +96,12 @@ final class ReferenceScanner implements ReplicaListener {
       return CompletableFuture.completedFuture(null);
     }
     DocumentSnapshot snapshot = document.createSnapshot();
+    List<Release> releases = document.getReleases().listAll();
     return CompletableFuture.supplyAsync(
             () ->
                 Stream.concat(
                         BlobReferences.findHashes(snapshot).stream(),
-                        states.getPictures().findHashes().stream())
+                        states.getPictures().findHashes(releases).stream())
                     .mapToLong(BlobKeys::parseKey)
                     .distinct()
                     .toArray(),

@@ -2,9 +2,9 @@ package keel.peer.past;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.Release;
 import keel.core.Version;
+import keel.core.document.BlobReferences;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.Releases;
 import keel.peer.http.Exchange;
@@ -36,7 +37,7 @@ import keel.storage.past.PastState;
  * time, so that opening one takes no replay. It polls for them, and so adds nothing to a merge.
  */
 public final class PastStates extends StateReader {
-  /** An older release is rebuilt when it is opened. */
+  /** An older release is rebuilt when it is opened, and once to list its pictures. */
   private static final int PREPARED_RELEASE_COUNT = 16;
 
   /** Below the read timeout of the command line. The build continues after it. */
@@ -61,7 +62,7 @@ public final class PastStates extends StateReader {
   private final Path dataDirectory;
   private final Replica replica;
   private final Executor worker;
-  private final ReleasePictures pictures = new ReleasePictures(this);
+  private final ReleasePictures pictures;
   private final ReleaseScrubber scrubber;
 
   /** Guarded by this, as is {@link #lastBuild}. */
@@ -81,6 +82,7 @@ public final class PastStates extends StateReader {
   // Owned by the event loop.
   private CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
   private long settledDigest;
+  private boolean hasScannedOldReleases;
   private int skippedMaintenanceCount;
   private int secondsUntilScrub;
   private int secondsSinceFailure;
@@ -92,6 +94,7 @@ public final class PastStates extends StateReader {
     this.dataDirectory = dataDirectory;
     this.replica = replica;
     this.worker = worker;
+    pictures = new ReleasePictures(dataDirectory, this);
     scrubber = new ReleaseScrubber(cache, new Quarantine(Disk.forDirectory(dataDirectory)));
   }
 
@@ -139,20 +142,42 @@ public final class PastStates extends StateReader {
       startScrub(replica.getDocument().getReleases().listAll());
     }
     long digest = replica.getDocument().getVersion().getDigest();
-    if (digest == settledDigest || !preparation.isDone() || postponeRetry()) {
+    boolean hasPictures = BlobReferences.mayNameBlob(replica.getDocument());
+    // With a history gap, every rebuilt release would stay on the disk.
+    boolean scansOldReleases = hasPictures && replica.hasHistory();
+    if ((digest == settledDigest && scansOldReleases == hasScannedOldReleases)
+        || !preparation.isDone()
+        || postponeRetry()) {
       return;
     }
-    List<Release> releases = new ArrayList<>(listPrepared(replica.getDocument().getReleases()));
+    List<Release> latest = listPrepared(replica.getDocument().getReleases());
+    Set<Release> releases = new LinkedHashSet<>(latest);
+    if (scansOldReleases) {
+      releases.addAll(replica.getDocument().getReleases().listAll());
+    }
     releases.removeIf(release -> settledReleases.contains(release.id()));
     if (releases.isEmpty()) {
       settledDigest = digest;
+      hasScannedOldReleases = scansOldReleases;
       retryDelaySeconds = 1;
     } else if (replica.hasHistory() || ++skippedMaintenanceCount % GAP_RETRY_INTERVAL == 0) {
       History history = captureHistory();
       preparation =
           CompletableFuture.completedFuture(null)
               .thenRunAsync(
-                  () -> releases.forEach(release -> prepareRelease(release, history)), worker);
+                  () -> {
+                    for (Release release : releases) {
+                      if (latest.contains(release) || !pictures.isScanned(release)) {
+                        prepareRelease(release, history);
+                      } else {
+                        settledReleases.add(release.id());
+                      }
+                      if (hasPictures) {
+                        var _ = pictures.findHashes(List.of(release));
+                      }
+                    }
+                  },
+                  worker);
     }
   }
 
@@ -185,6 +210,7 @@ public final class PastStates extends StateReader {
 
   public void close() {
     cache.close();
+    pictures.close();
   }
 
   @Override

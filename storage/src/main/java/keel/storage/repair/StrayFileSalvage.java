@@ -1,6 +1,5 @@
 package keel.storage.repair;
 
-import keel.storage.archive.EditHistory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.storage.Manifest;
 import keel.storage.archive.ArchiveSegment;
+import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.disk.Disk;

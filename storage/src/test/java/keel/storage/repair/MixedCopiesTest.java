@@ -1,6 +1,5 @@
 package keel.storage.repair;
 
-import keel.storage.archive.ArchiveSegment;
 import static keel.storage.Fixtures.createAndOpen;
 import static keel.storage.Fixtures.dump;
 import static keel.storage.Fixtures.join;
@@ -16,19 +15,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import keel.storage.composition.CompositionCodec;
-import keel.core.codec.Composer;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
+import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
+import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.DiskFiles;
 import keel.storage.log.LogMirror;
@@ -198,7 +198,8 @@ class MixedCopiesTest {
     save(runtime, secondAuthor, new Operation.Relabel(chapter, "second"));
     MemoryDisk copiedFiles = new MemoryDisk();
     new ArchiveSegment(2, 0)
-        .writeEdits(copiedFiles, readMissing(runtime, secondAuthor, firstAuthor.getSendableVersion()));
+        .writeEdits(
+            copiedFiles, readMissing(runtime, secondAuthor, firstAuthor.getSendableVersion()));
 
     Replica merged = openAfterCopy(copiedFiles, disk);
     assertThat(dump(merged.getDocument())).isEqualTo(dump(replica.getDocument()));
@@ -289,7 +290,9 @@ class MixedCopiesTest {
    * Kills the peer of {@code target}, and starts it with the files of {@code source} copied over.
    */
   private Replica openAfterCopy(MemoryDisk source, MemoryDisk target) throws IOException {
-    return new DataDirectory(mixCopies(source, target)).openOrRepair(runtime.createEnvironment()).replica();
+    return new DataDirectory(mixCopies(source, target))
+        .openOrRepair(runtime.createEnvironment())
+        .replica();
   }
 
   private static MemoryDisk mixCopies(MemoryDisk source, MemoryDisk target) throws IOException {

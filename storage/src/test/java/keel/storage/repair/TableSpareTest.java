@@ -1,7 +1,5 @@
 package keel.storage.repair;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import keel.core.Id;
 import static keel.storage.Fixtures.assertVerifies;
 import static keel.storage.Fixtures.createAndOpen;
 import static keel.storage.Fixtures.dump;
@@ -16,6 +14,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import keel.core.FixedVersion;
+import keel.core.Id;
 import keel.core.Operation;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
@@ -26,6 +25,7 @@ import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A laptop has joined and edited, and lacks the history from which it could rebuild a table. */
 class TableSpareTest {

@@ -152,7 +152,12 @@ final class Clients {
     // Keys belong to a device, and so also to an old copy of its directory.
     DiskRecord disk = peer.machine.diskRecord;
     if (request.deviceId == getDeviceId(peer)) {
-      if (!request.disk.equals(disk) || disk.mayHaveLostLogRecord() || disk.hasDamagedSoleMirror) {
+      boolean mayHaveLostKey =
+          (disk.mayHaveLostLogRecord() || disk.hasDamagedSoleMirror)
+              && request.receipt != null
+              && simulation.ledger.getRecord(request.receipt.edit()).index()
+                  < disk.editCountAtLastFlip;
+      if (!request.disk.equals(disk) || mayHaveLostKey) {
         request.disk = disk;
         request.receipt = null;
       }

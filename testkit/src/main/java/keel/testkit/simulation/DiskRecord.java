@@ -1,10 +1,10 @@
 package keel.testkit.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import keel.core.Id;
 import keel.storage.segment.SiteRanges;
 

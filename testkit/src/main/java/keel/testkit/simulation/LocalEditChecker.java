@@ -52,7 +52,8 @@ final class LocalEditChecker {
       case Operation.Move move ->
           !before.isLive(move.parent()) && isInSubtree(node, move.node(), before);
       case Operation.JoinText join -> node.equals(join.node());
-      case Operation.Undo undo -> isAffected(undo.edit(), node, before) || node.equals(hiddenPartsByMove.get(undo.edit()));
+      case Operation.Undo undo ->
+          isAffected(undo.edit(), node, before) || node.equals(hiddenPartsByMove.get(undo.edit()));
       default -> false;
     };
   }
