@@ -8,4 +8,6 @@
   may have prevented the spare. It reads the intact logs and archive files itself, before the repair, and excuses none of their edits.
 - **Cost:** Until the history is complete, the tables take twice the space and writes, also during a join. If history is lost for good, that lasts.
   Copying the 27 MB table of 400,000 nodes took 38 to 47 ms (3 runs).
-- **Limit:** If both copies are destroyed, the later edits still wait. An edit does not list its dependencies, so only the stored order shows what it may need.
+- **Still open:** If both copies are destroyed, the later edits wait until a peer supplies the destroyed ones. No repair can avoid that. The laptop's own edits do depend on them.
+  A received edit does not list its dependencies, so it has the same bytes whether or not its author had seen them, and showing it could break the causal order.
+  `editThatIsConcurrentWithADestroyedTableIsShownAfterTheSecondJoin` is expected to fail.
