@@ -1210,7 +1210,7 @@ components:
         pendingEditCount: { type: integer }
         unsentEditCount: { type: integer, description: The edits and pictures that are only on this device }
         unsentBlobCount: { type: integer, description: The pictures among them }
-        missingBlobCount: { type: integer, description: "The pictures that the manual or a stored release names or a neighbour stores, and that this peer lacks" }
+        missingBlobCount: { type: integer, description: "The pictures that the manual or a release names or a neighbour stores, and that this peer lacks" }
         exclusion: { enum: [revoked, needs_invitation, null] }
         startMillis: { type: integer }
         backlogIdCount: { type: integer }

@@ -367,7 +367,6 @@ class OverriddenEditTest {
         .hasSize(1 + roundCount * (typesBetweenBreaks ? 2 : 1));
   }
 
-  /** The simulator reports this removal of q as unrelated to the move (seed 36004727). */
   @Test
   void undoOfAMoveIntoAnUndonePartRevertsItsSplit() {
     Peer peer = Scenario.createPeers("P(x p'A B')", 1).getFirst();
