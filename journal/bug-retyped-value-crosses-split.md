@@ -1,7 +1,11 @@
-# A retyped value lands before an unseen paragraph break (open)
+# A retyped value landed before an unseen paragraph break
 
 - **Found by:** an independent tester of the marks (a model).
-- **Symptom:** One person presses Enter directly before 150, while another's three Backspaces and "270" wait in the browser.
-  The result is "Fill tank 2 270" and " litres remain.", with no conflict.
-- **Cause:** Not traced; the insertion probably follows the character before the break. No fix was attempted.
-- **Test:** `retyped-values.spec.ts`, "a retyped value stays after a break …", which is expected to fail.
+- **Symptom:** One person pressed Enter directly before 150, while another's three Backspaces and "270" waited in the browser.
+  The result was "Fill tank 2 270" and " litres remain.", with no conflict.
+- **Cause:** An insertion, and the editor's caret, always followed the character before them.
+- **Fix:** Both now follow a word that starts there. An erased word leaves no character to follow, so the peer also remembers where each
+  cursor last removed text (`UnseenSplits`). The editor keeps that cursor across a pause.
+- **Test:** `DelayedTypingTest` and `retyped-values.spec.ts`.
+- **Failed attempt:** Following the removed text to either side of the break cut a word ("7" and "5") where Backspace had passed the break.
+- **Limit:** The peer forgets its cursors when it restarts, so the erasure and the first key must reach one run of it.

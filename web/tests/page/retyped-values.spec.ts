@@ -13,7 +13,7 @@ import {
   test,
 } from "./open-import";
 import type { OpenSection } from "./open-section";
-import { sendClipboardEvent } from "./support";
+import { expectTexts, sendClipboardEvent } from "./support";
 
 /** `selection` has one or two `|`. The keys go to a paragraph that is saved, and to one that is not. */
 async function retypeSelection(section: OpenSection, selection: string, keys: string[]) {
@@ -38,6 +38,7 @@ const PHRASES: [selection: string, keys: string[], expected: string][] = [
   ["|50 Nm", ["6", "Delete"], "60 Nm"],
   ["|50| Nm", [..."55"], "55 Nm"],
   ["VG 32|", ["0"], "VG 320"],
+  ["150|", [..." 000"], "150 000"],
   ["VG 32|", [...".5"], "VG 32.5"],
   ["VG |32|", [..."1 5", "Backspace", ..."500"], "VG 1 500"],
   ["M12|", ["Backspace", "4"], "M14"],
@@ -182,6 +183,17 @@ test("a number after a corrected code or exponent stays out of it", async ({ ope
   await expectPrinted(section, "Reuse M14; m^-4;");
 });
 
+test("a second number after an unchanged value stays out of it", async ({ openImport }) => {
+  const section = await openImport(
+    createDita('<p>Use <ph id="x">VG 32</ph></p><p>Reuse <ph conref="#a/x"/>;</p>'),
+  );
+  await section.selectText("Use VG 32|");
+  await pressKeys(section.page, ..." 100 l");
+  await section.selectText("Use VG 32| 100 l");
+  await pressKeys(section.page, " ", "Backspace", ..." 0.5 l or");
+  await expectPrinted(section, "Use VG 32 0.5 l or 100 l Reuse VG 32;");
+});
+
 test("a pasted value with a condition takes only the id of the value that it replaces", async ({
   openImport,
 }) => {
@@ -216,19 +228,46 @@ test("a key and its marks are one edit", async ({ openImport }) => {
   expect(new Set(operations)).toEqual(new Set(["text"]));
 });
 
-test("a retyped value stays after a break that its author had not seen", async ({ openImport }) => {
+const ERASE_VALUE = ["Backspace", "Backspace", "Backspace"];
+
+const KEYS_AT_SPLIT: [position: string, keys: string[], expected: string][] = [
+  ["150| litres remain.", [...ERASE_VALUE, ..."270"], "270 litres remain."],
+  ["150|", [...ERASE_VALUE, ..."270"], "270"],
+  ["|150 litres remain.", ["Delete", "Delete", "Delete", ..."90"], "90 litres remain."],
+  ["|150 litres remain.", [..."About "], "About 150 litres remain."],
+];
+
+for (const [position, keys, expected] of KEYS_AT_SPLIT) {
+  test(`"${expected}" stays after a break that its author had not seen`, async ({ openImport }) => {
+    const text = `Fill tank 2 ${position.replace("|", "")}`;
+    const section = await openImport(createDita(`<p>${text}</p>`));
+    const { page, peer } = section;
+    const node = await peer.findNodeId(text);
+    let releaseRequests = () => {};
+    const released = new Promise<void>((resolve) => (releaseRequests = resolve));
+    await page.route("**/edits", (route) => released.then(() => route.continue()));
+    await section.selectText(`Fill tank 2 ${position}`);
+    await pressKeys(page, ...keys.slice(0, 3));
+    // A pause that ends a run of typing.
+    await page.clock.setSystemTime(Date.now() + 10_000);
+    await pressKeys(page, ...keys.slice(3));
+    await peer.submitEdit("Bo", { op: "splitText", node, offset: 12 });
+    releaseRequests();
+    await waitUntilSaved(page);
+    await expectTexts(page, ["Top", "Fill tank 2 ", expected]);
+  });
+}
+
+test("a selected value stays selected when a colleague splits its paragraph before it", async ({
+  openImport,
+}) => {
   const section = await openImport(createDita("<p>Fill tank 2 150 litres remain.</p>"));
   const { page, peer } = section;
   const node = await peer.findNodeId("Fill tank 2 150 litres remain.");
-  let releaseRequests = () => {};
-  const released = new Promise<void>((resolve) => (releaseRequests = resolve));
-  await page.route("**/edits", (route) => released.then(() => route.continue()));
-  await section.selectText("Fill tank 2 150| litres remain.");
-  await pressKeys(page, "Backspace", "Backspace", "Backspace", ..."270");
+  await section.selectText("Fill tank 2 |150 litres remain.", "Fill tank 2 150| litres remain.");
   await peer.submitEdit("Bo", { op: "splitText", node, offset: 12 });
-  releaseRequests();
+  await expectTexts(page, ["Top", "Fill tank 2 ", "150 litres remain."]);
+  await pressKeys(page, ..."270");
   await waitUntilSaved(page);
-  const texts = (await peer.exportNodes()).map(({ text }) => text);
-  test.fail(true, "the value lands at the end of the previous paragraph");
-  expect(texts).toContain("270 litres remain.");
+  await expectTexts(page, ["Top", "Fill tank 2 ", "270 litres remain."]);
 });

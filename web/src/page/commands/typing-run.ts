@@ -15,8 +15,8 @@ export interface TypingRun {
   changeMillis?: number;
   /** Until the first splice: the caret and its text before that typing. */
   origin?: { anchor: Anchor; seen: SeenText; revision?: string };
-  /** The latest splice's cursor and resulting text, if it ended in a word. It outlasts a pause. */
-  unfinishedWord?: { cursor: string; text: string };
+  /** The latest splice's cursor and resulting text, if it ended in a word or only deleted. It outlasts a pause. */
+  unfinishedWord?: { cursor: string; text: string; isDeletion: boolean };
 }
 
 /** After this time, the user has seen what a colleague typed at the caret. */
@@ -28,7 +28,9 @@ const MAX_PAUSE_MILLIS = 3000;
 /** Returns the run after a splice of `cursor` that inserted `inserted` and gave `text`. */
 export function continueRun(cursor: string, inserted: string, text: string): TypingRun {
   // After a pause, a digit must not extend a number that the page hides.
-  const unfinishedWord = /[^\s\p{N}]$/u.test(inserted) ? { cursor, text } : undefined;
+  const isDeletion = inserted === "";
+  const unfinishedWord =
+    isDeletion || /[^\s\p{N}]$/u.test(inserted) ? { cursor, text, isDeletion } : undefined;
   return { cursor, changeMillis: Date.now(), unfinishedWord };
 }
 
@@ -47,7 +49,7 @@ export function resumeRun(
   );
   const word = run.unfinishedWord;
   // While the page shows no change, the peer may already have a conflict.
-  if (word && from === to && (isDisputed || node.text === word.text))
+  if (word && from === to && (isDisputed ? !word.isDeletion : node.text === word.text))
     return { cursor: word.cursor };
   return isExpired(run) ? undefined : run;
 }

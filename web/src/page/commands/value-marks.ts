@@ -22,6 +22,8 @@ export interface EditedValue {
   isRewritten: boolean;
   /** The condition of an erased number or code applies to its replacement; that of words does not. */
   hasErasedDigit: boolean;
+  /** Only a space and digits were typed after the value, which may be the start of other text. */
+  isUnchanged?: boolean;
   /** The state before `excludePrefix`, which is restored if the text typed since is deleted. */
   beforeExclusion?: EditedValue;
 }
@@ -52,7 +54,8 @@ export function replaceWithinValue(
       ? start
       : replaceWithinValue(draft, { ...range, to: range.from }, text, insertedMarks);
   }
-  const edited = findEditedValue(draft, range);
+  const previous = findEditedValue(draft, range);
+  const edited = previous?.isUnchanged ? undefined : previous;
   if (edited?.isPrefix && isInsertion && text !== "" && !NUMBER_PART.test(text)) {
     excludePrefix(draft, edited);
     const end = draft.replaceText(range, text, insertedMarks);
@@ -66,7 +69,7 @@ export function replaceWithinValue(
     return end;
   }
   const node = draft.getNode(range.node);
-  const number = findPrecedingNumber(node, edited, range, text);
+  const number = findPrecedingNumber(node, previous, range, text);
   const valueMarks = listValueMarks(node, edited, number, range, text);
   const hasErasedDigit =
     !!edited?.hasErasedDigit || /\d/.test(node.text.slice(range.from, range.to));
@@ -90,6 +93,7 @@ export function replaceWithinValue(
     marks: isIncomplete
       ? number.marks.map((mark) => (mark.to > range.to ? shiftEnd(mark) : mark))
       : shifted,
+    isUnchanged: isIncomplete && !edited && !/^\S/.test(number.tail),
     hasErasedDigit,
     isPrefix: edited?.isPrefix ?? (isInsertion && marks.at(-1)?.from === range.from),
     isRewritten: !marks.some(isQuantity) && (!!edited?.isRewritten || marks.some(removesWords)),
@@ -174,7 +178,7 @@ interface PrecedingNumber {
   tail: string;
 }
 
-/** A space can continue only a number that the user has just changed. */
+/** A space continues a number that the user has just changed, or precedes a group such as 000. */
 function findPrecedingNumber(
   node: PageNode,
   edited: EditedValue | undefined,
@@ -182,12 +186,15 @@ function findPrecedingNumber(
   text: string,
 ): PrecedingNumber | undefined {
   const phrase = node.marks.findLast((mark) => isPhrase(mark) && mark.to === range.to);
-  const marks = edited?.marks ?? (/\s/.test(text) ? [] : listEnclosingMarks(node, phrase));
+  const marks = edited?.marks ?? listEnclosingMarks(node, phrase);
   const end = Math.min(...marks.map(({ to }) => to));
   if (end > range.from || !/\d/.test(node.text.charAt(end - 1))) return undefined;
   const tail = node.text.slice(end, range.from) + text;
   const value = { from: marks.at(-1)!.from, to: end };
-  return /^\s/.test(tail) && !endsWithDigitGroup(node, value) ? undefined : { marks, end, tail };
+  const mayBeGroup =
+    endsWithDigitGroup(node, value) &&
+    ((edited && !edited.isUnchanged) || /^\s(0\d*)?$/.test(tail));
+  return /^\s/.test(tail) && !mayBeGroup ? undefined : { marks, end, tail };
 }
 
 /** Whether the last word of `value` has one to three digits, and is no exponent or index. */

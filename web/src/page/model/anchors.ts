@@ -71,6 +71,29 @@ export function resolveAnchor(model: PageModel, anchor: Anchor): Position | null
   return createTextPosition(node.id, first?.from ?? node.text.length);
 }
 
+/** As `resolveAnchor`, but a position before a word follows that word across a split. */
+export function resolveInsertionPoint(model: PageModel, anchor: Anchor): Position | null {
+  const position = resolveAnchor(model, anchor);
+  const text = position?.field === "text" ? model.nodes.get(position.node)!.text : "";
+  if (position?.offset !== text.length || !/\s$/.test(text.slice(-1))) return position;
+  const [next] = findCharacters(model, anchor.right);
+  return next?.from === 0 && /^\S/.test(next.node.text)
+    ? createTextPosition(next.node.id, 0)
+    : position;
+}
+
+/** Returns where the `end` of `selection` is now. A split at its start or end stays outside it. */
+export function resolveSelectionEnd(
+  model: PageModel,
+  selection: AnchoredSelection,
+  end: keyof AnchoredSelection,
+): Position | null {
+  const { anchor, head } = selection;
+  const isStart =
+    isSameField(anchor, head) && selection[end].offset === Math.min(anchor.offset, head.offset);
+  return (isStart ? resolveInsertionPoint : resolveAnchor)(model, selection[end]);
+}
+
 /** An offset behind a change of the label keeps its distance from the end. */
 function mapLabelOffset({ label: old, offset }: Anchor, label: string): number {
   if (old === undefined || label.startsWith(old.slice(0, offset))) return offset;

@@ -3,7 +3,12 @@
  * result replaces it once the edit is saved.
  */
 import type { Mark, NodeId } from "../../api/types";
-import { findCharacters, resolveAnchor, createTextPosition } from "../model/anchors";
+import {
+  findCharacters,
+  resolveAnchor,
+  resolveInsertionPoint,
+  createTextPosition,
+} from "../model/anchors";
 import type { NodeRange, Position } from "../model/anchors";
 import { computeBounds, readGrid } from "../model/grid";
 import {
@@ -111,7 +116,7 @@ export function locateSplice(
   const first = removed[0];
   const position = first
     ? createTextPosition(first.node.id, first.from)
-    : resolveAnchor(model, splice.anchor);
+    : resolveInsertionPoint(model, splice.anchor);
   return { position, removed };
 }
 

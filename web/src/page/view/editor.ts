@@ -15,7 +15,7 @@ import { listFormats, setFormats, toggleFormat } from "../commands/format-comman
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
 import { renewRun, startRun, type TypingRun } from "../commands/typing-run";
-import { createAnchor, isSameField, resolveAnchor } from "../model/anchors";
+import { createAnchor, isSameField, resolveSelectionEnd } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
 import type { Format } from "../model/vocabulary";
@@ -122,7 +122,7 @@ export class Editor {
   }
 
   get caret(): Position | null {
-    return this.selection && resolveAnchor(this.session.model, this.selection.head);
+    return this.selection && resolveSelectionEnd(this.session.model, this.selection, "head");
   }
 
   get isCaretHidden(): boolean {
@@ -134,7 +134,7 @@ export class Editor {
   getRange(): [Position, Position] | null {
     const head = this.caret;
     if (!head) return null;
-    const anchor = resolveAnchor(this.session.model, this.selection!.anchor) ?? head;
+    const anchor = resolveSelectionEnd(this.session.model, this.selection!, "anchor") ?? head;
     const first = this.index.toDocumentPosition(anchor);
     const second = this.index.toDocumentPosition(head);
     if (first === undefined || second === undefined) return [head, head];
@@ -205,7 +205,7 @@ export class Editor {
     const { model } = this.session;
     const head = this.caret;
     if (!head) return;
-    const anchor = resolveAnchor(model, this.selection!.anchor) ?? head;
+    const anchor = resolveSelectionEnd(model, this.selection!, "anchor") ?? head;
     const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
     this.selection = { anchor: createAnchor(model, anchor), head: createAnchor(model, head) };
     this.caretRun = run && {
@@ -361,7 +361,8 @@ export class Editor {
   private createViewSelection(doc: Node): Selection {
     const old = this.view.state.selection;
     const locate = (end: "anchor" | "head") => {
-      const position = this.selection && resolveAnchor(this.session.model, this.selection[end]);
+      const position =
+        this.selection && resolveSelectionEnd(this.session.model, this.selection, end);
       return position ? this.index.toDocumentPosition(position) : undefined;
     };
     const head = locate("head");

@@ -46,6 +46,7 @@ record CursorOperations(
 
   /** Applies {@code splice}, the only operation of the edit. */
   void spliceText(Node node, Operation.Splice splice, String cursor) {
+    TextOperations.Bound caret = cache.cursors.removeCaret(cursor);
     if (trySpliceOwnVersion(node, splice, cursor)) {
       return;
     }
@@ -55,8 +56,9 @@ record CursorOperations(
         state != null
                 && splice.deleteCount() == 0
                 && (followsLocalTyping(node, state) || isAfterShownKey(node, state))
-            ? insertAtCursor(state, splice)
-            : texts.spliceText(node, splice);
+            ? texts.insertText(
+                TextLocation.ofOffset(edit.nodes, state.text(), state.offset()), splice)
+            : texts.spliceText(node, splice, caret);
     edit.texts.finish();
     TextLocation location = TextLocation.ofKey(edit.nodes, end.family(), end.key());
     cache.cursors.setState(
@@ -87,6 +89,11 @@ record CursorOperations(
         && (isFirst || !isInConflict(shown))
         && !((isInBurst || (isFirst && isRecent(state))) && hasUnstoredConflict(node))) {
       return false;
+    }
+    if (splice.insert().isEmpty()) {
+      Revision.Part part = state.text().findPartEndingAt(state.offset());
+      int[] key = part.familyText().getKey(part.getIndex(state.offset() - splice.deleteCount()));
+      cache.cursors.setCaret(cursor, new TextOperations.Bound(part.family(), key));
     }
     cache.cursors.setState(
         cursor,
@@ -135,17 +142,6 @@ record CursorOperations(
 
   private boolean isRecent(State state) {
     return edit.textTimestamp - state.head().timestamp() <= MAX_KEY_INTERVAL_MICROS;
-  }
-
-  private TextOperations.Bound insertAtCursor(State state, Operation.Splice splice) {
-    TextLocation location = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
-    return texts.spliceText(
-        edit.nodes.getNode(location.text().node()),
-        location.offset(),
-        0,
-        splice.insert(),
-        splice.insertedMarks(),
-        null);
   }
 
   /** A version can be rebuilt exactly only while the later removals have their tombstones. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The revisions that the operations of one edit name. */
 final class EditRevisions {
   private final EditContext edit;
-  private final RevisionCache cache;
+  final RevisionCache cache;
   private final Map<String, Revision> revisionsByName = new HashMap<>();
 
   private final Set<String> outdatedNames = new HashSet<>();

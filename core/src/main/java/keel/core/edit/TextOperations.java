@@ -31,6 +31,7 @@ final class TextOperations {
   private final EditRevisions revisions;
   private final MarkOperations marks;
   private final SideOperations sides;
+  private final UnseenSplits unseenSplits;
 
   /** The text of each family as a client that names a revision sees it within this edit. */
   private final Map<ClientView, Text> clientTexts = new HashMap<>();
@@ -43,6 +44,7 @@ final class TextOperations {
     this.revisions = revisions;
     this.marks = marks;
     this.sides = sides;
+    unseenSplits = new UnseenSplits(edit, revisions);
   }
 
   /**
@@ -81,13 +83,36 @@ final class TextOperations {
   }
 
   Bound spliceText(Node node, Operation.Splice splice) {
+    String cursor = splice.cursor();
     return spliceText(
-        node,
-        splice.offset(),
-        splice.deleteCount(),
-        splice.insert(),
-        splice.insertedMarks(),
-        splice.revision());
+        node, splice, cursor == null ? null : revisions.cache.cursors.removeCaret(cursor));
+  }
+
+  /** {@code previous} is the caret that the previous splice of the same cursor has stored. */
+  Bound spliceText(Node node, Operation.Splice splice, @Nullable Bound previous) {
+    String cursor = splice.cursor();
+    TextLocation caret =
+        previous == null ? null : unseenSplits.findCaretAfterSplit(node, splice, previous);
+    Bound end =
+        caret == null
+            ? spliceText(
+                node,
+                splice.offset(),
+                splice.deleteCount(),
+                splice.insert(),
+                splice.insertedMarks(),
+                splice.revision())
+            : insertText(caret, splice);
+    if (cursor != null && (caret != null || splice.insert().isEmpty())) {
+      revisions.cache.cursors.setCaret(cursor, end);
+    }
+    return end;
+  }
+
+  /** Applies the insertion of {@code splice} at {@code location}, instead of its own offset. */
+  Bound insertText(TextLocation location, Operation.Splice splice) {
+    Node host = edit.nodes.getNode(location.text().node());
+    return spliceText(host, location.offset(), 0, splice.insert(), splice.insertedMarks(), null);
   }
 
   Bound spliceText(
@@ -203,7 +228,8 @@ final class TextOperations {
     int start = part.getIndex(from);
     // The new keys precede those of the replaced text. The revision's neighbours and breaks
     // bound them too, even if they have been removed since.
-    TextCursor cursor = TextCursor.transformOffset(family, part, from, from < to, edit.sites);
+    boolean bindsRight = from < to || unseenSplits.hasSplitBeforeWord(part, start);
+    TextCursor cursor = TextCursor.transformOffset(family, part, from, bindsRight, edit.sites);
     int[] left = cursor.getLeftKey();
     int[] right = cursor.getRightKey();
     int[] seenLeft = part.getKeyBefore(start);

@@ -15,14 +15,31 @@ final class TypingCursors {
 
   private final LinkedHashMap<String, State> states = new LinkedHashMap<>();
 
+  /**
+   * The position of each cursor that has just removed text, or retypes it after an unseen split.
+   */
+  private final LinkedHashMap<String, TextOperations.Bound> carets = new LinkedHashMap<>();
+
+  void setCaret(String cursor, TextOperations.Bound caret) {
+    putLatest(carets, cursor, caret);
+  }
+
+  TextOperations.@Nullable Bound removeCaret(String cursor) {
+    return carets.remove(cursor);
+  }
+
   @Nullable State findState(String cursor) {
     return states.get(cursor);
   }
 
   void setState(String cursor, State state) {
-    states.putLast(cursor, state);
-    if (states.size() > MAX_COUNT) {
-      states.pollFirstEntry();
+    putLatest(states, cursor, state);
+  }
+
+  private static <T> void putLatest(LinkedHashMap<String, T> values, String cursor, T value) {
+    values.putLast(cursor, value);
+    if (values.size() > MAX_COUNT) {
+      values.pollFirstEntry();
     }
   }
 

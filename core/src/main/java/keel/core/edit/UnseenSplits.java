@@ -1,0 +1,67 @@
+package keel.core.edit;
+
+import keel.core.Operation;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.state.Text;
+import keel.core.text.Words;
+import keel.core.tree.Joins;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the paragraph of an insertion at a split that its author has not seen. */
+record UnseenSplits(EditContext edit, EditRevisions revisions) {
+  /**
+   * Returns whether a word starts at {@code index} of {@code part}, and a split directly follows
+   * the separator before it. After removed text, an insertion may replace that instead.
+   */
+  boolean hasSplitBeforeWord(Revision.Part part, int index) {
+    Text seen = part.familyText();
+    if (index == part.start()
+        || index == part.end()
+        || !Words.isSeparator(seen.charAt(index - 1))
+        || Words.isSeparator(seen.charAt(index))) {
+      return false;
+    }
+    Node family = edit.nodes.getNode(part.family());
+    int[] separator = seen.getKey(index - 1);
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, separator, edit.sites);
+    KeyRange rest =
+        new KeyRange(
+            OrderKeys.getBoundAfter(separator),
+            KeyRange.ofMember(family, EntryKind.TEXT_BOUNDARY, member).upper());
+    return !rest.contains(seen.getKey(index), edit.sites)
+        && family.listTombstones().stream()
+            .noneMatch(each -> rest.contains(each.key(), edit.sites));
+  }
+
+  /**
+   * Returns the location of {@code caret}, where the client has removed text, if {@code insertion}
+   * continues there and its revision cannot name that location; or null.
+   */
+  @Nullable TextLocation findCaretAfterSplit(
+      Node node, Operation.Splice insertion, TextOperations.Bound caret) {
+    int offset = insertion.offset();
+    if (insertion.deleteCount() != 0
+        || offset == 0
+        || Joins.listConnectedFamilies(edit.nodes, node).stream()
+            .noneMatch(family -> family.id == caret.family())) {
+      return null;
+    }
+    Revision seen = revisions.openRevision(node, insertion.revision());
+    Arguments.checkRange(seen, offset, offset);
+    TextLocation requested = TextLocation.ofOffset(edit.nodes, seen, offset);
+    TextLocation actual = TextLocation.ofKey(edit.nodes, caret.family(), caret.key());
+    long host = actual.text().node();
+    if (host == node.id || Words.findEnd(actual.text(), actual.offset()) > actual.offset()) {
+      return null;
+    }
+    if (host == requested.text().node()) {
+      // The rest of the host is not in the revision, and must not count as a concurrent insertion.
+      return offset == seen.length() && actual.offset() == requested.offset() ? actual : null;
+    }
+    boolean continuesWord = Words.isInsideWord(seen.charAt(offset - 1) + insertion.insert(), 1);
+    return actual.offset() == 0 && !continuesWord ? actual : null;
+  }
+}

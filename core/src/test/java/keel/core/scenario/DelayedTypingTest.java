@@ -1,0 +1,130 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.SeenText;
+import keel.core.document.CachingView;
+import keel.core.document.TextComposition;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Keys that wait in the editor while their paragraph is split give what they give offline. */
+class DelayedTypingTest {
+  /** In {@code text}, / is the split and | the caret. In {@code keys}, {@code <} is Backspace. */
+  @ParameterizedTest
+  @CsvSource({
+    "Fill tank 2 /150| litres remain., <<<270, Fill tank 2 /270 litres remain.",
+    "Fill tank 2 /150| litres remain., <<<28<<35, Fill tank 2 /35 litres remain.",
+    "Fill tank 2 /1|50 litres remain., <2, Fill tank 2 /250 litres remain.",
+    "Fill tank 2 /|150 litres remain., 2, Fill tank 2 /2150 litres remain.",
+    "Fill tank 2 /150|, <<<270, Fill tank 2 /270",
+    "Fill tank 2 /5|, <6<7, Fill tank 2 /7",
+    "Fill tank 2/ 150| litres remain., <<<270, Fill tank 2/ 270 litres remain.",
+    "Fill tank 2/ 150| litres remain., <<<< 270, Fill tank 2/ 270 litres remain.",
+    "Fill tank 2 150|/ litres remain., <<<270, Fill tank 2 270/ litres remain.",
+    "Fill tank 2| /150 litres remain., <3, Fill tank 3 /150 litres remain.",
+    "Stop it. /|Open the drain., 'Do not ', Stop it. /Do not Open the drain.",
+    "Stop it|/ Open the drain., ' now', Stop it now/ Open the drain.",
+    "Stop pump |/, 2, Stop pump 2/"
+  })
+  void keysStayOnTheirSideOfAnUnseenSplit(String text, String keys, String expected) {
+    for (boolean isSamePeer : List.of(true, false)) {
+      List<Peer> peers = Scenario.createPeers("R(t'" + text.replaceAll("[|/]", "") + "')", 2);
+      Peer peer = peers.getFirst();
+      Client client = new Client(peer, text.replace("/", "").indexOf('|'));
+      Peer splitter = isSamePeer ? peer : peers.getLast();
+      splitter.apply(
+          new Operation.SplitText(peer.getId("t"), text.replace("|", "").indexOf('/'), null));
+      Peer.synchronize(peers);
+
+      List<Operation> undos = new ArrayList<>();
+      keys.chars().forEach(key -> undos.addFirst(new Operation.Undo(client.sendKey((char) key))));
+      assertThat(readParagraphs(peer)).as("same peer: %s", isSamePeer).isEqualTo(expected);
+      assertThat(peer.describeConflicts()).isEmpty();
+
+      peer.commitEdit(undos);
+      assertThat(readParagraphs(peer)).isEqualTo(text.replace("|", ""));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Fill tank 2 150 litres remain.", "Fill tank 2 150"})
+  void keysFollowTheErasedValueAfterThePageShowsTheSplit(String text) {
+    Peer peer = Scenario.createPeers("R(t'" + text + "')", 1).getFirst();
+    Client client = new Client(peer, "Fill tank 2 150".length());
+    peer.splitText("t", "150", "u");
+    "<<<".chars().forEach(key -> client.sendKey((char) key));
+    client.truncateAtCaret();
+
+    "270".chars().forEach(key -> client.sendKey((char) key));
+    assertThat(readParagraphs(peer)).isEqualTo(text.replace("150", "/270"));
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  static String readParagraphs(Peer peer) {
+    List<Id> paragraphs = peer.document.getChildren(peer.getId("R"));
+    return String.join(
+        "/", paragraphs.stream().map(id -> peer.document.getNode(id).text()).toList());
+  }
+
+  /** Sends the editor's requests, each against the text that its own earlier keys gave. */
+  static final class Client {
+    private final Peer peer;
+    private final StringBuilder text;
+    private final List<SeenText.SeenRun> characters;
+    private int offset;
+
+    Client(Peer peer, int offset) {
+      this.peer = peer;
+      this.offset = offset;
+      text = new StringBuilder(peer.getText("t"));
+      characters = listCharacters();
+    }
+
+    void truncateAtCaret() {
+      text.setLength(offset);
+      characters.subList(offset, characters.size()).clear();
+    }
+
+    Id sendKey(char key) {
+      int deleteCount = key == '<' ? 1 : 0;
+      String insert = key == '<' ? "" : String.valueOf(key);
+      offset -= deleteCount;
+      List<SeenText.SeenRun> before = listCharacters();
+      SeenText seen = new SeenText(text.toString(), List.copyOf(characters));
+      Id edit =
+          peer.apply(
+              new Operation.Splice(
+                  peer.getId("t"), offset, deleteCount, insert, "seen", "cursor", null, List.of()),
+              new Operation.Base(null, Map.of("seen", seen)));
+      text.replace(offset, offset + deleteCount, insert);
+      if (insert.isEmpty()) {
+        characters.remove(offset);
+      } else {
+        characters.add(
+            offset++,
+            listCharacters().stream().filter(run -> !before.contains(run)).findAny().orElseThrow());
+      }
+      return edit;
+    }
+
+    private List<SeenText.SeenRun> listCharacters() {
+      TextComposition composition = new TextComposition(new CachingView(peer.document));
+      List<SeenText.SeenRun> all = new ArrayList<>();
+      for (Id paragraph : peer.document.getChildren(peer.getId("R"))) {
+        for (var run : composition.listCharacterRuns(paragraph)) {
+          for (int index = 0; index < run.length(); index++) {
+            Id family = run.site() == 0 ? run.family() : null;
+            all.add(new SeenText.SeenRun(family, run.site(), run.start() + index, 1));
+          }
+        }
+      }
+      return all;
+    }
+  }
+}
