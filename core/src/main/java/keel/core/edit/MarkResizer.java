@@ -2,6 +2,7 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.Mark;
+import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -17,6 +19,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
+import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
@@ -52,15 +55,18 @@ record MarkResizer(EditContext edit) {
       while (last >= end && findHost(family, text.getKey(last)) != host) {
         last--;
       }
-      Markup requested =
+      Markup seen =
           new Markup(
               PackedIds.NONE,
               text.getKey(Character.isLowSurrogate(text.charAt(from)) ? from + 1 : from),
               text.getKey(Character.isHighSurrogate(text.charAt(last)) ? last - 1 : last),
               Arguments.checkName("mark type", mark.type()),
               Arguments.checkAttributes(mark.attributes()));
+      Markup requested = excludeErasures(family, seen, text, start, end);
       Stream<Markup> candidates = Stream.empty();
-      if (mark.from() < 0 || mark.to() > inserted.length()) {
+      if (!Markups.haveSameValue(requested, seen)) {
+        candidates = streamOverlapping(family, requested, kept);
+      } else if (mark.from() < 0 || mark.to() > inserted.length()) {
         // Since the author's version, others may have removed the mark or moved its ends.
         candidates =
             Stream.of(
@@ -71,21 +77,47 @@ record MarkResizer(EditContext edit) {
       } else if (mark.to() - mark.from() == inserted.length()) {
         candidates = streamEmptied(family, requested, kept, start, removed);
       }
-      candidates
-          .filter(markup -> !resized.containsKey(markup))
-          .findFirst()
-          .ifPresentOrElse(
-              markup -> resized.put(markup, Markups.uniteRanges(markup, requested, edit.sites)),
-              () ->
-                  added.add(
-                      Markups.intersectRanges(
-                          requested,
-                          Markups.copyWithRange(requested, inserted.key(), text.getKey(end - 1)),
-                          edit.sites)));
+      Markup extended =
+          candidates.filter(markup -> !resized.containsKey(markup)).findFirst().orElse(null);
+      if (extended != null) {
+        resized.put(extended, Markups.uniteRanges(extended, requested, edit.sites));
+      } else if (TextDifference.findCommonParts(family.text, sliceText(kept, seen), edit.sites)
+          .isEmpty()) {
+        // Otherwise others have removed the mark from the text that the insertion continues.
+        added.add(
+            Markups.intersectRanges(
+                requested,
+                Markups.copyWithRange(requested, inserted.key(), text.getKey(end - 1)),
+                edit.sites));
+      }
     }
     resizeMarks(family, resized);
     // The undo of the splice removes these with their characters.
     added.forEach(markup -> edit.insertEntry(family.id, markup.copy(edit.createId())));
+  }
+
+  /**
+   * Ends {@code range} before the nearest characters of {@code text}, on both sides of the indexes
+   * {@code start} to {@code end}, from which its format has been removed.
+   */
+  private Markup excludeErasures(Node family, Markup range, Text text, int start, int end) {
+    List<Markup> erasures =
+        family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+            .filter(each -> each.markup().type().equals(range.type()) && Markups.isErasure(each))
+            .map(Markups::getRemovedMarkup)
+            .toList();
+    BitSet erased = Markups.computeCoverage(erasures, range, text, edit.sites);
+    erased.andNot(
+        Markups.computeCoverage(Markups.listPresentAndRemoved(family), range, text, edit.sites));
+    int previous = erased.previousSetBit(start - 1);
+    int next = erased.nextSetBit(end);
+    return Markups.intersectRanges(
+        range,
+        Markups.copyWithRange(
+            range,
+            previous < 0 ? range.first() : text.getKey(previous + 1),
+            next < 0 ? range.last() : text.getKey(next - 1)),
+        edit.sites);
   }
 
   /** Returns the paragraph that currently shows {@code key}. */
@@ -130,11 +162,27 @@ record MarkResizer(EditContext edit) {
     Optional<Markup> element =
         streamVersions(family, part)
             .filter(markup -> areContiguous(markup, part, family.text))
+            .filter(markup -> !isOuterElement(markup, part, family.text))
             .findFirst();
     element.ifPresent(
         markup ->
             resizeMarks(family, Map.of(markup, Markups.uniteRanges(markup, part, edit.sites))));
     return element.isPresent();
+  }
+
+  /**
+   * Returns whether {@code markup} contains {@code inner} and text that is older than it. A resize
+   * of {@code inner} would have added only newer text.
+   */
+  private boolean isOuterElement(Markup markup, Markup inner, Text text) {
+    return Markups.containsRange(markup, inner, edit.sites)
+        && Markups.subtractRange(markup, inner, text, edit.sites).stream()
+            .flatMap(rest -> Arrays.stream(sliceText(text, rest).getRuns()))
+            .anyMatch(
+                run ->
+                    run.getSiteIndex() == SiteTable.INITIAL_SITE
+                        || (run.getSiteIndex() == PackedIds.getSiteIndex(inner.id())
+                            && run.getNewestId() < inner.id()));
   }
 
   /** Returns the marks that share keys with the same resize record as {@code part}. */

@@ -110,8 +110,8 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
                     family.text.getRank(word.getKey(0), edit.sites),
                     new Marks.Format(markup.type(), markup.attributes())))) {
           long latestId = edit.getLatestId();
-          BitSet before = computeCoverage(marks, markup, word);
-          BitSet after = computeCoverage(current, markup, word);
+          BitSet before = Markups.computeCoverage(marks, markup, word, edit.sites);
+          BitSet after = Markups.computeCoverage(current, markup, word, edit.sites);
           recordDifference(family, word, after, before, markup, true);
           recordDifference(family, word, before, after, markup, false);
           if (edit.getLatestId() != latestId || isOnPartOf(word, markup, family)) {
@@ -151,21 +151,6 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     String characters = window.getCharacters();
     return window.slice(
         Words.findStart(characters, index - start), Words.findEnd(characters, index - start));
-  }
-
-  /**
-   * Returns the offsets of {@code word} to which {@code markups} give the format of {@code format}.
-   */
-  private BitSet computeCoverage(List<Markup> markups, Markup format, Text word) {
-    BitSet offsets = new BitSet();
-    for (Markup markup : markups) {
-      if (Markups.haveSameFormat(markup, format)
-          && Markups.countCharacters(markup, word, edit.sites) > 0) {
-        offsets.set(
-            word.getRank(markup.first(), edit.sites), word.getRankAfter(markup.last(), edit.sites));
-      }
-    }
-    return offsets;
   }
 
   /** The marks of new characters belong to those, and a mark on a whole word changes no value. */

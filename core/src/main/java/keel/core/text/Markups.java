@@ -2,6 +2,7 @@ package keel.core.text;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -120,6 +121,20 @@ public final class Markups {
                 .toList());
       }
     }
+  }
+
+  /**
+   * Returns the offsets of {@code text} to which {@code markups} give the format of {@code format}.
+   */
+  public static BitSet computeCoverage(
+      List<Markup> markups, Markup format, Text text, SiteTable sites) {
+    BitSet offsets = new BitSet();
+    for (Markup markup : markups) {
+      if (haveSameFormat(markup, format) && countCharacters(markup, text, sites) > 0) {
+        offsets.set(text.getRank(markup.first(), sites), text.getRankAfter(markup.last(), sites));
+      }
+    }
+    return offsets;
   }
 
   /** Returns the marks that {@code markups} give {@code text}, with its offsets. */

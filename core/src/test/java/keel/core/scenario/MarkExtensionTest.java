@@ -53,6 +53,36 @@ class MarkExtensionTest {
     assertThat(peer.describeMarks("u")).containsExactly("ph:Turn to 50");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Do not open, ''",
+    "'Do not ', b:opened",
+    "open, 'b:Do not '",
+    "not, 'b:Do ,b: opened'"
+  })
+  void delayedKeysRestoreNoRemovedMark(String unmarked, String expected) {
+    Peer peer = Scenario.createPeers("R(t'Do not ope it')", 1).getFirst();
+    peer.addMark("t", "Do not ope", "b");
+    peer.apply(createSplice(peer, 10, 0, "n", new Mark(-10, 1, "b", Map.of())));
+    peer.removeMark("t", unmarked, "b");
+
+    peer.apply(createSplice(peer, 11, 0, "e", new Mark(-11, 1, "b", Map.of())));
+    peer.apply(createSplice(peer, 12, 0, "d", new Mark(-12, 1, "b", Map.of())));
+    assertThat(String.join(",", peer.describeMarks("t"))).isEqualTo(expected);
+  }
+
+  @Test
+  void delayedKeyRestoresNoUndoneMark() {
+    Peer peer = Scenario.createPeers("R(t'To 50 Nm')", 1).getFirst();
+    Id addition = peer.addMark("t", "50", "ph");
+    Operation delayed = createSplice(peer, 5, 0, "0", new Mark(-2, 1, "ph", Map.of()));
+    peer.undoEdit(addition);
+
+    peer.apply(delayed);
+    assertThat(peer.getText("t")).isEqualTo("To 500 Nm");
+    assertThat(peer.describeMarks("t")).isEmpty();
+  }
+
   private static Operation createSplice(
       Peer peer, int offset, int deleteCount, String insert, Mark mark) {
     return new Operation.Splice(

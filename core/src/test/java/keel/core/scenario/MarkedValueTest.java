@@ -222,8 +222,32 @@ class MarkedValueTest {
     assertThat(failures).isEmpty();
   }
 
+  static Stream<Value> listNestedValues() {
+    return Stream.of(
+        new Value(
+            "To 1023 Pa",
+            List.of(createMark(5, 7, "sup"), createMark(6, 7, "sup")),
+            List.of(
+                new Correction(6, 7, "4"),
+                new Correction(6, 7, "45"),
+                new Correction(6, 7, "456"),
+                new Correction(7, 7, "45"),
+                new Correction(7, 7, "<45"),
+                new Correction(5, 6, "78"),
+                new Correction(3, 4, "2", false))),
+        new Value(
+            "To 50 Nm now",
+            List.of(createMark(3, 8, "ph"), createMark(3, 5, "ph")),
+            List.of(
+                new Correction(3, 5, "65"),
+                new Correction(3, 3, "12"),
+                new Correction(5, 5, "<<7"),
+                new Correction(5, 5, "00"),
+                new Correction(6, 8, "bar"))));
+  }
+
   @ParameterizedTest
-  @MethodSource("listValues")
+  @MethodSource({"listValues", "listNestedValues"})
   void undoRedoAndRevertOfOneCorrectionAreExact(Value value) {
     for (Correction correction : value.corrections) {
       Pair pair = new Pair(value);
