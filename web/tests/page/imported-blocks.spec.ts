@@ -1,7 +1,8 @@
 /** Commands on imported blocks keep their reuses, conditions and columns. */
-import { expect } from "../support/fixtures";
+import { expect, waitUntilSaved } from "../support/fixtures";
 import { pressKeys } from "../support/shell";
 import { copyText, createDita, createDocBook, expectPrinted, pasteAt, test } from "./open-import";
+import type { OpenSection } from "./open-section";
 import { clickAction, sendClipboardEvent } from "./support";
 
 const REUSED_PARAGRAPH = '<p id="x">Open. Close.</p><p>Reuse</p><p conref="#a/x"/><p>End</p>';
@@ -65,15 +66,69 @@ test("steps that are pasted into another procedure keep the flag of theirs", asy
   ]);
 });
 
-test("a paste is refused if a row has no cell for a value", async ({ openImport }) => {
-  const section = await openImport(
+/** Checks that `action` shows `notice`, and changes neither the manual nor the selection. */
+async function expectRefusal(
+  { page, peer }: OpenSection,
+  notice: string,
+  action: () => Promise<unknown>,
+) {
+  const readState = async () => {
+    await waitUntilSaved(page);
+    return [await peer.exportText("xml"), await page.evaluate(() => getSelection()!.toString())];
+  };
+  const before = await readState();
+  await action();
+  await expect(page.getByTestId("notices")).toContainText(notice);
+  expect(await readState()).toEqual(before);
+}
+
+const SHORT_ROWS: [files: Record<string, string>, expected: string][] = [
+  [
     createDocBook(
       "<informaltable><tr><th>A</th><th>B</th></tr><tr><td>x</td></tr></informaltable>",
     ),
+    "<tr><td>M12</td><td>85</td></tr>",
+  ],
+  [
+    createDita(
+      "<simpletable><strow><stentry>A</stentry><stentry>B</stentry></strow><strow><stentry>x</stentry></strow></simpletable>",
+    ),
+    "<strow><stentry>M12</stentry><stentry>85</stentry></strow>",
+  ],
+  [
+    createDita(
+      "<properties><prophead><proptypehd>A</proptypehd><propdeschd>B</propdeschd></prophead><property><proptype>x</proptype></property></properties>",
+    ),
+    "<property><proptype>M12</proptype><propdesc>85</propdesc></property>",
+  ],
+];
+
+for (const [files, expected] of SHORT_ROWS) {
+  test(`a paste adds the omitted last entry of ${expected}`, async ({ openImport }) => {
+    const section = await openImport(files);
+    const readXml = async () =>
+      (await section.peer.exportText("xml")).replace(/<\?keel-export.*|(?<=>)\s+/g, "");
+    const original = await readXml();
+    await pasteAt(section, "|x", { "text/plain": "M12\t85\n" });
+    await expectPrinted(section, "A B M12 85");
+    expect(await readXml()).toContain(expected);
+    await section.undoStep();
+    expect(await readXml()).toBe(original);
+  });
+}
+
+test("a paste into an omitted middle entry is refused, and loses nothing", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDocBook(
+      "<informaltable><tr><th>A</th><th>B</th><th>C</th></tr><tr><td>x</td></tr></informaltable>",
+    ),
   );
-  await pasteAt(section, "|x", { "text/plain": "M12\t85\n" });
-  await expect(section.page.getByTestId("notices")).toContainText("has no cell");
-  await expectPrinted(section, "A B x");
+  await section.selectText("|x", "x|");
+  await expectRefusal(section, "has no cell", () =>
+    sendClipboardEvent(section.page, "paste", { "text/plain": "M12\t85\n" }),
+  );
 });
 
 const formatSegmentedList = (dry: string) =>
@@ -87,8 +142,10 @@ test("keys and pasted lines in a segmented list keep each value under its headin
   await section.selectText("M10|");
   await pressKeys(section.page, "Enter", "Backspace", "Backspace", "Enter", "6", "Enter", "4");
   await expectPrinted(section, "Bolt: M10 Dry: 6 Oiled: 4 ");
-  await pasteAt(section, "6|", { "text/plain": "120\n100" });
-  await expect(section.page.getByTestId("notices")).toContainText("one value at a time");
+  await section.selectText("|6", "4|");
+  await expectRefusal(section, "one value at a time", () =>
+    sendClipboardEvent(section.page, "paste", { "text/plain": "120\n100" }),
+  );
   await expectPrinted(section, "Bolt: M10 Dry: 6 Oiled: 4 ");
 });
 
@@ -130,8 +187,7 @@ test("an outdent adds no condition of the parent item, and puts no warning under
   await pressKeys(section.page, "Shift+Tab");
   await expectPrinted(section, "2. Vent 3. Stop");
   await section.selectText("|Drain");
-  await pressKeys(section.page, "Shift+Tab");
-  await expect(section.page.getByTestId("notices")).toContainText("not outdented");
+  await expectRefusal(section, "not outdented", () => pressKeys(section.page, "Shift+Tab"));
 });
 
 test("a paste with exponents into a listing keeps spaces and numbering", async ({ openImport }) => {

@@ -8,6 +8,7 @@ import { REUSE_ATTRIBUTES } from "../model/attributes";
 import {
   computeBounds,
   findGridCell,
+  findOmittedEntryType,
   formatSlot,
   indexSlots,
   layOutEntries,
@@ -66,6 +67,10 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   if (values.length === 0) return;
   draft.refusal = findObstacle(draft, grid, values);
   if (draft.refusal || !deleteSelection(draft, "replace")) return;
+  for (const value of listValuesWithoutCell(grid, values)) {
+    const type = findOmittedEntryType(draft.model, grid, value)!;
+    draft.insertNode(grid.rows[value.rowIndex]!.id, undefined, { type });
+  }
   let last = grid.rows.at(-1)!;
   for (let count = grid.rows.length; count < corner.rowIndex + rows.length; count++) {
     last = draft.getNode(appendRow(draft, grid.table, last)!.id);
@@ -86,11 +91,20 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   }
 }
 
-function findObstacle(
-  draft: Draft,
-  grid: Grid,
-  values: (Area & { entry: CopiedNode })[],
-): string | undefined {
+type PastedValue = Area & { entry: CopiedNode };
+
+const hasContent = ({ entry }: PastedValue) => unwrapNode(entry).length > 0;
+
+/** A row of a table other than CALS can omit entries. */
+function listValuesWithoutCell(grid: Grid, values: PastedValue[]): PastedValue[] {
+  const targets = indexSlots(grid.cells);
+  return values.filter(
+    (value) =>
+      hasContent(value) && value.rowIndex < grid.rows.length && !targets.has(formatSlot(value)),
+  );
+}
+
+function findObstacle(draft: Draft, grid: Grid, values: PastedValue[]): string | undefined {
   const [pasted, existing] = [computeBounds(values), computeBounds(grid.cells)];
   if (pasted.columnIndex + pasted.columnSpan > existing.columnSpan) {
     return `Nothing was pasted: ${pasted.columnSpan} columns do not fit from this cell on.`;
@@ -104,12 +118,13 @@ function findObstacle(
   const targets = indexSlots(grid.cells);
   const isCovered = (value: Area) =>
     formatSlot(targets.get(formatSlot(value)) ?? value) !== formatSlot(value);
-  const filled = values.filter(({ entry }) => unwrapNode(entry).length > 0);
-  if (filled.some(isCovered)) {
+  if (values.filter(hasContent).some(isCovered)) {
     return "Nothing was pasted: a merged cell is in the way. Split it first.";
   }
   if (
-    filled.some((value) => value.rowIndex < grid.rows.length && !targets.has(formatSlot(value)))
+    listValuesWithoutCell(grid, values).some(
+      (value) => !findOmittedEntryType(draft.model, grid, value),
+    )
   ) {
     return "Nothing was pasted: a row of this table has no cell for one of the values.";
   }

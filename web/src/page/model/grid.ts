@@ -101,6 +101,26 @@ function listPropertyColumns(model: PageModel, table: PageNode): string[] {
   );
 }
 
+/**
+ * Returns the type of an entry that fills `slot` if it is appended to its row. Only the last column
+ * qualifies: elsewhere a colleague's concurrent entry would shift it under another heading.
+ */
+export function findOmittedEntryType(model: PageModel, grid: Grid, slot: Area): string | undefined {
+  const slots = indexSlots(grid.cells);
+  const getType = (rowIndex: number, columnIndex: number) =>
+    model.nodes.get(slots.get(formatSlot({ rowIndex, columnIndex }))?.entries[0] ?? "")?.type;
+  const { rowIndex, columnIndex } = slot;
+  const types = Array.from({ length: columnIndex }, (_, index) => getType(rowIndex, index));
+  if (columnIndex !== computeBounds(grid.cells).columnSpan - 1 || types.includes(undefined))
+    return undefined;
+  const property = listPropertyColumns(model, grid.table)[columnIndex];
+  if (property) return grid.rows[rowIndex]!.type === "prophead" ? `${property}hd` : property;
+  const similarIndex = grid.rows.findLastIndex(
+    (_, index) => getType(index, columnIndex - 1) === types.at(-1) && getType(index, columnIndex),
+  );
+  return getType(similarIndex, columnIndex) ?? types.at(-1);
+}
+
 function getPropertyColumn({ type }: PageNode): string {
   return type.replace(/hd$/, "");
 }
