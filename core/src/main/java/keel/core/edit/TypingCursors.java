@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import keel.core.state.Entry;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
@@ -36,7 +37,7 @@ final class TypingCursors {
     putLatest(states, cursor, state);
   }
 
-  private static <T> void putLatest(LinkedHashMap<String, T> values, String cursor, T value) {
+  private static <T> void putLatest(SequencedMap<String, T> values, String cursor, T value) {
     values.putLast(cursor, value);
     if (values.size() > MAX_COUNT) {
       values.pollFirstEntry();
