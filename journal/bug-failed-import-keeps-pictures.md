@@ -10,10 +10,10 @@
 - **Test.** `CommandTargetTest.importAtAnInvalidPositionStoresNoPicture`, `LimitsTest.oversizedImportStoresNoPicture`,
   `ImportTest.newManualRefusesThePicturesOfAFailedImport`, `failureAtALaterPictureLeavesNoEarlierOne`,
   `BlobStoreTest.fullDiskLeavesNoBlobOfABatch`.
-- **Second fix.** Without a running peer, the import stores its pictures under the directory's lock, and deletes the new ones if the edit is refused
-  (`FailedSyncTest.importWhoseEditFailsLeavesNoPicture`, `importWhoseEditHasNoRoomLeavesNoPicture`).
-- **Why it stays open.** That deletion does not run after a crash (`importThatIsKilledBeforeItsEditLeavesNoPicture`, expected to fail). Beside a running peer it could
-  lose a picture, since a client may have stored the same file.
-- **Failed attempt.** `ImportCommand` stored the pictures after the edit. With the fault of that test, no picture remained. But with
-  `ENOSPC` at the pictures instead, the edit was saved without them, and the HTML export then failed. That loses content where the bug
-  only wastes space, so it was undone. Pending files that a start publishes if a saved edit names them were not built.
+- **Second fix.** A crash, or a full disk at the edit, still left them. An import now writes pending files, which no peer is offered,
+  and renames them after its edit. A refusal deletes them. A start publishes those that the manual names, and deletes the others
+  unless their command still holds its lock. Until then, exports and backups read them. A published picture is never deleted.
+- **Test.** `FailedSyncTest.importThatIsKilledBeforeItsEditLeavesNoPicture`, `PendingPictureTest`.
+- **Failed attempt.** Storing the pictures after the edit lost them on a full disk.
+- **Cost.** One more rename and directory sync for each picture. The files of a killed command take space until the peer's next start.
+  A start looks only at visible content, so if an unconfirmed import was deleted before it, only a new import returns its pictures.

@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import keel.core.Blob;
+import keel.core.document.BlobReferences;
 import keel.formats.picture.PictureType;
 import keel.storage.blob.BlobStore;
+import keel.storage.directory.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,7 +41,7 @@ final class ExportPicturesCommand implements Callable<Integer> {
     }
     OutputPaths.requireOutsideCache("--to", outputDirectory);
     BlobStore store = new BlobStore(data.directory);
-    List<String> hashes = store.listBlobs().hashes();
+    List<String> hashes = store.listBlobs(this::findReferencedHashes).hashes();
     Files.createDirectories(outputDirectory);
     for (String hash : hashes) {
       Blob blob = store.readBlob(hash);
@@ -50,5 +53,10 @@ final class ExportPicturesCommand implements Callable<Integer> {
     }
     System.out.println("Pictures written to " + outputDirectory + ": " + hashes.size());
     return ExitCode.OK;
+  }
+
+  private Set<String> findReferencedHashes() {
+    return BlobReferences.findHashes(
+        new DataDirectory(data.directory).openReadOnly().document().createSnapshot());
   }
 }

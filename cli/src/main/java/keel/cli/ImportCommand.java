@@ -1,5 +1,6 @@
 package keel.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import keel.formats.StagedImport;
 import keel.formats.importer.PictureImporter;
 import keel.peer.ImportTarget;
 import keel.peer.Manuals;
+import keel.peer.blob.PendingPictures;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -97,7 +99,7 @@ final class ImportCommand implements Callable<Integer> {
                         withPictures)
                     .toString());
     if (withPictures.length > 0) {
-      // No picture can be removed from a running peer, so that checks the import first.
+      // Without a running peer, the pictures are stored under the directory's lock.
       AtomicBoolean isPeerRunning = new AtomicBoolean();
       PeerQuery.runQuery(
           data.directory,
@@ -107,14 +109,21 @@ final class ImportCommand implements Callable<Integer> {
       if (!isPeerRunning.get()) {
         return ExitCode.OK;
       }
-      Manuals.storePictures(data.directory, withPictures);
     }
-    PeerQuery.runRequest(
-        data.directory,
-        "/import?file=" + stagedFile.getFileName() + parameters,
-        new byte[0],
-        body -> printResult(nodeCount, PeerQuery.readStringField(body, "edit")),
-        importIntoFiles);
+    String importName = stagedFile.getFileName().toString();
+    PendingPictures pendingPictures = new PendingPictures(data.directory);
+    try (Closeable _ = StagedImport.lockFile(stagedFile)) {
+      Manuals.storePendingPictures(data.directory, importName, withPictures);
+      PeerQuery.runRequest(
+          data.directory,
+          "/import?file=" + importName + parameters,
+          new byte[0],
+          body -> printResult(nodeCount, PeerQuery.readStringField(body, "edit")),
+          importIntoFiles);
+    } catch (PeerQuery.RefusedRequestException e) {
+      pendingPictures.discardImport(importName);
+      throw e;
+    }
     return ExitCode.OK;
   }
 

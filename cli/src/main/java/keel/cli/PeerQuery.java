@@ -53,6 +53,14 @@ final class PeerQuery {
     void readFiles() throws IOException;
   }
 
+  /** An error reply whose status means that the request has changed nothing. */
+  @SuppressWarnings("serial") // Never serialized.
+  static final class RefusedRequestException extends IOException {
+    RefusedRequestException(String message) {
+      super(message);
+    }
+  }
+
   private PeerQuery() {}
 
   /** Runs one query; {@code path} is relative to {@code /api/v1}. */
@@ -228,7 +236,11 @@ final class PeerQuery {
   private static void handleReply(int statusCode, InputStream body, ResponseHandler handler)
       throws IOException {
     if (statusCode != HttpURLConnection.HTTP_OK) {
-      throw new IOException(readStringField(body, "message"));
+      String message = readStringField(body, "message");
+      throw statusCode == HttpURLConnection.HTTP_INTERNAL_ERROR
+              || statusCode == HttpURLConnection.HTTP_UNAVAILABLE
+          ? new IOException(message)
+          : new RefusedRequestException(message);
     }
     handler.handleBody(body);
   }

@@ -63,7 +63,8 @@ final class VerifyCommand implements Callable<Integer> {
 
   /** A missing picture is no damage, since it may not have arrived yet. */
   static void printPictures(Path dataDirectory, VerificationReport report) {
-    Set<String> stored = Set.copyOf(new BlobStore(dataDirectory).listBlobs().hashes());
+    Set<String> stored =
+        Set.copyOf(new BlobStore(dataDirectory).listBlobs(report::blobHashes).hashes());
     long missingCount = report.blobHashes().stream().filter(hash -> !stored.contains(hash)).count();
     if (!stored.isEmpty()) {
       System.out.println("Valid pictures: " + stored.size());

@@ -1,11 +1,15 @@
 package keel.formats;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -23,6 +27,9 @@ public final class StagedImport {
   /** The format's name and version. */
   private static final String ROOT_TYPE = "keel-staged-import-1";
 
+  /** Beyond the content, since a lock on Windows also blocks reads. */
+  private static final long LOCK_POSITION = Long.MAX_VALUE - 1;
+
   private record PendingNode(NodeContent content, int parentKey) {}
 
   private StagedImport() {}
@@ -30,6 +37,31 @@ public final class StagedImport {
   /** Returns a new file that only its owner can read; the caller deletes it. */
   public static Path createFile(Path dataDirectory) throws IOException {
     return Files.createTempFile(dataDirectory, "import-", ".jsonl");
+  }
+
+  /** Exempts {@code file} from {@link #deleteUnlockedFile} until the result is closed. */
+  public static Closeable lockFile(Path file) throws IOException {
+    FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE);
+    try {
+      channel.lock(LOCK_POSITION, 1, false);
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Deletes {@code file} unless another process has locked it; returns whether it is absent. */
+  public static boolean deleteUnlockedFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      if (channel.tryLock(LOCK_POSITION, 1, false) == null) {
+        return false;
+      }
+    } catch (NoSuchFileException e) {
+      return true;
+    }
+    Files.deleteIfExists(file);
+    return true;
   }
 
   public static void writeSubtrees(Path file, List<NodeContent> subtrees) throws IOException {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import keel.core.document.BlobReferences;
 import keel.peer.access.StoredAccess;
 import keel.peer.past.StateReader;
 import keel.peer.review.ReadMarks;
@@ -102,7 +103,11 @@ record ManualCopier(Path source, Path target) {
         sideFileNames,
         manual -> {
           Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
-          new BlobStore(source).copyTo(new BlobStore(target), /* skipsDamaged= */ true);
+          BlobStore blobs = new BlobStore(source);
+          blobs.copyTo(
+              new BlobStore(target),
+              blobs.listBlobs(() -> BlobReferences.findHashes(manual.document().createSnapshot())),
+              /* skipsDamaged= */ true);
           if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
             StateReader.createReadOnly(source).copyReleases(target);
           }

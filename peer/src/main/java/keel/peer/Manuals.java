@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import keel.core.Blob;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.document.BlobReferences;
@@ -23,6 +25,7 @@ import keel.peer.access.AdminKey;
 import keel.peer.access.Device;
 import keel.peer.access.StoredAccess;
 import keel.peer.api.admin.StatusJson;
+import keel.peer.blob.PendingPictures;
 import keel.peer.link.Addresses;
 import keel.peer.link.DeviceId;
 import keel.peer.link.DeviceKey;
@@ -82,37 +85,53 @@ public final class Manuals {
   }
 
   /**
-   * Makes the pictures of {@code manuals} durable, before the edit that names them. The peer may be
-   * running.
+   * Makes the pictures of {@code manuals} durable, before the manual that names them is created.
    */
-  public static void storePictures(Path dataDirectory, ImportedManual... manuals) {
-    new BlobStore(dataDirectory)
-        .writeLocalBlobs(
-            writer -> {
-              try {
-                for (ImportedManual manual : manuals) {
-                  manual.pictures().forEachBlob(writer);
-                }
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
+  static void storePictures(Path dataDirectory, ImportedManual... manuals) {
+    new BlobStore(dataDirectory).writeLocalBlobs(writer -> readPictures(manuals, writer));
   }
 
-  /** The caller holds the directory's lock, so no other edit can name a new picture. */
+  /**
+   * Makes the pictures of {@code manuals} durable, but not yet part of the manual. The peer may be
+   * running.
+   */
+  public static void storePendingPictures(
+      Path dataDirectory, String importName, ImportedManual... manuals) {
+    BlobStore blobs = new BlobStore(dataDirectory);
+    try {
+      blobs.writePendingBlobs(importName, writer -> readPictures(manuals, writer));
+    } catch (RuntimeException e) {
+      new PendingPictures(dataDirectory).discardImport(importName);
+      throw e;
+    }
+  }
+
+  private static void readPictures(ImportedManual[] manuals, Consumer<Blob> consumer) {
+    try {
+      for (ImportedManual manual : manuals) {
+        manual.pictures().forEachBlob(consumer);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static Id saveWithPictures(
       Path dataDirectory, ImportedManual[] manuals, Supplier<Id> save) {
-    BlobStore blobs = new BlobStore(dataDirectory);
-    BlobStore.Listing earlier = blobs.listBlobs();
+    PendingPictures pictures = new PendingPictures(dataDirectory);
+    String importName = UUID.randomUUID().toString();
+    storePendingPictures(dataDirectory, importName, manuals);
+    Id edit;
     try {
-      storePictures(dataDirectory, manuals);
-      return save.get();
+      edit = save.get();
     } catch (RuntimeException e) {
       if (Failures.translate(e).getCode() != StorageException.Code.FAILED) {
-        blobs.deleteBlobsAddedSince(earlier);
+        pictures.discardImport(importName);
       }
       throw e;
     }
+    pictures.publishImport(importName);
+    return edit;
   }
 
   /**
@@ -228,8 +247,8 @@ public final class Manuals {
     }
     List<Device> devices = listDevices(dataDirectory);
     int unsentEditCount = Synchronizer.countUnsentEdits(directory, manual);
-    BlobStore.Listing blobs = new BlobStore(dataDirectory).listBlobs();
     Set<String> missingHashes = BlobReferences.findHashes(manual.document().createSnapshot());
+    BlobStore.Listing blobs = new BlobStore(dataDirectory).listBlobs(() -> missingHashes);
     blobs.hashes().forEach(missingHashes::remove);
     try (JsonGenerator json = Json.createGenerator(output)) {
       json.writeStartObject();

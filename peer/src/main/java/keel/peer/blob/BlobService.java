@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import keel.core.Blob;
+import keel.core.document.DocumentSnapshot;
 import keel.peer.past.PastStates;
 import keel.replication.BlobStorage;
 import keel.replication.Scheduler;
@@ -40,6 +41,7 @@ public final class BlobService implements BlobStorage {
 
   private final Path dataDirectory;
   private final BlobStore store;
+  private final PendingPictures pendingPictures;
   private final UUID manualId;
   private final BlobExchange exchange;
   private final ReferenceScanner references;
@@ -66,8 +68,12 @@ public final class BlobService implements BlobStorage {
     references =
         new ReferenceScanner(replica, states, scheduler, worker, exchange::setReferencedKeys);
     replica.addListener(references);
+    pendingPictures = new PendingPictures(dataDirectory);
+    DocumentSnapshot snapshot = replica.getDocument().createSnapshot();
     started =
         CompletableFuture.runAsync(store::deleteTemporaryFiles, worker)
+            .thenRunAsync(() -> pendingPictures.recoverImports(snapshot), worker)
+            .exceptionally(BlobService::logFailure)
             .thenCompose(_ -> addStoredBlobs())
             .exceptionally(BlobService::logFailure)
             .thenRunAsync(
@@ -76,15 +82,30 @@ public final class BlobService implements BlobStorage {
     scheduler.schedule(this::scrubBlobs, FIRST_SCRUB_DELAY.toMillis());
   }
 
-  /** Announces the blobs in the directory, which an import has written from another process. */
-  public CompletableFuture<Void> addStoredBlobs() {
-    return callOnWorker(this::listOwnedBlobs)
-        .thenAcceptAsync(
-            listing ->
-                listing
-                    .hashes()
-                    .forEach(hash -> exchange.addBlob(hash, listing.unsentHashes().contains(hash))),
-            scheduler);
+  /** Blocks until the imports that a crash has interrupted are completed or cancelled. */
+  public void awaitImportRecovery() {
+    started.join();
+  }
+
+  /** Publishes and announces the pending pictures of a saved import. */
+  public CompletableFuture<Void> publishImport(String importName) {
+    return started
+        .thenCompose(
+            _ ->
+                callOnWorker(
+                    () -> {
+                      pendingPictures.publishImport(importName);
+                      return listOwnedBlobs();
+                    }))
+        .thenAccept(this::announceBlobs);
+  }
+
+  private CompletableFuture<Void> addStoredBlobs() {
+    return callOnWorker(this::listOwnedBlobs).thenAcceptAsync(this::announceBlobs, scheduler);
+  }
+
+  private void announceBlobs(BlobStore.Listing listing) {
+    listing.hashes().forEach(hash -> exchange.addBlob(hash, listing.unsentHashes().contains(hash)));
   }
 
   /** Completes once {@code blob} is durable. May be called on any thread. */

@@ -46,7 +46,9 @@ public final class ExportBlobs implements BlobSource {
     BlobStore store = new BlobStore(dataDirectory);
     return new ExportBlobs(
         hashes ->
-            hashes.stream().filter(Predicate.not(Set.copyOf(store.listBlobs().hashes())::contains)),
+            hashes.stream()
+                .filter(
+                    Predicate.not(Set.copyOf(store.listBlobs(() -> hashes).hashes())::contains)),
         hash -> Optional.ofNullable(store.readBlob(hash)),
         allowsMissing);
   }

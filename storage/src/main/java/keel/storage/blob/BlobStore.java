@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import keel.core.Blob;
 import keel.core.ByteReader;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * edit is ever deleted, since a deleted node, an old version or a release may name it.
  *
  * <p>The file {@code HASH} is an envelope of the hash and the media type, as strings, and the
- * content. The empty file {@code HASH.unsent} marks a blob that no other peer is known to store.
+ * content. The empty file {@code HASH.unsent} marks a blob that no other peer is known to store. An
+ * import writes each blob as a {@link PendingBlob} before its edit, and publishes it afterwards.
  */
 public final class BlobStore {
   public static final String DIRECTORY_NAME = "blobs";
@@ -99,7 +102,34 @@ public final class BlobStore {
             .collect(Collectors.toSet()));
   }
 
-  /** As {@link #listBlobs}, and syncs the names, which a killed process may not have done. */
+  /**
+   * As {@link #listBlobs()}, with the pending blobs among {@code referencedHashes} as unsent, since
+   * a crash may have interrupted their import after its edit.
+   */
+  public Listing listBlobs(Supplier<Set<String>> referencedHashes) {
+    Set<String> unsentHashes = new TreeSet<>();
+    listPendingBlobs().forEach(blob -> unsentHashes.add(blob.hash()));
+    if (!unsentHashes.isEmpty()) {
+      unsentHashes.retainAll(referencedHashes.get());
+    }
+    Listing published = listBlobs(); // Second, to include a blob that is being published.
+    Set<String> hashes = new TreeSet<>(published.hashes);
+    hashes.addAll(unsentHashes);
+    unsentHashes.addAll(published.unsentHashes);
+    return new Listing(List.copyOf(hashes), unsentHashes);
+  }
+
+  public List<PendingBlob> listPendingBlobs() {
+    return PendingBlob.parseFileNames(Failures.call(disk::listFiles));
+  }
+
+  public List<PendingBlob> listPendingBlobs(String importName) {
+    return listPendingBlobs().stream()
+        .filter(blob -> blob.importName().equals(importName))
+        .toList();
+  }
+
+  /** As {@link #listBlobs()}, and syncs the names, which a killed process may not have done. */
   public Listing listDurableBlobs() {
     Listing listing = listBlobs();
     if (!listing.hashes.isEmpty()) {
@@ -118,20 +148,26 @@ public final class BlobStore {
    * before all are written.
    */
   public void writeLocalBlobs(Consumer<Consumer<Blob>> producer) {
-    writeBlobs(producer, hash -> !Failures.call(() -> hasFile(hash)));
+    writeBlobs(producer, this::publishLocalBlob);
   }
 
-  /**
-   * Deletes the blobs that {@code earlier} lacks. No edit may name them, and no peer may be
-   * running.
-   */
-  public void deleteBlobsAddedSince(Listing earlier) {
-    Set<String> added = new HashSet<>(listBlobs().hashes);
-    earlier.hashes.forEach(added::remove);
-    for (String hash : added) {
-      DiskFiles.deleteQuietly(disk, hash);
-      DiskFiles.deleteQuietly(disk, hash + UNSENT_SUFFIX);
-    }
+  /** Stores durably, as pending, each blob that {@code producer} passes on. */
+  public void writePendingBlobs(String importName, Consumer<Consumer<Blob>> producer) {
+    writeBlobs(
+        producer,
+        (hash, name) ->
+            Failures.run(
+                () -> publishFile(name, new PendingBlob(hash, importName).formatFileName())));
+  }
+
+  /** Has the effect of {@link #writeLocalBlob}, without writing the content again. */
+  public void publishPendingBlob(PendingBlob blob) {
+    publishLocalBlob(blob.hash(), blob.formatFileName());
+  }
+
+  /** Affects neither a published blob with the same hash, nor that of another import. */
+  public void deletePendingBlob(PendingBlob blob) {
+    DiskFiles.deleteQuietly(disk, blob.formatFileName());
   }
 
   /** Stores a blob from another peer durably. */
@@ -144,12 +180,15 @@ public final class BlobStore {
     DiskFiles.deleteQuietly(disk, hash + UNSENT_SUFFIX);
   }
 
-  /** Returns null if the blob is not stored, and fails with {@code CORRUPT} if it is damaged. */
+  /**
+   * Returns null if the blob is neither stored nor pending, and fails with {@code CORRUPT} if it is
+   * damaged.
+   */
   public @Nullable Blob readBlob(String hash) {
     String name = formatPath(hash);
+    // The last read finds a blob that was published after the first.
     byte[] file =
-        Failures.call(() -> Optional.ofNullable(DiskFiles.readFileIfPresent(disk, hash)))
-            .orElse(null);
+        readFile(hash).or(() -> readPendingFile(hash)).or(() -> readFile(hash)).orElse(null);
     if (file == null) {
       return null;
     }
@@ -177,17 +216,19 @@ public final class BlobStore {
 
   /** Copies every blob to the empty {@code target}, and verifies it. A failure leaves it empty. */
   public void copyTo(BlobStore target) {
-    copyTo(target, false);
+    copyTo(target, listBlobs(), false);
   }
 
-  /** As {@link #copyTo(BlobStore)}; with {@code skipsDamaged}, a damaged blob is no failure. */
-  public void copyTo(BlobStore target, boolean skipsDamaged) {
+  /**
+   * As {@link #copyTo(BlobStore)}, for {@code listing}; with {@code skipsDamaged}, a damaged blob
+   * is no failure.
+   */
+  public void copyTo(BlobStore target, Listing listing, boolean skipsDamaged) {
     if (!Failures.call(target.disk::listFiles).isEmpty()) {
       throw new StorageException(
           StorageException.Code.MANUAL_EXISTS,
           target.disk + " is not empty; name a new or empty directory");
     }
-    Listing listing = listBlobs();
     try {
       for (String hash : listing.hashes) {
         if (skipsDamaged && Failures.findDamage(() -> verifyBlob(hash)) != null) {
@@ -213,27 +254,42 @@ public final class BlobStore {
     }
   }
 
-  private void writeBlob(Blob blob, boolean isUnsent) {
-    writeBlobs(writer -> writer.accept(blob), _ -> isUnsent);
+  private Optional<byte[]> readFile(String name) {
+    return Failures.call(() -> Optional.ofNullable(DiskFiles.readFileIfPresent(disk, name)));
   }
 
-  private void writeBlobs(Consumer<Consumer<Blob>> producer, Predicate<String> isUnsent) {
+  private Optional<byte[]> readPendingFile(String hash) {
+    return listPendingBlobs().stream()
+        .filter(blob -> blob.hash().equals(hash))
+        .flatMap(blob -> readFile(blob.formatFileName()).stream())
+        .findFirst();
+  }
+
+  private void writeBlob(Blob blob, boolean isUnsent) {
+    writeBlobs(writer -> writer.accept(blob), (hash, name) -> publishBlob(hash, name, isUnsent));
+  }
+
+  private void publishLocalBlob(String hash, String fileName) {
+    publishBlob(hash, fileName, !Failures.call(() -> hasFile(hash)));
+  }
+
+  private void publishBlob(String hash, String fileName, boolean isUnsent) {
+    if (isUnsent) {
+      // The marker is durable first, so that no crash makes the blob count as sent.
+      Failures.run(() -> commitFile(hash + UNSENT_SUFFIX, new byte[0]));
+    }
+    Failures.run(() -> publishFile(fileName, hash));
+  }
+
+  /** {@code publisher} takes each hash and the name of its temporary file. */
+  private void writeBlobs(Consumer<Consumer<Blob>> producer, BiConsumer<String, String> publisher) {
     Map<String, String> temporaryNames = new LinkedHashMap<>();
     try {
       producer.accept(
           blob ->
               temporaryNames.computeIfAbsent(
                   blob.sha256(), _ -> Failures.call(() -> stageBlob(blob))));
-      temporaryNames.forEach(
-          (hash, name) ->
-              Failures.run(
-                  () -> {
-                    if (isUnsent.test(hash)) {
-                      // The marker is durable first, so that no crash makes the blob count as sent.
-                      commitFile(hash + UNSENT_SUFFIX, new byte[0]);
-                    }
-                    publishFile(name, hash);
-                  }));
+      temporaryNames.forEach(publisher);
     } catch (RuntimeException e) {
       temporaryNames.values().forEach(name -> DiskFiles.deleteQuietly(disk, name));
       throw e;

@@ -10,12 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import keel.storage.disk.Disk;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
+import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Makes the kernel's {@code fsync} fail for a real peer. No other test would notice if the real
@@ -89,7 +90,6 @@ class FailedSyncTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-failed-import-keeps-pictures.md")
   void importThatIsKilledBeforeItsEditLeavesNoPicture(@TempDir Path directory) throws Exception {
     assertFailedImportLeavesNoPicture(directory, "signal=KILL:when=2", 137);
   }
@@ -113,6 +113,10 @@ class FailedSyncTest {
           .isEqualTo(expectedStatus);
 
       assertThat(Workspace.queryPeer("verify", data)).doesNotContain("picture");
+      workspace.startPeer(data);
+      Polling.waitUntil(
+          "no blob file remains",
+          () -> Disk.forDirectory(data.resolve("blobs")).listFiles().isEmpty());
     }
   }
 

@@ -49,8 +49,8 @@ public final class ImportResource implements Handler {
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
+          context.blobs().awaitImportRecovery();
           List<NodeContent> subtrees = readSubtrees(fileName);
-          context.blobs().addStoredBlobs().join();
           exchange.runStepOn(exchange.getEventLoop(), _ -> submitEdit(exchange, target, subtrees));
         });
   }
@@ -103,9 +103,11 @@ public final class ImportResource implements Handler {
             .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)));
   }
 
-  private static void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> saved) {
+  private void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> saved) {
+    String importName = Objects.requireNonNullElse(exchange.getQueryParameter("file"), "");
     exchange.sendJsonWhenDone(
-        saved,
+        saved.thenCompose(
+            receipt -> context.blobs().publishImport(importName).thenApply(_ -> receipt)),
         receipt ->
             json -> {
               json.writeStringField("edit", receipt.edit().toString());
