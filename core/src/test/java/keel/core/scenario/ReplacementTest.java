@@ -56,6 +56,19 @@ class ReplacementTest {
   }
 
   @Test
+  void wholeWordsExcludePartsOfNumbersWithADash() {
+    Replacement replacement = new Replacement("2", "3", true, true);
+    assertThat(replacement.listMatches("2-1/4, 2\u20111/4, 2-½, –2, \u20112, 1E–2").toIntArray())
+        .isEmpty();
+    assertThat(replacement.listMatches("1–2, 2-4, bolts – 2").toIntArray()).hasSize(3);
+    assertThat(
+            new Replacement("1/2 in", "13 mm", true, true)
+                .listMatches("1/2 in, 1-1/2 in")
+                .toIntArray())
+        .containsExactly(0);
+  }
+
+  @Test
   void marksInsideAnOccurrenceStay() {
     peer.insertNode("M", 0, "p'5 x 106, see Annex C, 75'");
     peer.addMark("p", "6", "superscript");
