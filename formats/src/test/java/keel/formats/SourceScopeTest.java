@@ -649,12 +649,58 @@ class SourceScopeTest {
     assertThat(printText(document)).endsWith("Deck hazard New");
   }
 
-  @Test
-  @ExpectedToFail(value = "the topic is found first", withExceptions = AssertionError.class)
-  void referenceFindsAnElementThatHasTheIdOfItsTopic() throws IOException {
-    String body = "<p id='a'>Hot.</p><p>Reuse</p><p conref='#a/a'/>";
-    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+  @ParameterizedTest
+  @ValueSource(strings = {"conref='#a/a'", "conref='#./a'", "conkeyref='k/a'"})
+  void referenceFindsAnElementThatHasTheIdOfItsTopic(String reference) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref keys='k' href='a.dita'/>"),
+            "a.dita",
+            formatTopic("a", "<p id='a'>Hot.</p><p>Reuse</p><p " + reference + "/>"));
+    assertThat(printText(document)).endsWith("Hot. Reuse Hot.");
+    assertThat(printText(reimportArchive(document, directory, "a.ditamap")))
+        .endsWith("Hot. Reuse Hot.");
+    removeScopes(document);
+    assertThat(printText(document)).endsWith("Hot. Reuse Hot.");
 
-    assertThat(printText(document)).endsWith("Reuse Hot.");
+    applyEdit(document, new Operation.Delete(findNode(document, "Hot.").id()));
+    assertThat(printText(document)).containsOnlyOnce("Reuse").contains("[missing: ");
+  }
+
+  @Test
+  void referenceFindsATopicThatFollowsItsElementWithTheSameId() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap("<topicref href='b.dita'/><topicref href='a.dita'/>"),
+            "a.dita",
+            formatTopic(
+                "pump",
+                "<section id='pump'><title>Seal</title></section><p>See <xref href='#pump'/></p>"),
+            "b.dita",
+            formatTopic("b", "<p>Open</p>"));
+    applyEdit(
+        document,
+        new Operation.Move(
+            findNode(document, "Seal").id(), listIds(document, "body").getFirst(), Position.LAST));
+    assertThat(printText(document)).containsOnlyOnce("Seal").containsPattern("See .*pump");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ol", "section"})
+  void partOfATopicKeepsItsInternalReferences(String type) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic(
+                "a",
+                "<section><title>Seal</title><ol><li><ph id='v'>50 Nm</ph></li><li>Check <ph conref='#a/v'/></li></ol></section>"));
+    String xml =
+        XmlFixture.exportSubtree(document, ExportFormat.XML, listIds(document, type).getFirst());
+    assertThat(printText(importSources(directory, "part.dita", xml))).endsWith("Check 50 Nm");
   }
 }

@@ -86,6 +86,23 @@ final class ExportLayout {
     return index.isInSubtree(node.id()) && !isPresented(node);
   }
 
+  /**
+   * Returns false if a DITA excerpt puts {@code node} into a new topic, so that its URI is invalid.
+   */
+  boolean isTopicExported(NodeView node) {
+    if (index.ancestors.size() == 1) {
+      return true;
+    }
+    String path = locateNode(node).path;
+    return path.equals(DitaReferences.createTopicPath(path, index.ancestors.getFirst().id()))
+        || tree.listPath(node).stream()
+            .anyMatch(
+                step ->
+                    (DitaReferences.isTopicOrMap(step.type(), step.attributes())
+                            || isMapContent(step))
+                        && index.isInSubtree(step.id()));
+  }
+
   /** Returns the file against which the paths in {@code node} are resolved, given its parent's. */
   String computeScope(NodeView node, String parentScope) {
     if (isFileRoot(node)) {

@@ -72,6 +72,9 @@ final class ReferenceWriter {
       // The repair of DocBook marks a missing target.
       return name == null || (vocabulary.isDocBook() && isMissing(name));
     } else if (vocabulary == Vocabulary.DITA) {
+      if (!layout.isTopicExported(target)) {
+        return false;
+      }
       reference.setAttribute("href", layout.createDitaUri(reference.scope, target, xmlId, false));
     } else if (vocabulary != Vocabulary.S1000D) {
       reference.setAttribute("linkend", xmlId);
@@ -223,7 +226,8 @@ final class ReferenceWriter {
     NodeView definition = targets.findKeyDefinition(source, keyName);
     Targets.Target target = targets.findByUri(source, keyName, uriName);
     if ((definition != null && !layout.isAddressable(definition))
-        || (target != null && !layout.isAddressable(target.node()))) {
+        || (target != null
+            && !(layout.isAddressable(target.node()) && layout.isTopicExported(target.node())))) {
       return false;
     }
     String key = source.attributes().getOrDefault(keyName, "");

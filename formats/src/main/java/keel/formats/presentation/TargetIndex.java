@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.Reserved;
@@ -94,6 +95,11 @@ public final class TargetIndex {
     return scope + "#" + qualifier + "/" + id;
   }
 
+  /** A DITA topic and an element in it may have the same {@code id}. */
+  static String createTopicKey(String file, String id) {
+    return "topic " + file + "#" + id;
+  }
+
   static String createAnchorKey(String id) {
     return createIdKey("", "", id);
   }
@@ -117,17 +123,10 @@ public final class TargetIndex {
       return List.of();
     }
     List<String> keys = new ArrayList<>();
-    InlineContent.forEachElement(
-        node,
-        element -> {
-          String id = XmlNode.findXmlId(element);
-          if (id != null) {
-            SourceScope scope = origin.source().enterElement(element);
-            keys.add(createAnchorKey(id));
-            keys.add(createIdKey(scope.file(), "", id));
-            keys.add(createIdKey(scope.file(), scope.qualifier(), id));
-          }
-        });
+    if (!node.type().startsWith("#")) {
+      addIdKeys(keys, origin, attributes, DitaReferences.isTopicOrMap(node.type(), attributes));
+    }
+    InlineContent.forEachElement(node.marks(), element -> addIdKeys(keys, origin, element, false));
     if (attributes.containsKey(Reserved.ALIAS)) {
       keys.add(createAliasKey(attributes.get(Reserved.ALIAS)));
     }
@@ -142,5 +141,19 @@ public final class TargetIndex {
       keys.add(createImportKey(origin.source(), keys.getLast()));
     }
     return keys;
+  }
+
+  private static void addIdKeys(
+      List<String> keys, Origin origin, Map<String, String> attributes, boolean isTopic) {
+    String id = XmlNode.findXmlId(attributes);
+    if (id != null) {
+      SourceScope scope = origin.source().enterElement(attributes);
+      keys.add(createAnchorKey(id));
+      keys.add(createIdKey(scope.file(), "", id));
+      keys.add(
+          isTopic && scope.vocabulary() == Vocabulary.DITA
+              ? createTopicKey(scope.file(), id)
+              : createIdKey(scope.file(), scope.qualifier(), id));
+    }
   }
 }

@@ -16,6 +16,7 @@ import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -280,7 +281,18 @@ public final class Targets {
             && !uri.contains("#" + topicId + "/")
             && (definition == null || keyParts.length == 1);
     Target target =
-        hasSingleId ? findInScope(path, qualifier, xmlId) : findInTopic(path, qualifier, xmlId);
+        hasSingleId
+            ? findElement(
+                xmlId,
+                TargetIndex.createTopicKey(path, xmlId),
+                TargetIndex.createIdKey(path, "", xmlId))
+            : findInTopic(path, qualifier, xmlId);
+    // Sources also write KEY/TOPIC where only a topic can be the target.
+    if (target == null
+        && (Vocabulary.DITA.divisions.contains(reference.type())
+            || DitaReferences.TOPIC_REFERENCES.contains(reference.type()))) {
+      target = findElement(xmlId, TargetIndex.createTopicKey(path, xmlId));
+    }
     // The host of a joined element also has text that was never reused.
     return target != null && uriAttribute.equals("conref") && target.isJoinedId(xmlId)
         ? null
