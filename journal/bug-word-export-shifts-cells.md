@@ -8,9 +8,20 @@ row and the words of a reference.
 **Fix.** The documented command converts the HTML export instead. The regression test runs the new command,
 with the checks of the script that showed the bug.
 
-**The command of 0.2.0** (`keel export --format xml | pandoc --from docbook`) still runs, and still has the fault. The script
-passes, with all its checks, once that one line is the new command. Pandoc 2.17.1.1 was given two tables directly, without Keel: CALS with `colname` or `namest` on the entries beside the span,
-and the HTML model with `rowspan`. In both it shifted the values and dropped the second heading row. The XML export could avoid
-that by dissolving row spans and moving heading rows into the body, but then every other reader of the XML would lose them.
+**The command of 0.2.0** (`keel export --format xml | pandoc --from docbook`) still has the fault with Pandoc 2.17.1.1.
+Pandoc 3.12.1 reads the same export with the right cells and headings, and only prints "step_title" for a reference to a step.
 
-**Test.** `TableModelTest.wordDocumentKeepsSpansHeadingsAndReferences`.
+**Failed attempts.** Both versions were given other forms of the table, written by hand. No form that keeps the span suits both,
+and none gives 2.17 its second heading row.
+
+| Form | 2.17.1.1 | 3.12.1 |
+| --- | --- | --- |
+| `colname` on each entry, or a processing instruction in the covered slot | shifted | right |
+| an empty overlapping entry, or a foreign `td` (invalid), in the covered slot | right columns | shifted, and the last value is lost |
+| `spanname` with a wider `namest` (invalid) | a value under two headings | the last value is lost |
+| an `entrytbl` beside the cell | the values are lost | the values are lost |
+| no span, and an empty cell | right columns | right columns, but every reader and a new import lose the span |
+
+`xreflabel` on the step makes Pandoc print its number. But an import of that XML keeps the number, so it read "Repeat Step 1" for step 2.
+
+**Test.** `TableModelTest.wordDocumentKeepsSpansHeadingsAndReferences`; `wordDocumentFromXmlKeeps…` is expected to fail.
