@@ -11,10 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import keel.core.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A value keeps its condition wherever it is shown. */
 class ApplicabilityTest {
@@ -93,5 +96,51 @@ class ApplicabilityTest {
             XmlFixture.exportSubtree(
                 document, ExportFormat.HTML, listIds(document, "li").getFirst()))
         .contains("[importance: obsolete]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "<p product='tug'>%s</p> | “90 bar”: Part of content marked [product: tug]",
+        "<p status='deleted'>%s</p> | “90 bar”: Part of content marked [deleted]",
+        "<ul product='tug'><li id='i'>%s</li></ul><ul product='ferry'><li conref='#a/i'/></ul> | [product: tug]. Or: Part of content marked [product: ferry]"
+      })
+  void precedingWarningHasTheConditionsAroundIt(String content, String expected)
+      throws IOException {
+    assertThat(exportStepsAfter(content)).allSatisfy(text -> assertThat(text).contains(expected));
+  }
+
+  @Test
+  void precedingWarningWithAnUnconditionalOccurrenceHasNoCondition() throws IOException {
+    assertThat(
+            exportStepsAfter(
+                "<ul product='tug'><li id='i'>%s</li></ul><ul><li conref='#a/i'/></ul>"))
+        .allSatisfy(text -> assertThat(text).contains("90 bar").doesNotContain("tug"));
+  }
+
+  /** The step reuses the warning, and that occurrence must have no condition. */
+  private List<String> exportStepsAfter(String content) throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            SourceFixture.formatTask(
+                "a",
+                "<prereq>"
+                    + content.formatted("<note id='w' type='warning'>90 bar</note>")
+                    + "</prereq><steps><step><cmd>Open</cmd><info><note conref='#a/w'/></info></step></steps>"));
+    List<String> texts = new ArrayList<>();
+    for (ExportFormat format : List.of(ExportFormat.HTML, ExportFormat.XML)) {
+      texts.add(
+          extractText(
+              XmlFixture.exportSubtree(document, format, listIds(document, "steps").getFirst())));
+      assertThat(texts.getLast()).doesNotContainPattern("Open.*marked");
+    }
+    String xml =
+        XmlFixture.exportSubtree(document, ExportFormat.XML, listIds(document, "steps").getFirst());
+    assertThat(printText(importSources(directory, "a.dita", xml))).endsWith("90 bar");
+    return texts;
   }
 }

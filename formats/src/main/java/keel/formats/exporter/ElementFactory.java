@@ -108,12 +108,14 @@ final class ElementFactory {
     Translator.translateTag(targetVocabulary, parent);
     List<XmlNode> nodes = new ArrayList<>();
     index.precedingWarnings.forEach(
-        (warning, warningPresenter) ->
-            appendNode(
-                tree.getNode(warning),
-                parent,
-                new Context(null, warningPresenter.equals(presenter) ? 0 : 1, 0, warningPresenter),
-                nodes));
+        (warning, warningPresenter) -> {
+          appendNode(
+              tree.getNode(warning),
+              parent,
+              new Context(null, warningPresenter.equals(presenter) ? 0 : 1, 0, warningPresenter),
+              nodes);
+          nodes.addAll(presented.createNotices(index.getWarningNotices(warning), parent.scope));
+        });
     if (!tree.isSection(node) && !tree.isReferencedTopic(node)) {
       nodes.addAll(0, presented.createNotices(presenter.listInheritedNotices(node), parent.scope));
     } else {

@@ -21,6 +21,7 @@ import keel.core.NodeView;
 import keel.formats.Json;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Origin;
+import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.ConflictNotes;
@@ -53,6 +54,9 @@ public final class ManualIndex {
    * scope. They are indexed like it.
    */
   public final Map<Id, Presenter> precedingWarnings = new LinkedHashMap<>();
+
+  /** For each of the {@link #precedingWarnings}, the conditions of the omitted nodes around it. */
+  private final Map<Id, List<Presentation.Notice>> warningNotices = new HashMap<>();
 
   /** That of the nearest imported file around the exported node, else DocBook 5. */
   public final Vocabulary vocabulary;
@@ -105,7 +109,12 @@ public final class ManualIndex {
     List<Conflict> conflicts = document.listConflicts();
     conflicts.forEach(this::addConflict);
     document.walkSubtree(root, (node, _) -> indexNode(node));
-    precedingWarnings.putAll(PrecedingWarnings.listWarnings(presenter, ancestors.getFirst()));
+    PrecedingWarnings.listWarnings(presenter, ancestors.getFirst())
+        .forEach(
+            (id, warning) -> {
+              precedingWarnings.put(id, warning.presenter());
+              warningNotices.put(id, warning.listConditionNotices(id));
+            });
     precedingWarnings
         .keySet()
         .forEach(warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
@@ -191,6 +200,10 @@ public final class ManualIndex {
       }
     }
     return notes;
+  }
+
+  public List<Presentation.Notice> getWarningNotices(Id warning) {
+    return warningNotices.getOrDefault(warning, List.of());
   }
 
   public List<Conflict> getConflicts(Id node) {

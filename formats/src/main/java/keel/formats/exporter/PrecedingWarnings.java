@@ -2,13 +2,18 @@ package keel.formats.exporter;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.presentation.Link;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
@@ -16,12 +21,41 @@ import keel.formats.presentation.Role;
 
 /** Finds the warnings outside a subtree that apply to it. */
 final class PrecedingWarnings {
-  private record PendingNode(Id id, Presenter presenter) {}
+  /**
+   * Bounds the search. A node that is reused under more sets of conditions counts as unconditional.
+   */
+  private static final int MAX_ALTERNATIVE_COUNT = 16;
+
+  /** {@code conditions} are those of the nodes through which the search has reached it. */
+  private record PendingNode(Id id, Presenter presenter, List<String> conditions) {}
+
+  /** {@code alternatives} has the conditions around each occurrence of the warning. */
+  record Warning(Presenter presenter, Set<List<String>> alternatives) {
+    /**
+     * Returns the notice that states the conditions, or none if an occurrence has none. It quotes
+     * the warning {@code id}, because a reference would repeat a notice inside that.
+     */
+    List<Presentation.Notice> listConditionNotices(Id id) {
+      if (alternatives.contains(List.of())) {
+        return List.of();
+      }
+      NodeView node = presenter.tree.getNode(id);
+      String summary = presenter.summarizeNode(node).text();
+      String conditions =
+          alternatives.stream()
+              .map(each -> String.join("; ", each))
+              .collect(Collectors.joining(". Or: "));
+      return List.of(
+          new Presentation.Notice(
+              Role.NOTE, "About “" + summary + "”: " + conditions, Link.toNode(node)));
+    }
+  }
 
   private final Presenter presenter;
   private final ManualTree tree;
-  private final Map<Id, Presenter> warnings = new LinkedHashMap<>();
-  private final Set<Id> visited = new HashSet<>();
+  private final Map<Id, Warning> warnings = new LinkedHashMap<>();
+  private final Set<Id> ancestors = new HashSet<>();
+  private final Map<Id, Set<List<String>>> visitedConditions = new HashMap<>();
 
   private PrecedingWarnings(Presenter presenter) {
     this.presenter = presenter;
@@ -33,15 +67,15 @@ final class PrecedingWarnings {
    * procedures. A procedure that is printed alone must not lose them. Each has the presenter for
    * its key scope.
    */
-  static Map<Id, Presenter> listWarnings(Presenter presenter, NodeView root) {
+  static Map<Id, Warning> listWarnings(Presenter presenter, NodeView root) {
     ManualTree tree = presenter.tree;
     PrecedingWarnings finder = new PrecedingWarnings(presenter);
     List<NodeView> path = tree.listPath(root);
-    path.forEach(node -> finder.visited.add(node.id()));
+    path.forEach(node -> finder.ancestors.add(node.id()));
     for (int depth = path.indexOf(tree.findSection(path.getLast()));
         depth < path.size() - 1;
         depth++) {
-      finder.addNotices(path.get(depth));
+      finder.addNotices(path.get(depth), List.of());
       List<Id> siblings = tree.getChildren(path.get(depth));
       finder.searchNodes(
           siblings.subList(0, siblings.indexOf(path.get(depth + 1).id())),
@@ -53,7 +87,7 @@ final class PrecedingWarnings {
   /** A list or item of {@code ownType} is another procedure or step. */
   private void searchNodes(List<Id> nodes, String ownType) {
     Deque<PendingNode> pending = new ArrayDeque<>();
-    pushNodes(pending, nodes, presenter);
+    pushNodes(pending, nodes, presenter, List.of());
     while (!pending.isEmpty()) {
       PendingNode next = pending.pop();
       NodeView node = tree.getNode(next.id);
@@ -61,35 +95,54 @@ final class PrecedingWarnings {
       boolean isProcedure =
           (role == Role.STEPS || role == Role.ITEM)
               && (node.type().equals(ownType) || node.type().matches("(?i).*(procedure|steps?)"));
+      Set<List<String>> visited =
+          visitedConditions.computeIfAbsent(node.id(), _ -> new HashSet<>());
+      List<String> outerConditions =
+          visited.size() < MAX_ALTERNATIVE_COUNT ? next.conditions : List.of();
       if (isProcedure
           || role == Role.SECTION
           || !presenter.isPrintedContent(node)
-          || !visited.add(node.id())) {
+          || ancestors.contains(node.id())
+          || !visited.add(outerConditions)) {
         continue;
       }
       if (role == Role.WARNING || role == Role.CAUTION) {
-        warnings.putIfAbsent(node.id(), next.presenter);
+        addWarning(node.id(), next.presenter, outerConditions);
         continue;
       }
-      addNotices(node);
+      List<String> conditions =
+          Stream.concat(
+                  outerConditions.stream(),
+                  next.presenter.listConditionNotices(node).stream().map(Presentation.Notice::text))
+              .distinct()
+              .toList();
+      addNotices(node, conditions);
       Presenter reusePresenter = next.presenter.enterReuse(node);
-      pushNodes(pending, next.presenter.listFurtherReusedNodes(node), reusePresenter);
-      pushNodes(pending, tree.getChildren(node), next.presenter);
+      pushNodes(pending, next.presenter.listFurtherReusedNodes(node), reusePresenter, conditions);
+      pushNodes(pending, tree.getChildren(node), next.presenter, conditions);
       NodeView reused = next.presenter.findReusedNode(node);
       if (reused != null) {
-        pending.push(new PendingNode(reused.id(), reusePresenter));
+        pending.push(new PendingNode(reused.id(), reusePresenter, conditions));
       }
     }
   }
 
-  private static void pushNodes(Deque<PendingNode> pending, List<Id> ids, Presenter presenter) {
-    ids.reversed().forEach(id -> pending.push(new PendingNode(id, presenter)));
+  private static void pushNodes(
+      Deque<PendingNode> pending, List<Id> ids, Presenter presenter, List<String> conditions) {
+    ids.reversed().forEach(id -> pending.push(new PendingNode(id, presenter, conditions)));
   }
 
-  private void addNotices(NodeView node) {
+  private void addWarning(Id id, Presenter warningPresenter, List<String> conditions) {
+    warnings
+        .computeIfAbsent(id, _ -> new Warning(warningPresenter, new LinkedHashSet<>()))
+        .alternatives
+        .add(conditions);
+  }
+
+  private void addNotices(NodeView node, List<String> conditions) {
     for (Presentation.Notice notice : presenter.presentNode(node).notices()) {
       if (notice.role() != Role.NOTE && notice.link().node() != null) {
-        warnings.putIfAbsent(notice.link().node(), presenter);
+        addWarning(notice.link().node(), presenter, conditions);
       }
     }
   }

@@ -42,14 +42,19 @@ class IndexedPage implements BodyRenderer.Page {
   final void renderBody(TextOutput output, BlobSource blobs) throws IOException {
     BodyRenderer renderer =
         new BodyRenderer(presenter, this, new HtmlWriter(output, blobs), index.getMaxReusedCount());
-    for (Presentation.Notice notice : presenter.listInheritedNotices(root)) {
+    appendNotices(presenter.listInheritedNotices(root), output);
+    for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
+      renderer.renderExcerpt(warning.getKey(), warning.getValue());
+      appendNotices(index.getWarningNotices(warning.getKey()), output);
+    }
+    renderer.renderSubtree(root.id());
+  }
+
+  private static void appendNotices(List<Presentation.Notice> notices, TextOutput output) {
+    for (Presentation.Notice notice : notices) {
       XmlSyntax.appendEscaped(output.buffer.append("<p class=\"note\">"), notice.text(), true);
       output.buffer.append("</p>\n");
     }
-    for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
-      renderer.renderExcerpt(warning.getKey(), warning.getValue());
-    }
-    renderer.renderSubtree(root.id());
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Link(@Nullable Id node, @Nullable String url, boolean isBroken) {
   static final Link BROKEN = new Link(null, null, true);
 
-  static Link toNode(NodeView node) {
+  public static Link toNode(NodeView node) {
     return new Link(node.id(), null, node.state() == NodeState.DELETED);
   }
 }

@@ -415,19 +415,26 @@ public final class Presenter {
 
   /** Returns the conditions and deletion flags that the ancestors of {@code node} state. */
   public List<Presentation.Notice> listInheritedNotices(NodeView node) {
-    List<Presentation.Notice> notices = new ArrayList<>();
     List<NodeView> path = tree.listPath(node);
-    for (NodeView ancestor : path.subList(0, path.size() - 1)) {
-      Markup element = new Markup(ancestor.type(), ancestor.attributes(), ancestor, false);
-      references.listNotices(element).stream()
-          .filter(notice -> notice.role() == Role.NOTE)
-          .forEach(notices::add);
-      String conditions = Wording.formatApplicability(ancestor.attributes());
-      if (!conditions.isEmpty()) {
-        notices.add(
-            new Presentation.Notice(
-                Role.NOTE, "Part of content marked" + conditions, Link.toNode(ancestor)));
-      }
+    return path.subList(0, path.size() - 1).stream()
+        .flatMap(ancestor -> listConditionNotices(ancestor).stream())
+        .toList();
+  }
+
+  /** Returns the conditions and deletion flags that {@code node} states for its content. */
+  public List<Presentation.Notice> listConditionNotices(NodeView node) {
+    Markup element = new Markup(node.type(), node.attributes(), node, false);
+    List<Presentation.Notice> notices = new ArrayList<>(references.listNotices(element));
+    notices.removeIf(notice -> notice.role() != Role.NOTE);
+    String conditions =
+        Whitespace.normalizeText(
+            Wording.formatApplicability(node.attributes())
+                + " "
+                + references.formatKeyConditions(element, "conkeyref"));
+    if (!conditions.isEmpty()) {
+      notices.add(
+          new Presentation.Notice(
+              Role.NOTE, "Part of content marked " + conditions, Link.toNode(node)));
     }
     return notices;
   }
