@@ -1,7 +1,9 @@
 package keel.core.edit;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -261,20 +263,31 @@ final class TextReverter {
    */
   private void repeatSeparator(Node member, List<Reverted> steps) {
     TextLocation join = TextLocation.ofStart(edit.nodes, member);
-    List<Reverted> repeated = new ArrayList<>();
-    for (Reverted step : steps.reversed()) {
+    List<SplicedRange> separators = new ArrayList<>();
+    for (Reverted step : steps) {
       TextLocation start = step.range.locateStart(edit.nodes);
-      if ((start.text().node() == join.text().node()
-              && start.offset() <= join.offset()
-              && join.offset() <= step.range.locateEnd(edit.nodes).offset())
-          || repeated.reversed().stream()
-              .anyMatch(
-                  other ->
-                      other.range.adjoins(step.range, edit.nodes)
-                          || other.range.sharesWord(step.range, edit.nodes))) {
-        repeated.add(step);
+      if (start.text().node() == join.text().node()
+          && start.offset() <= join.offset()
+          && join.offset() <= step.range.locateEnd(edit.nodes).offset()) {
+        separators.add(step.range);
       }
     }
+    repeatConnectedSteps(separators, steps);
+  }
+
+  /** Repeats the {@code steps} that touch one of {@code ranges}, directly or through each other. */
+  private void repeatConnectedSteps(List<SplicedRange> ranges, List<Reverted> steps) {
+    Set<Reverted> connected = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (List<SplicedRange> pending = new ArrayList<>(ranges); !pending.isEmpty(); ) {
+      SplicedRange range = pending.removeLast();
+      for (Reverted step : steps) {
+        if (!connected.contains(step) && areTouching(range, step.range)) {
+          connected.add(step);
+          pending.add(step.range);
+        }
+      }
+    }
+    List<Reverted> repeated = steps.reversed().stream().filter(connected::contains).toList();
     reverted.removeAll(repeated);
     repeated.forEach(this::repeatSplice);
     for (Reverted step : repeated) {
@@ -328,12 +341,15 @@ final class TextReverter {
 
   /** Keystrokes at one point had the same text on one side, even if text has come between since. */
   private boolean areAdjacent(Reverted first, Reverted second) {
-    return first.range.adjoins(second.range, edit.nodes)
-        || first.range.sharesWord(second.range, edit.nodes)
+    return areTouching(first.range, second.range)
         || (first.range.family().id == second.range.family().id
             && !(isReplacement(first.splice) && isReplacement(second.splice))
             && (Objects.equals(first.splice.before(), second.splice.before())
                 || Objects.equals(first.splice.after(), second.splice.after())));
+  }
+
+  private boolean areTouching(SplicedRange first, SplicedRange second) {
+    return first.adjoins(second, edit.nodes) || first.sharesWord(second, edit.nodes);
   }
 
   /** Two replacements at one point overlap, so equal words beside them prove nothing. */

@@ -29,6 +29,7 @@ class RevertPropertiesTest {
   @Test
   void revertShowsOnlySeenWordsInAHistoryThatOnceFailed() {
     runHistory(14501);
+    runHistory(75692);
   }
 
   /** Returns the number of reverts that changed the words. */
