@@ -143,4 +143,18 @@ class ApplicabilityTest {
     assertThat(printText(importSources(directory, "a.dita", xml))).endsWith("90 bar");
     return texts;
   }
+
+  @Test
+  void keyedValueHasTheConditionOfItsKeywordList() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.ditamap",
+            formatMap(
+                formatKey("k", "33").replace("<keywords>", "<keywords product='tug'>")
+                    + "<topicref href='a.dita'/>"),
+            "a.dita",
+            formatTopic("a", "<p><ph keyref='k'/></p>"));
+    assertThat(printText(document)).endsWith("33 [product: tug]");
+  }
 }

@@ -224,4 +224,54 @@ class RepairedMeaningTest {
         .newXPath()
         .evaluate(expression, new InputSource(new StringReader(xml)));
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Pub _newline, 1 25",
+    "asciidoc-br, 1 25",
+    "linebreak, 1 25",
+    "Pub _font, 125",
+    "Pub _nolinebreak, 125"
+  })
+  void onlyABreakInstructionSeparatesNumbers(String instruction, String expected)
+      throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            SourceFixture.formatBook("<para>1<?" + instruction + "?>25</para>"));
+    assertThat(printText(document)).endsWith(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "properties, section",
+    "properties, entry",
+    "choicetable, section",
+    "simpletable, entry"
+  })
+  void misplacedTableKeepsItsColumns(String tableType, String parentType) throws Exception {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            "<reference id='a'><title>A</title><refbody><properties><prophead><proptypehd>Bolt</proptypehd><propvaluehd>Dry</propvaluehd><propdeschd>Oiled</propdeschd></prophead>"
+                + "<property><proptype>M8</proptype><propdesc>20</propdesc></property></properties><section><p>End</p></section>"
+                + "<table><tgroup cols='1'><tbody><row><entry/></row></tbody></tgroup></table>"
+                + "<simpletable><strow><stentry>M8</stentry><stentry/><stentry>20</stentry></strow></simpletable></refbody>"
+                + "<task id='b'><title>B</title><taskbody><steps><step><cmd/><choicetable><chrow><choption/><chdesc>20</chdesc></chrow></choicetable></step></steps></taskbody></task></reference>");
+    applyEdit(
+        document,
+        new Operation.Move(
+            listIds(document, tableType).getFirst(),
+            listIds(document, parentType).getFirst(),
+            Position.LAST));
+
+    assertThat(
+            evaluatePath(
+                document,
+                "//%s//strow/stentry[%d]"
+                    .formatted(parentType, tableType.equals("choicetable") ? 2 : 3)))
+        .isEqualTo("20");
+  }
 }

@@ -229,4 +229,15 @@ class TableModelTest {
         .hasSize(3)
         .noneMatch(part -> part.contains("morerows=\"1"));
   }
+
+  @Test
+  void rowSpanOfZeroEndsWithItsGroup() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.xml",
+            formatBook(
+                "<informaltable><tbody><tr><td rowspan='0'>M8</td><td>25</td></tr><tr><td>20</td></tr></tbody><tbody><tr><td>M10</td><td>50</td></tr></tbody></informaltable>"));
+    assertThat(exportText(document, ExportFormat.HTML)).contains("rowspan=\"2\"");
+  }
 }

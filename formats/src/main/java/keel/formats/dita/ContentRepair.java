@@ -263,6 +263,11 @@ final class ContentRepair {
       XmlNode phrase = createElement("ph", List.of(child));
       phrase.isInline = true;
       acceptChild(phrase);
+    } else if (holdsContent && child.name.matches("properties|choicetable")) {
+      SimpleTables.generalizeTable(child);
+      pending.push(child);
+    } else if (state.acceptsName("p") && child.name.matches("simpletable|table")) {
+      wrapChildren(child, "p"); // A cell can hold a table only in a paragraph.
     } else if (holdsContent) {
       pushChildren(flattenElement(child));
     } else if (child.name.equals("note")

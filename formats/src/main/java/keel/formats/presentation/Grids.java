@@ -129,6 +129,9 @@ public final class Grids {
 
   private static int parseSpan(NodeView entry, String attribute) {
     String value = entry.attributes().getOrDefault(attribute, "").strip();
+    if (attribute.equals("rowspan") && value.equals("0")) {
+      return MAX_SPAN; // To the end of the row group.
+    }
     return value.matches("[1-9][0-9]{0,8}") ? Math.min(MAX_SPAN, Integer.parseInt(value)) : 1;
   }
 }

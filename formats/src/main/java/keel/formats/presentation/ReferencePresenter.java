@@ -324,7 +324,11 @@ final class ReferencePresenter {
     node = node != null ? node : tree.findChild(metadata, type -> type.matches("keytext|linktext"));
     return node == null
         ? ""
-        : presenter.base.references.formatContent(new Targets.Target(node, null));
+        : presenter.base.references.formatContent(new Targets.Target(node, null))
+            + (keywords != null && keywords.id().equals(node.parent())
+                ? Wording.formatApplicability(keywords.attributes())
+                : "")
+            + Wording.formatApplicability(metadata.attributes());
   }
 
   String formatContent(Targets.Target target) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import keel.core.Mark;
 import keel.core.NodeView;
 import keel.formats.Json;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Presents a text with its marks and objects. */
 final class TextPresenter {
   private static final String UNIT_ATTRIBUTE = "quantityUnitOfMeasure";
+  private static final Pattern BREAK_NAME =
+      Pattern.compile(
+          "(?i)(\\S+ +)?(([\\w.]*[-_])?(br|lb|new(line|page|column))|(?!_?no)[\\w.-]*break)(\\s|$)");
 
   private final ManualTree tree;
   private final ReferencePresenter references;
@@ -116,7 +120,7 @@ final class TextPresenter {
                       new Markup(mark.type(), mark.attributes(), holder, false), vocabulary, false)
                   .after());
       content = PresentedText.fromString(Wording.formatWords(mark.type()));
-      if (mark.attributes().getOrDefault(XmlNode.TARGET, "").matches("(?i)br|lb|newline|.*break")) {
+      if (isBreakInstruction(mark)) {
         generated = generated.replaceWords("", " ");
       }
     } else if (Profile.FOOTNOTES.contains(mark.type())) {
@@ -149,6 +153,15 @@ final class TextPresenter {
       }
     }
     return new PresentedText.Span(mark.from(), mark.to(), style, generated, content, note);
+  }
+
+  /** Tools name a break in the target or, as in Arbortext's {@code Pub _newline}, in the data. */
+  private static boolean isBreakInstruction(Mark mark) {
+    String target = mark.attributes().get(XmlNode.TARGET);
+    return target != null
+        && BREAK_NAME
+            .matcher(target + " " + mark.attributes().getOrDefault(Reserved.OBJECT, ""))
+            .lookingAt();
   }
 
   /** The whole reference links to the module that its code names, and ends with a title. */
