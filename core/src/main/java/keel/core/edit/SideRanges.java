@@ -160,11 +160,25 @@ final class SideRanges {
     String newText = after.subSequence(start, end + after.length() - old.length());
     boolean isAfter = span.to() < from;
     String middle = isAfter ? old.subSequence(span.to(), start) : old.subSequence(end, span.from());
+    boolean mayBeNewWord =
+        (Words.isPrefixed(finishedText, newText) || Words.isPrefixed(oldText, newText))
+            && readForeignText(old, start, from).isEmpty();
     // Two ranges with a common word would form one conflict, whose sides mix their authors.
-    boolean isBetweenRanges =
-        sides.stream().anyMatch(other -> isAfter ? to < other.span.from() : other.span.to() < from);
-    return !isBetweenRanges
-        && (isAfter || !Words.isPrefixed(finishedText, newText))
+    boolean extendsPreviousRange =
+        !isAfter
+            && sides.stream()
+                .anyMatch(
+                    other ->
+                        other.span.to() < from
+                            && changesQuantity(other.item.content(), other.span, old, after));
+    return !extendsPreviousRange
+        && sides.stream()
+            .noneMatch(
+                other ->
+                    isAfter
+                        ? span.to() < other.span.from() && other.span.from() <= end
+                        : start <= other.span.to() && other.span.to() < span.from())
+        && (isAfter || !mayBeNewWord)
         && entry.sides().stream()
             .anyMatch(
                 side ->

@@ -51,7 +51,7 @@ record TextConflictResolver(
         sides.closeSides(conflict);
         TextConflict.Version version =
             sideIndex < 0 ? null : findVersion(conflict, listed.sides().get(sideIndex));
-        if (version != null && conflict.isShown(version)) {
+        if (version == null || conflict.isShown(version)) {
           confirmShownText(conflict.spans());
           for (Span span : conflict.deletedSpans()) {
             conflict.versions().stream()
@@ -61,7 +61,7 @@ record TextConflictResolver(
                 .findFirst()
                 .ifPresent(side -> openRemovalConflict(span, side));
           }
-        } else if (version != null) {
+        } else {
           checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
           eraseDeletedSpans(conflict.deletedSpans(), version.hidden());
           // Joined first, the paragraphs are split by an undo only between the words that they had.

@@ -12,7 +12,7 @@ import keel.core.MergeRules;
 
 /**
  * Finds the ranges of cells in which versions differ. A range ends at white space that all versions
- * have, but a number and the word beside it are in one range, as are the groups of {@code 1 500}.
+ * have, but a number and the word beside it are in one range, as are the parts of {@code 1 500 ± 5}.
  */
 final class HunkFinder {
   /** The cells from {@code from} to before {@code to}. */
@@ -31,6 +31,9 @@ final class HunkFinder {
 
   /** Whether only the unchanged first groups of a number follow a hunk in its sentence. */
   private boolean followsLeadingGroup;
+
+  /** The last word of each version of the last hunk. */
+  private List<String> hunkEndWords = List.of();
 
   HunkFinder(List<Cell> cells, List<Branch> branches, MergeRules rules) {
     this.rules = rules;
@@ -133,11 +136,38 @@ final class HunkFinder {
             && (followsNumber
                 || (continuesSentence && firstWords.stream().anyMatch(Words::hasDigit)))
             && mayChangeQuantity(firstWords);
-    extendsHunk |= repeatsChangeOfLastHunk(from, to);
+    extendsHunk |= repeatsChangeOfLastHunk(from, to) || continuesQuantity(from, firstWords);
+    hunkEndWords = lastWords;
     hunks.add(new Range(extendsHunk ? hunks.removeLast().from() : from, to));
     followsHunk = mayChangeQuantity(lastWords);
     followsLeadingGroup = false;
     addLastWords(lastWords);
+  }
+
+  /**
+   * Returns whether the last hunk and the block at {@code from}, whose versions start with {@code
+   * firstWords}, change one quantity across its unchanged parts.
+   */
+  private boolean continuesQuantity(int from, List<String> firstWords) {
+    if (rules == MergeRules.FORMAT_2
+        || hunks.isEmpty()
+        || !mayChangeQuantity(hunkEndWords)
+        || !mayChangeQuantity(firstWords)) {
+      return false;
+    }
+    List<Cell> between = cells.subList(hunks.getLast().to(), from);
+    if (between.stream().anyMatch(cell -> cell.kind == Cell.Kind.ELIDED || cell.isStoredBreak())) {
+      return false;
+    }
+    String middle = Cell.renderView(between, branches.getFirst());
+    return !middle.isBlank()
+        && hunkEndWords.stream()
+            .distinct()
+            .anyMatch(
+                left ->
+                    firstWords.stream()
+                        .distinct()
+                        .anyMatch(right -> Words.formsQuantity(left, middle, right)));
   }
 
   /**

@@ -28,6 +28,8 @@ final class InsertionMerger {
   /** More words of a live typist are the start of a sentence. */
   private static final int MAX_LIVE_VALUE_WORD_COUNT = 3;
 
+  private static final int MAX_QUANTITY_WORD_COUNT = 8;
+
   private final List<Cell> cells;
   private final HunkFinder.Range range;
   private final List<Cell> hunk;
@@ -305,12 +307,45 @@ final class InsertionMerger {
           || word.stream().anyMatch(cell -> cell.kind == Cell.Kind.GAP)
           || (previousAuthor != null
               && !pairs.contains(words.subList(index - 1, index + 1))
-              && !mayAdjoin(words.get(index - 1), previousAuthor, word, author))) {
+              && !mayAdjoin(words.get(index - 1), previousAuthor, word, author))
+          || endsWithMixedQuantity(words.subList(0, index + 1))) {
         return false;
       }
       previousAuthor = author;
     }
     return true;
+  }
+
+  /**
+   * Returns whether the last of {@code words} forms a quantity with a nonadjacent one, and no branch
+   * has both.
+   */
+  private boolean endsWithMixedQuantity(List<List<Cell>> words) {
+    if (rules == MergeRules.FORMAT_2) {
+      return false;
+    }
+    List<Cell> right = words.getLast();
+    String middle = " ";
+    for (int index = words.size() - 3;
+        index >= Math.max(0, words.size() - MAX_QUANTITY_WORD_COUNT);
+        index--) {
+      List<Cell> left = words.get(index);
+      middle = " " + renderWord(words.get(index + 1)) + middle;
+      if (branches.stream().noneMatch(branch -> hasWord(branch, left) && hasWord(branch, right))
+          && Words.formsQuantity(renderWord(left), middle, renderWord(right))
+          && !(isLive && hasOneTypist(left) && hasOneTypist(right))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasWord(Branch branch, List<Cell> word) {
+    return word.stream().allMatch(cell -> cell.isIn(branch));
+  }
+
+  private static String renderWord(List<Cell> word) {
+    return word.stream().map(Cell::render).collect(Collectors.joining());
   }
 
   /** Returns whether two words that nobody saw side by side may be shown so. */

@@ -2,7 +2,6 @@ package keel.core.text;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import keel.core.MergeRules;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
@@ -33,8 +32,7 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
       int start = findBound(before, -1, sides, viewers);
       int end = findBound(after, 1, sides, viewers);
       if ((start == before && end == after)
-          || (start != before && isBoundOfSide(family, start, TextSides::upper))
-          || (end != after && isBoundOfSide(family, end, TextSides::lower))
+          || (start != before && followsSideOfQuantity(family, start))
           || !sides.stream()
               .allMatch(
                   side ->
@@ -76,11 +74,13 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
     }
   }
 
-  private boolean isBoundOfSide(Node family, int index, Function<TextSides, int[]> bound) {
+  /** Returns whether a side ends at the space {@code index}, and takes the next word itself. */
+  private boolean followsSideOfQuantity(Node family, int index) {
     return isShownSpace(index)
         && family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .filter(entry -> !entry.isClosed())
-            .map(bound)
+            .filter(entry -> entry.sides().stream().anyMatch(side -> Words.mayStartQuantity(side.text())))
+            .map(TextSides::upper)
             .anyMatch(key -> OrderKeys.compare(cells.get(index).getFirstKey(), key, sites) == 0);
   }
 
@@ -104,6 +104,7 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
   private int findBound(int space, int step, List<HiddenSide> sides, BitSet viewers) {
     Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
     String middle = " ";
+    int bound = space;
     for (int start = space, end;
         isShownSpace(start) && cells.get(start).isIn(viewer);
         start = end) {
@@ -121,23 +122,23 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
                 || end == cells.size()
                 || isShownSpace(end)
                 || (cells.get(end).isStoredBreak() && cells.get(end).isIn(viewer));
-        return isBounded
-                && block.stream().allMatch(cell -> cell.isInAll(viewers) == cell.isInAny(viewers))
-                && changesQuantity(sides, middle, own, shown, step)
-            ? end
-            : space;
-      }
-      if (!Words.mayBeGroup(own)) {
+        if (!isBounded
+            || block.stream().anyMatch(cell -> cell.isInAll(viewers) != cell.isInAny(viewers))
+            || !changesQuantity(sides, middle, own, shown, step)) {
+          break;
+        }
+        bound = end;
+      } else if (!Words.mayBeGroup(own)) {
         break;
       }
       middle = step < 0 ? " " + own + middle : middle + own + " ";
     }
-    return space;
+    return bound;
   }
 
   private static boolean changesQuantity(
       List<HiddenSide> sides, String middle, String own, String shown, int step) {
-    return sides.stream()
+    return (step > 0 || !Words.isPrefixed(own, shown)) && sides.stream()
         .anyMatch(side -> Words.changesQuantity(side.text(), middle, own, shown, step > 0));
   }
 

@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.MergeRules;
 import keel.core.state.Text;
@@ -19,9 +20,42 @@ public final class Words {
 
   private static final Pattern LEADING_GROUP = Pattern.compile("[-+−±~<>≤≥(]*[0-9]{1,3}");
 
-  /** The space between two groups of one number. */
+  private static final String NUMERAL_REGEX = "[-+−±~<>≤≥(Øø⌀.]{0,3}[0-9¼-¾⅐-⅞]";
+  private static final String OPERAND_REGEX = "(?<!\\S)" + NUMERAL_REGEX + "\\S{0,15}(?<![.,;:!?])";
+  private static final String TOLERANCE_REGEX = "\\(?(?:±|\\+/[-−])";
+  private static final String OPERATOR_REGEX = "(?:" + TOLERANCE_REGEX + "|[-+−–×x/÷…]|to)";
+
+  /** The start of a fraction or a signed tolerance. */
+  private static final String SUFFIX_REGEX =
+      "(?:[0-9]+[/⁄][0-9]|[¼-¾⅐-⅞]|(?:[-+−]|" + TOLERANCE_REGEX + ")\\.?[0-9])";
+
+  /**
+   * A space inside one number: {@code 1 500}, {@code 2 1/2}, {@code 10 to 20}, {@code 55 ± 4} or
+   * {@code 55 Nm ± 4}.
+   */
   private static final Pattern GROUP_SEPARATOR =
-      Pattern.compile("(?<=(?<!\\S)[-+−±~<>≤≥(]{0,3}[0-9]{1,3}) (?=[0-9]{3}(?![0-9]))");
+      Pattern.compile(
+          Stream.of(
+                  "(?=[0-9]{3}(?![0-9]))(?<=(?<!\\S)[-+−±~<>≤≥(]{0,3}[0-9]{1,3} )",
+                  "(?=%s|%s %s|\\S{1,8}(?<![.!?]) %s)(?<=%s )"
+                      .formatted(
+                          SUFFIX_REGEX, OPERATOR_REGEX, NUMERAL_REGEX, TOLERANCE_REGEX, OPERAND_REGEX),
+                  "(?=%s)(?<=%s %s |%s )"
+                      .formatted(NUMERAL_REGEX, OPERAND_REGEX, OPERATOR_REGEX, TOLERANCE_REGEX),
+                  "(?=%s)(?<=%s \\S{1,8}(?<![.!?]) )".formatted(TOLERANCE_REGEX, OPERAND_REGEX))
+              .collect(Collectors.joining("|", " (?:", ")")));
+
+  private static final Pattern NUMBER_PART =
+      Pattern.compile(
+          "%s|(?:%s|%s)\\S*(?<![.!?])".formatted(OPERATOR_REGEX, NUMERAL_REGEX, SUFFIX_REGEX));
+
+  /** A word that says how the next number applies. */
+  private static final Pattern QUALIFIER =
+      Pattern.compile(
+          "\\(?(?:above|below|over|under|(?:max|min)(?:\\.|imum)?|least|most|than|within|beyond"
+              + "|about|approx(?:\\.|imately)?|exactly|plus|minus|at|to|by|from|until|before|after"
+              + "|every|[-+−±~≈<>≤≥=]{1,2})",
+          Pattern.CASE_INSENSITIVE);
 
   /** Those that stand before a number. */
   private static final Pattern ABBREVIATION =
@@ -105,9 +139,7 @@ public final class Words {
       String text, String middle, String oldText, String newText, boolean isAfter) {
     List<String> words = split(oldText);
     return !words.isEmpty()
-        && (isAfter
-            ? hasDigit(text.substring(findStart(text, text.length())))
-            : !isPrefixed(oldText, newText))
+        && (!isAfter || mayStartQuantity(text))
         && !split(newText).contains(isAfter ? words.getFirst() : words.getLast())
         // Erasing a space or a full stop can form a quantity too.
         && Stream.of(
@@ -120,6 +152,12 @@ public final class Words {
                         : formsQuantity(other, middle, text));
   }
 
+  /** Returns whether the last word of {@code text} is a number or a {@link #QUALIFIER}. */
+  public static boolean mayStartQuantity(String text) {
+    String word = text.substring(findStart(text, text.length()));
+    return hasDigit(word) || QUALIFIER.matcher(word).matches();
+  }
+
   /**
    * Returns whether {@code text} may be a new word that is being typed in front of {@code word}.
    */
@@ -129,16 +167,21 @@ public final class Words {
 
   /**
    * Returns whether the last word of {@code left}, {@code middle} and the first word of {@code
-   * right} are one number, or a number and the word beside it.
+   * right} are one number, a number and the word beside it, or a qualifier, a number and its unit.
    */
-  private static boolean formsQuantity(String left, String middle, String right) {
+  static boolean formsQuantity(String left, String middle, String right) {
     List<String> leftWords = split(left);
     List<String> rightWords = split(right);
     if (leftWords.isEmpty() || rightWords.isEmpty()) {
       return false;
     }
     String text = leftWords.getLast() + middle + rightWords.getFirst();
-    List<String> words = split(joinDigitGroups(text));
+    List<String> words = split(joinDigitGroups(String.join(" ", split(text))));
+    if (words.size() == 3
+        && QUALIFIER.matcher(words.getFirst()).matches()
+        && hasDigit(words.get(1))) {
+      words.removeFirst();
+    }
     return words.size() <= 2
         && hasDigit(text)
         && (words.size() == 1 || !endsSentence(words.getFirst(), MergeRules.FORMAT_3));
@@ -151,9 +194,9 @@ public final class Words {
             && (rules == MergeRules.FORMAT_2 || !ABBREVIATION.matcher(word).matches()));
   }
 
-  /** Returns whether {@code word} can be any group of a number such as {@code 1 500}. */
+  /** Returns whether {@code word} can be any part of a number such as {@code 1 500 ± 5}. */
   public static boolean mayBeGroup(String word) {
-    return isLeadingGroup(word) || isDigitGroup(word, MergeRules.FORMAT_3);
+    return NUMBER_PART.matcher(word).matches() || isDigitGroup(word, MergeRules.FORMAT_3);
   }
 
   /** Returns whether {@code word} can be the first group of a number such as {@code -1 500}. */

@@ -9,7 +9,6 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No merge, undo or resolution shows a quantity that nobody wrote. */
 class QuantityMergeTest {
@@ -50,6 +49,9 @@ class QuantityMergeTest {
     "Set it to 50 Nm now., Nm, lbf",
     "Set it to 1 500 kg now., 1, 2",
     "Set it to 50 000 kg now., kg, lb",
+    "Set it to 50 ± 4 Nm now., Nm, lbf",
+    "Set it to 50 ± 4 Nm now., 4, 3",
+    "Set it to 50 1/2 in now., in, ft",
     "Set it to max. 50 bar now., max, min"
   })
   void chosenSideKeepsTheQuantityOfItsAuthor(String text, String target, String replacement) {
@@ -103,9 +105,7 @@ class QuantityMergeTest {
     assertThat(chooseOnlyHiddenSide()).isEqualTo("Cut 5 cm off.");
   }
 
-  /** See journal/bug-chosen-side-takes-other-unit.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void chosenLimitKeepsItsNumber() {
     createPeers("Keep at 50 bar.");
     first.replaceText("t", "at", "above");
@@ -117,16 +117,16 @@ class QuantityMergeTest {
 
   @Test
   void changedWordBetweenTwoConflictsUnitesNone() {
-    createConflict("Set 50 to 20 bar.");
+    createConflict("Set 50 or 20 bar.");
     first.replaceText("t", "20", "21");
     second.replaceText("t", "20", "40");
     mergeText();
-    second.replaceText("t", "to", "through");
+    second.replaceText("t", "or", "and");
     mergeText();
     assertThat(first.document.listConflicts())
         .flatExtracting(Conflict::sides)
         .extracting(Conflict.Side::value)
-        .containsExactly("60", "55", "40", "21");
+        .containsExactly("60 and", "55 or", "40", "21");
   }
 
   @Test
@@ -208,5 +208,114 @@ class QuantityMergeTest {
     String expected = mergeText();
     assertThat(first.document.listSkippedNodes(first.undoEdit(edit))).hasSize(1);
     assertThat(mergeText()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "50 ± 4 Nm, 50, 55, Nm, lbf",
+    "50 ± 4 Nm, 50, 55, 4, 3",
+    "50.5 +/- 0.4 Nm, 50.5, 55, Nm, lbf",
+    "50 ±4 Nm, 50, 55, Nm, lbf",
+    "25 +0.1 -0.3 mm, 25, 26, mm, in",
+    "3 1/2 in, 3, 2, in, ft",
+    "3 ½ in, 3, 2, in, ft",
+    "10 to 20 bar, 10, 18, 20, 15",
+    "10 – 20 bar, 10, 18, bar, psi",
+    "30 x 40 x 50 mm, 30, 35, mm, cm",
+    "1 500 ± 20 kg, 1, 3, kg, lb"
+  })
+  void partsOfOneNumberAreNeverCombined(
+      String value, String firstOld, String firstNew, String secondOld, String secondNew) {
+    String text = "Use " + value + " here.";
+    createPeers(text);
+    first.replaceText("t", firstOld, firstNew);
+    second.replaceText("t", secondOld, secondNew);
+    String hidden = first.getText("t");
+    String shown = second.getText("t");
+    assertThat(mergeText()).isEqualTo(shown);
+    assertThat(chooseOnlyHiddenSide()).isEqualTo(hidden);
+
+    createPeers(text);
+    Id edit = first.replaceText("t", firstOld, firstNew);
+    mergeText();
+    second.replaceText("t", secondOld, secondNew);
+    String expected = mergeText();
+    assertThat(first.document.listSkippedNodes(first.undoEdit(edit))).hasSize(1);
+    assertThat(mergeText()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Use 5 ± 1 mm., 5, 0, 9, 0",
+    "Use 5 Nm ± 1 here., 5, 0, 12, 0",
+    "Use 1 500 kg here., 5, 0, 12, f",
+    "Use < 50 Pa here., 5, =, 9, k"
+  })
+  void insertionsIntoOneQuantityConflict(
+      String text, int firstOffset, String firstInsert, int secondOffset, String secondInsert) {
+    createPeers(text);
+    first.spliceText("t", firstOffset, 0, firstInsert);
+    second.spliceText("t", secondOffset, 0, secondInsert);
+    String hidden = first.getText("t");
+    String shown = second.getText("t");
+    assertThat(mergeText()).isEqualTo(shown);
+    assertThat(chooseOnlyHiddenSide()).isEqualTo(hidden);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Turn 4 bolts to 50 Nm.", "Turn M4 to 50 Nm.", "See 4. - 50 is next.", "Do 4 and 50."})
+  void separateNumbersMerge(String text) {
+    createPeers(text);
+    first.replaceText("t", "4", "6");
+    second.replaceText("t", "50", "55");
+    assertThat(mergeText()).isEqualTo(text.replace("4", "6").replace("50", "55"));
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bar, psi, 50, 725", "50, 725, bar, psi"})
+  void chosenLimitKeepsItsNumberAndUnit(
+      String firstOld, String firstNew, String secondOld, String secondNew) {
+    for (boolean hasSeenConflict : List.of(true, false)) {
+      createPeers("Keep it all at 50 bar now.");
+      first.replaceText("t", "at", "above");
+      second.replaceText("t", "at", "below");
+      first.receiveEdits(second.log);
+      second.receiveEdits(hasSeenConflict ? first.log : List.of());
+      first.replaceText("t", "Keep", "Hold");
+      second.replaceText("t", firstOld, firstNew);
+      second.replaceText("t", secondOld, secondNew);
+      assertThat(chooseOnlyHiddenSide())
+          .as("hasSeenConflict=%s", hasSeenConflict)
+          .isEqualTo("Hold it all above 50 bar now.");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void chosenNumberKeepsItsUnitBeforeAnotherConflict(boolean hasSeenConflict) {
+    createConflict("Set it to 50 Nm dry.");
+    first.replaceText("t", "dry", "wet");
+    second.replaceText("t", "dry", "oiled");
+    first.receiveEdits(second.log);
+    second.receiveEdits(hasSeenConflict ? first.log : List.of());
+    first.replaceText("t", "Set", "Put");
+    second.replaceText("t", "Nm", "lbf");
+    mergeText();
+    Conflict conflict = first.document.listConflicts().getFirst();
+    assertThat(conflict.sides()).hasSize(2);
+    first.apply(new Operation.Resolve(conflict.id(), 1));
+    assertThat(mergeText()).startsWith("Put it to 55 Nm ");
+  }
+
+  @Test
+  void dismissalConflictsWithAConcurrentChoiceOfTheOtherSide() {
+    createConflict("Set it to 50 Nm.");
+    mergeText();
+    String conflict = first.document.listConflicts().getFirst().id();
+    first.apply(new Operation.Resolve(conflict, 1));
+    second.apply(new Operation.Dismiss(conflict));
+    assertThat(mergeText()).isEqualTo("Set it to 55 Nm.");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo("Set it to 60 Nm.");
   }
 }
