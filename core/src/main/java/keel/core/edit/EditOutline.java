@@ -27,6 +27,8 @@ final class EditOutline implements StepSink {
   /** For each step, the id that it has spent, or {@link Long#MAX_VALUE} for a removal. */
   private final LongArrayList spentIds = new LongArrayList();
 
+  private final LongArrayList stepNodes = new LongArrayList();
+
   /** The selected nodes that the steps name. */
   private final LongSet olderIds = new LongOpenHashSet(2);
 
@@ -55,6 +57,7 @@ final class EditOutline implements StepSink {
       Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
     createdIds.add(initial.id());
     spentIds.add(initial.id());
+    stepNodes.add(initial.id());
   }
 
   @Override
@@ -63,7 +66,9 @@ final class EditOutline implements StepSink {
       for (int index = spentIds.size() - 1;
           index >= 0 && spentIds.getLong(index) >= merge.firstId();
           index--) {
-        mergeSteps.set(index);
+        if (stepNodes.getLong(index) == node) {
+          mergeSteps.set(index);
+        }
       }
     }
     if (entry instanceof Entry.TextHead head && selectedIds.contains(node)) {
@@ -92,5 +97,6 @@ final class EditOutline implements StepSink {
       olderIds.add(node);
     }
     spentIds.add(spentId);
+    stepNodes.add(node);
   }
 }

@@ -7,9 +7,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.NodeState;
 import keel.core.codec.EditDecoder;
@@ -27,6 +31,7 @@ import keel.core.table.ColumnPins;
 import keel.core.text.Confirmations;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
+import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextDifference;
@@ -69,7 +74,47 @@ final class InverseRecorder implements StepSink {
     InverseRecorder recorder = new InverseRecorder(replay, outline);
     EditDecoder.inspect(edit, recorder.nodes.sites, recorder);
     recorder.inverses.removeIf(recorder::isPin);
+    recorder.addNumberGuards();
     return recorder.inverses;
+  }
+
+  /** The marks of the characters that the edit has spliced need no guard. */
+  private void addNumberGuards() {
+    Map<Long, List<Inverse>> inversesByNode =
+        inverses.stream().collect(Collectors.groupingBy(Inverse::node));
+    Set<List<Long>> guardedWords = new HashSet<>();
+    for (Inverse inverse : List.copyOf(inverses)) {
+      if (inverse instanceof Inverse.RevertMark(long id, Entry.Markup markup, _)
+          && inversesByNode.getOrDefault(id, List.of()).stream()
+              .noneMatch(other -> isSplicedBy(markup, other))) {
+        Node family = nodes.getNode(id);
+        for (int[] key : List.of(markup.first(), markup.last())) {
+          Text word = MarkSnapshot.findWord(family, key, nodes.sites);
+          if (dividesNumber(markup, word)
+              && guardedWords.add(
+                  List.of(id, (long) family.text.getRank(word.getKey(0), nodes.sites)))) {
+            addInverse(checkSurroundings(family, MarkSnapshot.createGuard(nodes, family, word)));
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isSplicedBy(Entry.Markup markup, Inverse inverse) {
+    return inverse instanceof Inverse.RevertSplice splice
+        && Stream.of(splice.removed(), splice.inserted())
+            .anyMatch(text -> Markups.countCharacters(markup, text, nodes.sites) > 0);
+  }
+
+  private boolean dividesNumber(Entry.Markup markup, Text word) {
+    String characters = word.getCharacters();
+    int from = word.getRank(markup.first(), nodes.sites);
+    int to = word.getRankAfter(markup.last(), nodes.sites);
+    return from < to
+        && Words.hasDigit(characters)
+        && (characters.substring(0, from) + characters.substring(to))
+            .chars()
+            .anyMatch(Character::isLetterOrDigit);
   }
 
   @Override
@@ -213,6 +258,9 @@ final class InverseRecorder implements StepSink {
 
   private void recordMark(Node family, Entry.Markup markup, boolean isInsert, Runnable step) {
     step.run();
+    if (outline.mergeSteps.get(stepIndex - 1)) {
+      return;
+    }
     if (resizes.hasRange(markup)) {
       if (isInsert) {
         recordResize(family, resizes.takeFormerRange(markup), markup);
@@ -222,10 +270,28 @@ final class InverseRecorder implements StepSink {
     Inverse inverse = new Inverse.RevertMark(family.id, markup, isInsert);
     SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), nodes.sites);
     if (!isInsert && textBeforeSplice != null && range.getStart() >= range.getEnd()) {
-      inverses.add(inverses.size() - 1, inverse); // An undo restores it after its text.
+      inverses.add(findFirstSplice(markup), inverse); // An undo restores it after its text.
     } else {
       addInverse(inverse);
     }
+  }
+
+  /**
+   * Returns the index of the earliest of the latest consecutive splices that changed {@code
+   * markup}.
+   */
+  private int findFirstSplice(Entry.Markup markup) {
+    int first = inverses.size() - 1;
+    for (int index = first; index >= 0; index--) {
+      Inverse inverse = inverses.get(index);
+      if (inverse.node() != inverses.getLast().node()
+          || !(inverse instanceof Inverse.RevertSplice
+              || (inverse instanceof Inverse.RevertMark mark && !mark.wasInserted()))) {
+        break;
+      }
+      first = isSplicedBy(markup, inverse) ? index : first;
+    }
+    return first;
   }
 
   /** An undo reverts an extension after its splice, whose mark hash includes it. */

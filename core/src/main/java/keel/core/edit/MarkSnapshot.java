@@ -13,6 +13,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
+import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
@@ -76,7 +77,7 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
       if (!edit.isOwnSite(markup.id())
           && PackedIds.getSiteIndex(markup.id()) == OrderKeys.getSiteIndex(markup.first())
           && OrderKeys.getSiteIndex(markup.first()) != SiteTable.INITIAL_SITE) {
-        Text word = findWord(family, markup.first());
+        Text word = findWord(family, markup.first(), edit.sites);
         if (Words.hasDigit(word.getCharacters())
             && Markups.countCharacters(markup, word, edit.sites) < word.length()) {
           edit.insertEntry(family.id, MarkBackups.createBackup(edit.createId(), markup));
@@ -103,7 +104,7 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
         continue; // A resize belongs to a splice, which conflicts with other changes by itself.
       }
       for (int[] key : List.of(markup.first(), markup.last())) {
-        Text word = findWord(family, key);
+        Text word = findWord(family, key, edit.sites);
         if (Words.hasDigit(word.getCharacters())
             && visited.add(
                 new WordFormat(
@@ -115,11 +116,7 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
           recordDifference(family, word, after, before, markup, true);
           recordDifference(family, word, before, after, markup, false);
           if (edit.getLatestId() != latestId || isOnPartOf(word, markup, family)) {
-            // An undo skips this empty splice if the number has changed, and its marks with it.
-            Surroundings words =
-                SplicedRange.of(family, word, word, edit.sites).findSurroundings(edit.nodes);
-            edit.inverses.add(
-                new Inverse.RevertSplice(family.id, word, word, words.before(), words.after()));
+            edit.inverses.add(createGuard(edit.nodes, family, word));
           }
         }
       }
@@ -142,10 +139,16 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     return minuend.stream().filter(markup -> !ids.contains(markup.id()));
   }
 
-  private Text findWord(Node family, int[] key) {
-    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, edit.sites);
-    TextSlice slice = TextSlice.of(family, member, edit.sites);
-    int index = family.text.getRank(key, edit.sites);
+  /** An undo skips this empty splice if {@code word} has changed, and its marks with it. */
+  static Inverse.RevertSplice createGuard(NodeSource nodes, Node family, Text word) {
+    Surroundings words = SplicedRange.of(family, word, word, nodes.sites).findSurroundings(nodes);
+    return new Inverse.RevertSplice(family.id, word, word, words.before(), words.after());
+  }
+
+  static Text findWord(Node family, int[] key, SiteTable sites) {
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, sites);
+    TextSlice slice = TextSlice.of(family, member, sites);
+    int index = family.text.getRank(key, sites);
     int start = Math.max(slice.start(), index - MAX_NUMBER_LENGTH);
     Text window = family.text.slice(start, Math.min(slice.end(), index + MAX_NUMBER_LENGTH));
     String characters = window.getCharacters();

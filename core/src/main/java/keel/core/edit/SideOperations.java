@@ -1,5 +1,7 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
+import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -21,7 +23,12 @@ final class SideOperations {
   }
 
   void closeSides(TextConflict conflict) {
-    for (Patch.Item<Entry.TextSides> item : conflict.entries()) {
+    List<Patch.Item<Entry.TextSides>> items = new ArrayList<>(conflict.entries());
+    if (items.size() <= SideRanges.MAX_ENTRY_COUNT) {
+      items.replaceAll(
+          item -> new Patch.Item<>(item.family(), new SideContexts(edit).addContext(item)));
+    }
+    for (Patch.Item<Entry.TextSides> item : items) {
       setSideOpen(edit.nodes.getNode(item.family()), item.content(), false);
     }
   }
@@ -50,8 +57,9 @@ final class SideOperations {
   }
 
   /** A closed entry stays, to close the copy that a concurrent edit may have stored. */
-  void setSideOpen(Node family, Entry.TextSides side, boolean isOpen) {
+  void setSideOpen(Node family, Entry.TextSides recorded, boolean isOpen) {
     edit.texts.openText(family);
+    Entry.TextSides side = SideContexts.removeContext(recorded);
     Entry.TextSides stored = isOpen ? side.withSides(UndoRecords.listReopenedSides(side)) : side;
     for (Entry.TextSides other : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
       if (isOpen
@@ -62,7 +70,18 @@ final class SideOperations {
         stored = isOpen ? stored.copyAsReopened() : stored;
       }
     }
-    edit.insertEntry(family.id, stored.copy(edit.createId(), !isOpen));
-    edit.inverses.add(new Inverse.RevertEntry(family.id, side, isOpen));
+    stored = stored.copy(edit.createId(), !isOpen);
+    edit.insertEntry(family.id, stored);
+    Patch.Item<Entry.TextSides> extended =
+        isOpen
+            ? new SideContexts(edit).extendSides(new Patch.Item<>(family.id, stored), recorded)
+            : null;
+    if (extended == null) {
+      edit.inverses.add(new Inverse.RevertEntry(family.id, recorded, isOpen));
+    } else {
+      edit.removeEntry(family.id, stored.id());
+      edit.insertEntry(extended.family(), extended.content());
+      edit.inverses.add(new Inverse.RevertEntry(extended.family(), extended.content(), true));
+    }
   }
 }

@@ -33,7 +33,7 @@ final class SideRanges {
   private record Located(Patch.Item<TextSides> item, Span span) {}
 
   /** Bounds the work of a keystroke in a paragraph whose conflicts nobody resolves. */
-  private static final int MAX_ENTRY_COUNT = 8;
+  static final int MAX_ENTRY_COUNT = 8;
 
   private static final long MAX_TYPING_PAUSE_MICROS = 10_000_000;
 
@@ -76,7 +76,7 @@ final class SideRanges {
       }
     }
     for (Patch.Item<TextSides> item : items) {
-      Span span = items.size() > MAX_ENTRY_COUNT ? null : findSpan(item);
+      Span span = items.size() > MAX_ENTRY_COUNT ? null : findSpan(edit, host, item);
       if (span != null && span.from() <= end && start <= span.to()) {
         sides.add(new Located(item, span));
       }
@@ -103,7 +103,7 @@ final class SideRanges {
     if (before != null) {
       Revision after = Revision.of(NodeText.of(edit.nodes, host));
       for (Located side : sides) {
-        Span current = findSpan(side.item);
+        Span current = findSpan(edit, host, side.item);
         if (current != null) {
           updateSide(side, current, before, after);
         }
@@ -153,8 +153,9 @@ final class SideRanges {
     int start = Words.findStart(old, from);
     int end = Words.findEnd(old, to);
     String oldText = old.subSequence(start, end);
+    boolean isKeystroke = from == to || (to - from == 1 && after.length() < old.length());
     String finishedText =
-        Words.split(oldText).size() == 1 && isBeingTyped(old, start, end)
+        isKeystroke && Words.split(oldText).size() == 1 && isBeingTyped(old, start, end)
             ? readForeignText(old, start, end)
             : oldText;
     String newText = after.subSequence(start, end + after.length() - old.length());
@@ -301,7 +302,7 @@ final class SideRanges {
     int end = Words.findEnd(old.text(), Math.max(to, span.to()));
     if (start < span.from()
         || span.to() < end
-        || !new Span(host.id, start, end + growth).equals(findSpan(side.item))) {
+        || !new Span(host.id, start, end + growth).equals(findSpan(edit, host, side.item))) {
       List<HiddenSide> extended =
           entry.sides().stream()
               .map(
@@ -340,7 +341,7 @@ final class SideRanges {
         new TextSides(edit.createId(), winner, lower, last.family(), upper, false, sides));
   }
 
-  private boolean isInDeletedParagraph(long family, int[] key) {
+  private static boolean isInDeletedParagraph(EditContext edit, Node host, long family, int[] key) {
     long member =
         KeyRange.findOwner(edit.nodes.getNode(family), EntryKind.TEXT_BOUNDARY, key, edit.sites);
     long other = Joins.findHost(edit.nodes, member);
@@ -349,9 +350,10 @@ final class SideRanges {
   }
 
   /** Returns null unless {@code item} is open, and lies in the paragraph alone. */
-  private @Nullable Span findSpan(Patch.Item<TextSides> item) {
-    if (isInDeletedParagraph(item.family(), OrderKeys.getBoundAfter(item.content().lower()))
-        || isInDeletedParagraph(item.content().upperFamily(), item.content().upper())) {
+  static @Nullable Span findSpan(EditContext edit, Node host, Patch.Item<TextSides> item) {
+    if (isInDeletedParagraph(
+            edit, host, item.family(), OrderKeys.getBoundAfter(item.content().lower()))
+        || isInDeletedParagraph(edit, host, item.content().upperFamily(), item.content().upper())) {
       return null;
     }
     List<TextConflict> conflicts =

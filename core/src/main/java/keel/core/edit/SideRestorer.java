@@ -39,7 +39,13 @@ record SideRestorer(EditContext edit, TextOperations texts) {
               span.host(),
               Math.clamp((long) from + shift, span.from(), span.to()),
               Math.clamp((long) to + shift, span.from(), span.to()));
-      spans.add(new Span(span.host(), span.from(), span.to() + replaceSpan(replaced, side)));
+      int growth = replaceSpan(replaced, side);
+      spans.replaceAll(
+          other ->
+              other.host() == span.host() // An earlier span of one paragraph has higher offsets.
+                  ? new Span(other.host(), other.from() + growth, other.to() + growth)
+                  : other);
+      spans.add(new Span(span.host(), span.from(), span.to() + growth));
       spanOffset += span.to() - span.from() + 1;
     }
     return spans;

@@ -249,7 +249,12 @@ record SideReverter(
               && splice.before() != null
               && splice.after() != null
               && Surroundings.of(characters, start, end)
-                  .hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()));
+                  .hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()))
+              && Surroundings.of(characters, start, end)
+                  .allowsReplacement(
+                      splice.inserted().getCharacters(),
+                      splice.removed().getCharacters(),
+                      new Surroundings(splice.before(), splice.after()));
       text = text.replace(start, end - start, null, "").insertAll(splice.removed(), edit.sites);
     }
     HiddenSide rest =

@@ -17,6 +17,7 @@ import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
@@ -64,10 +65,10 @@ record TextConflictResolver(
         } else {
           checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
           eraseDeletedSpans(conflict.deletedSpans(), version.hidden());
-          // Joined first, the paragraphs are split by an undo only between the words that they had.
+          // The breaks change first, so an undo reverts them only between the words that they had.
           List<Span> spans =
               version.text().contains(BREAK)
-                  ? conflict.spans()
+                  ? separateSpans(conflict.spans(), version)
                   : joinSpans(conflict.spans(), version);
           writeVersion(
               joinSpans(new SideRestorer(edit, texts).restoreSide(spans, version), version),
@@ -215,6 +216,44 @@ record TextConflictResolver(
       }
     }
     return joined;
+  }
+
+  /** Separates the joined paragraphs of a single span that start a paragraph in {@code version}. */
+  private List<Span> separateSpans(List<Span> spans, TextConflict.Version version) {
+    Span span = spans.getFirst();
+    Node host = edit.nodes.getNode(span.host());
+    if (spans.size() > 1 || host.state != NodeState.LIVE) {
+      return spans;
+    }
+    HiddenSide side = Objects.requireNonNull(version.hidden());
+    int from = span.from() + version.hiddenOffset();
+    int to = span.to() - version.text().length() + version.hiddenOffset() + side.text().length();
+    List<Span> separated = new ArrayList<>(spans);
+    NodeText text = NodeText.of(edit.nodes, host);
+    int offset = text.getCharacters().length();
+    for (NodeText.Segment segment : text.listJoinedSegments().reversed()) {
+      offset -= segment.slice().length();
+      Node member = from <= offset && offset <= to ? findSeparableMember(host, offset) : null;
+      if (member != null && startsParagraph(member, side)) {
+        separator.accept(member);
+        separated.set(0, new Span(member.id, 0, separated.getFirst().to() - offset));
+        separated.addFirst(new Span(host.id, span.from(), offset));
+      }
+    }
+    return separated;
+  }
+
+  private boolean startsParagraph(Node member, HiddenSide side) {
+    Node family = edit.nodes.getTextFamily(member);
+    return side.sources().stream()
+        .filter(
+            source ->
+                source.family() == family.id
+                    && KeyRange.findOwner(
+                            family, EntryKind.TEXT_BOUNDARY, source.run().key(), edit.sites)
+                        == member.id)
+        .limit(1)
+        .anyMatch(source -> side.text().startsWith(BREAK, source.offset() - 1));
   }
 
   private String readSpan(Span span) {

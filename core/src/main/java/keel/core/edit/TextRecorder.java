@@ -170,8 +170,24 @@ final class TextRecorder {
         .mapToLong(Patch.Item::family)
         .distinct()
         .forEach(family -> storeMergedText(edit.nodes.getNode(family), patch));
+    long firstId = edit.getLatestId() + 1;
     patch.removedEntries().forEach(item -> edit.removeEntry(item.family(), item.content().id()));
     patch.insertedEntries().forEach(item -> insertCopy(item.family(), item.content()));
+    Stream.concat(patch.removedEntries().stream(), patch.insertedEntries().stream())
+        .filter(item -> item.content() instanceof Entry.Markup)
+        .mapToLong(Patch.Item::family)
+        .distinct()
+        .forEach(family -> delimitMergeSteps(family, firstId));
+  }
+
+  /**
+   * Adds the steps since {@code firstId} to {@link EditOutline#mergeSteps}, which a revert skips.
+   * The state keeps no entry.
+   */
+  private void delimitMergeSteps(long family, long firstId) {
+    long id = edit.createId();
+    edit.insertEntry(family, new Entry.TextMerge(id, firstId, 0, List.of()));
+    edit.removeEntry(family, id);
   }
 
   /** Writes one entry however many versions it hides, as each peer may store the same merge. */

@@ -21,6 +21,9 @@ public final class Confirmations {
    */
   private static final String FLAG_TEXT = "\uffff";
 
+  /** The cells of a longer text may omit its middle. */
+  private static final int MAX_COMPARED_WORD_COUNT = 3;
+
   private Confirmations() {}
 
   /** Returns a confirmation of {@code shown} between the bounds of {@code range}. */
@@ -41,7 +44,12 @@ public final class Confirmations {
 
   /** Each peer that stores a merge writes a copy, so it is enough to have seen one. */
   static void openOverridden(
-      Node family, List<Cell> cells, Heads heads, SiteTable sites, Patch patch) {
+      Node family,
+      List<Cell> cells,
+      Heads heads,
+      SiteTable sites,
+      SideExtender extender,
+      Patch patch) {
     for (List<TextSides> copies :
         family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .filter(Confirmations::isConfirmation)
@@ -55,7 +63,11 @@ public final class Confirmations {
       copies.forEach(
           copy -> viewers.or(heads.getChange(family, copy.id()).getViewers(heads.size())));
       TextSides entry = copies.getFirst();
-      if (viewers.cardinality() < heads.size()) {
+      if (viewers.cardinality() == heads.size()) {
+        continue;
+      }
+      BitSet holders = findHolders(entry, family, listCells(entry, family, cells, sites), viewers);
+      if (!holders.isEmpty()) {
         cells.stream()
             .filter(
                 cell ->
@@ -77,9 +89,24 @@ public final class Confirmations {
                         false,
                         entry.sides().subList(0, 1)))
             .filter(_ -> !isShown(entry, family, cells, sites))
+            .map(opened -> extender.extendEntry(family, opened, holders))
             .ifPresent(opened -> patch.insertedEntries().add(new Patch.Item<>(family.id, opened)));
       }
     }
+  }
+
+  /** Returns those {@code viewers} that have neither replaced nor hidden the confirmed text. */
+  private static BitSet findHolders(
+      TextSides entry, Node family, List<Cell> range, BitSet viewers) {
+    HiddenSide side = entry.sides().getFirst();
+    BitSet holders = (BitSet) viewers.clone();
+    if (side.sources().stream().allMatch(source -> source.family() == family.id)
+        && Words.split(side.text()).size() <= MAX_COMPARED_WORD_COUNT) {
+      viewers.stream()
+          .filter(head -> !Cell.renderView(range, Branch.ofHead(head, 0)).contains(side.text()))
+          .forEach(holders::clear);
+    }
+    return holders;
   }
 
   private static boolean isShown(TextSides entry, Node family, List<Cell> cells, SiteTable sites) {

@@ -12,7 +12,8 @@ import keel.core.MergeRules;
 
 /**
  * Finds the ranges of cells in which versions differ. A range ends at white space that all versions
- * have, but a number and the word beside it are in one range, as are the parts of {@code 1 500 ± 5}.
+ * have, but a number and the word beside it are in one range, as are the parts of {@code 1 500 ±
+ * 5}.
  */
 final class HunkFinder {
   /** The cells from {@code from} to before {@code to}. */

@@ -68,6 +68,7 @@ final class InsertionMerger {
     if (hasCompetingNumbers()
         || hasCompetingValues()
         || hasCompetingRemoval()
+        || hasCompetingReplacements()
         || hasWordHiddenByMerge()) {
       return false;
     }
@@ -139,6 +140,37 @@ final class InsertionMerger {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether two authors each replaced one word. It is not in their base if both have seen a
+   * third author remove it.
+   */
+  private boolean hasCompetingReplacements() {
+    return rules != MergeRules.FORMAT_2
+        && hunk.stream()
+            .filter(
+                cell ->
+                    cell.kind == Cell.Kind.WORD
+                        && cell.countHolders(branches) == 0
+                        && cell.listChanges().size() > 1)
+            .anyMatch(
+                cell ->
+                    branches.stream()
+                        .anyMatch(
+                            first ->
+                                branches.stream()
+                                    .anyMatch(
+                                        second ->
+                                            isReplacedUnseen(cell, first, second)
+                                                && isReplacedUnseen(cell, second, first))));
+  }
+
+  private boolean isReplacedUnseen(Cell removed, Branch branch, Branch other) {
+    return removed.listChanges().stream()
+            .anyMatch(each -> each.isAuthored() && branch.hasSeen(each) && !other.hasSeen(each))
+        && hunk.stream()
+            .anyMatch(cell -> cell.isWordPart() && cell.isIn(branch) && !cell.isIn(other));
   }
 
   private static boolean hasChanged(Cell cell, Branch branch, Branch other) {
@@ -317,8 +349,8 @@ final class InsertionMerger {
   }
 
   /**
-   * Returns whether the last of {@code words} forms a quantity with a nonadjacent one, and no branch
-   * has both.
+   * Returns whether the last of {@code words} forms a quantity with a nonadjacent one, and no
+   * branch has both.
    */
   private boolean endsWithMixedQuantity(List<List<Cell>> words) {
     if (rules == MergeRules.FORMAT_2) {

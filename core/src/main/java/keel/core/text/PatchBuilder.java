@@ -33,13 +33,14 @@ final class PatchBuilder {
 
   Patch build(List<Hunk> textHunks) {
     List<Hunk> hunks = new ArrayList<>(textHunks);
+    SideExtender extender = new SideExtender(cells, hunks, heads, sites);
     if (rules != MergeRules.FORMAT_2) {
       for (Cell cell : cells) {
         Node family = cell.range.family();
         marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
       }
       for (MarkMerger marks : marksByFamily.values()) {
-        UndoRecords.revertWithdrawnPromotions(marks.family, cells, heads, sites, patch);
+        UndoRecords.revertWithdrawnPromotions(marks.family, cells, heads, sites, extender, patch);
       }
       addMarks(hunks);
     }
@@ -55,8 +56,8 @@ final class PatchBuilder {
     hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites, rules).addSides(patch));
     if (rules != MergeRules.FORMAT_2) {
       for (MarkMerger marks : marksByFamily.values()) {
-        Confirmations.openOverridden(marks.family, cells, heads, sites, patch);
-        new SideExtender(cells, heads, sites).extendSides(marks.family, hunks, patch);
+        Confirmations.openOverridden(marks.family, cells, heads, sites, extender, patch);
+        extender.extendSides(marks.family, patch);
       }
     }
     return patch;

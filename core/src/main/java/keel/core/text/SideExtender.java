@@ -14,64 +14,75 @@ import keel.core.state.SiteTable;
  * Extends a stored side over the rest of its quantity, if an author who had not seen that side has
  * changed it. A choice then gives the number with the unit that its author saw.
  */
-record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
+record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable sites) {
   /** Bounds the work of a merge in a paragraph whose conflicts nobody resolves. */
   private static final int MAX_ENTRY_COUNT = 8;
 
-  void extendSides(Node family, List<Hunk> hunks, Patch patch) {
+  void extendSides(Node family, Patch patch) {
     for (TextSides entry :
         family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .filter(each -> !each.isClosed() && each.upperFamily() == family.id)
             .filter(each -> !heads.getChange(family, each.id()).isCommon())
             .limit(MAX_ENTRY_COUNT)
             .toList()) {
-      int before = findSpace(family, entry.lower());
-      int after = findSpace(family, entry.upper());
       BitSet viewers = heads.getChange(family, entry.id()).getViewers(heads.size());
-      List<HiddenSide> sides = new SideIndex(family).listOpenSides(entry);
-      int start = findBound(before, -1, sides, viewers);
-      int end = findBound(after, 1, sides, viewers);
-      if ((start == before && end == after)
-          || (start != before && followsSideOfQuantity(family, start))
-          || !sides.stream()
-              .allMatch(
-                  side ->
-                      side.isBetween(
-                          family.id,
-                          start == before ? TextRange.MIN_KEY : entry.lower(),
-                          end == after ? TextRange.MAX_KEY : entry.upper(),
-                          sites))
-          || hunks.stream()
-              .anyMatch(
-                  hunk ->
-                      (hunk.from() < before && start < hunk.to())
-                          || (hunk.from() < end && after < hunk.to()))
-          || patch.removedEntries().stream().anyMatch(item -> item.content().id() == entry.id())) {
-        continue;
+      TextSides open = entry.withSides(new SideIndex(family).listOpenSides(entry));
+      TextSides extended = extendEntry(family, open, viewers);
+      if (!extended.sides().equals(open.sides())
+          && patch.removedEntries().stream().noneMatch(item -> item.content().id() == entry.id())) {
+        patch.removedEntries().add(new Patch.Item<>(family.id, entry));
+        patch.insertedEntries().add(new Patch.Item<>(family.id, extended));
       }
-      List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
-      List<Cell> suffix = end == after ? List.of() : cells.subList(after, end);
-      Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
-      TextSides extended =
-          new TextSides(
-              entry.id(),
-              entry.winner(),
-              prefix.isEmpty() ? entry.lower() : getKey(start, prefix.getFirst().range.lower()),
-              family.id,
-              suffix.isEmpty() ? entry.upper() : getKey(end, suffix.getLast().range.upper()),
-              false,
-              sides.stream()
-                  .map(
-                      side ->
-                          HiddenSide.concatenateSides(
-                              List.of(
-                                  readSide(prefix, viewer, side.author()),
-                                  side,
-                                  readSide(suffix, viewer, side.author()))))
-                  .toList());
-      patch.removedEntries().add(new Patch.Item<>(family.id, entry));
-      patch.insertedEntries().add(new Patch.Item<>(family.id, extended));
     }
+  }
+
+  /** Returns {@code entry} with the rest of its quantity as the heads {@code viewers} have it. */
+  TextSides extendEntry(Node family, TextSides entry, BitSet viewers) {
+    if (entry.upperFamily() != family.id || viewers.isEmpty()) {
+      return entry;
+    }
+    int before = findSpace(family, entry.lower());
+    int after = findSpace(family, entry.upper());
+    List<HiddenSide> sides = entry.sides();
+    int start = findBound(before, -1, sides, viewers);
+    int end = findBound(after, 1, sides, viewers);
+    if ((start == before && end == after)
+        || (start != before && followsSideOfQuantity(family, start))
+        || !sides.stream()
+            .allMatch(
+                side ->
+                    side.isBetween(
+                        family.id,
+                        start == before ? TextRange.MIN_KEY : entry.lower(),
+                        end == after ? TextRange.MAX_KEY : entry.upper(),
+                        sites))
+        // A hunk that lies outside the range is another conflict.
+        || hunks.stream()
+            .anyMatch(
+                hunk ->
+                    (start < hunk.to() && hunk.to() <= before)
+                        || (after < hunk.from() && hunk.from() < end))) {
+      return entry;
+    }
+    List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
+    List<Cell> suffix = end == after ? List.of() : cells.subList(after, end);
+    Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
+    return new TextSides(
+        entry.id(),
+        entry.winner(),
+        prefix.isEmpty() ? entry.lower() : getKey(start, prefix.getFirst().range.lower()),
+        family.id,
+        suffix.isEmpty() ? entry.upper() : getKey(end, suffix.getLast().range.upper()),
+        false,
+        sides.stream()
+            .map(
+                side ->
+                    HiddenSide.concatenateSides(
+                        List.of(
+                            readSide(prefix, viewer, side.author()),
+                            side,
+                            readSide(suffix, viewer, side.author()))))
+            .toList());
   }
 
   /** Returns whether a side ends at the space {@code index}, and takes the next word itself. */
@@ -79,7 +90,9 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
     return isShownSpace(index)
         && family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .filter(entry -> !entry.isClosed())
-            .filter(entry -> entry.sides().stream().anyMatch(side -> Words.mayStartQuantity(side.text())))
+            .filter(
+                entry ->
+                    entry.sides().stream().anyMatch(side -> Words.mayStartQuantity(side.text())))
             .map(TextSides::upper)
             .anyMatch(key -> OrderKeys.compare(cells.get(index).getFirstKey(), key, sites) == 0);
   }
@@ -138,8 +151,9 @@ record SideExtender(List<Cell> cells, Heads heads, SiteTable sites) {
 
   private static boolean changesQuantity(
       List<HiddenSide> sides, String middle, String own, String shown, int step) {
-    return (step > 0 || !Words.isPrefixed(own, shown)) && sides.stream()
-        .anyMatch(side -> Words.changesQuantity(side.text(), middle, own, shown, step > 0));
+    return (step > 0 || !Words.isPrefixed(own, shown))
+        && sides.stream()
+            .anyMatch(side -> Words.changesQuantity(side.text(), middle, own, shown, step > 0));
   }
 
   private boolean isText(int index, TextRange range) {

@@ -72,21 +72,22 @@ public final class UndoRecords {
   public static boolean hasWithdrawnText(Node family, HiddenSide side, SiteTable sites) {
     Text text = side.toText(sites);
     return listEntries(family, WITHDRAWAL_FLAG).stream()
-        .anyMatch(
-            withdrawal ->
-                IntStream.range(0, text.length())
-                    .mapToObj(text::getKey)
-                    .anyMatch(createWithdrawnKeyFilter(withdrawal, sites)));
+        .anyMatch(withdrawal -> hasWithdrawnKey(text, withdrawal, sites));
   }
 
-  static boolean hasFlag(TextSides entry, String flag) {
+  public static boolean hasFlag(TextSides entry, String flag) {
     HiddenSide last = entry.sides().getLast();
     return last.text().equals(flag) && last.sources().isEmpty();
   }
 
   /** Shows the base of each such side, or lists it if the shown text has changed. */
   static void revertWithdrawnPromotions(
-      Node family, List<Cell> cells, Heads heads, SiteTable sites, Patch patch) {
+      Node family,
+      List<Cell> cells,
+      Heads heads,
+      SiteTable sites,
+      SideExtender extender,
+      Patch patch) {
     for (TextSides withdrawal : listEntries(family, WITHDRAWAL_FLAG)) {
       BitSet viewers = heads.getChange(family, withdrawal.id()).getViewers(heads.size());
       HiddenSide base = withdrawal.sides().get(1);
@@ -108,7 +109,8 @@ public final class UndoRecords {
       }
       for (TextSides entry : reverted) {
         List<Cell> range = Confirmations.listCells(entry, family, cells, sites);
-        if (!tryShowBase(cells, range, entry.sides().getFirst(), base, sites)) {
+        if (isChosen(withdrawal, family, sites)
+            || !tryShowBase(cells, range, entry.sides().getFirst(), base, sites)) {
           TextSides opened =
               new TextSides(
                   entry.id(),
@@ -118,7 +120,9 @@ public final class UndoRecords {
                   withdrawal.upper(),
                   false,
                   List.of(base));
-          patch.insertedEntries().add(new Patch.Item<>(family.id, opened));
+          patch
+              .insertedEntries()
+              .add(new Patch.Item<>(family.id, extender.extendEntry(family, opened, viewers)));
         }
       }
     }
@@ -133,6 +137,22 @@ public final class UndoRecords {
     return Confirmations.listCells(withdrawal, family, cells, sites).stream()
         .filter(cell -> cell.isShown && cell.kind == Cell.Kind.WORD && !cell.isInAny(viewers))
         .map(Cell::getFirstKey)
+        .anyMatch(createWithdrawnKeyFilter(withdrawal, sites));
+  }
+
+  /** Returns whether a confirmation has a character that {@code withdrawal} took back. */
+  private static boolean isChosen(TextSides withdrawal, Node family, SiteTable sites) {
+    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(Confirmations::isConfirmation)
+        .anyMatch(
+            entry ->
+                hasWithdrawnKey(
+                    entry.sides().getFirst().toText(family.id, sites), withdrawal, sites));
+  }
+
+  private static boolean hasWithdrawnKey(Text text, TextSides withdrawal, SiteTable sites) {
+    return IntStream.range(0, text.length())
+        .mapToObj(text::getKey)
         .anyMatch(createWithdrawnKeyFilter(withdrawal, sites));
   }
 

@@ -39,7 +39,11 @@ public final class Words {
                   "(?=[0-9]{3}(?![0-9]))(?<=(?<!\\S)[-+−±~<>≤≥(]{0,3}[0-9]{1,3} )",
                   "(?=%s|%s %s|\\S{1,8}(?<![.!?]) %s)(?<=%s )"
                       .formatted(
-                          SUFFIX_REGEX, OPERATOR_REGEX, NUMERAL_REGEX, TOLERANCE_REGEX, OPERAND_REGEX),
+                          SUFFIX_REGEX,
+                          OPERATOR_REGEX,
+                          NUMERAL_REGEX,
+                          TOLERANCE_REGEX,
+                          OPERAND_REGEX),
                   "(?=%s)(?<=%s %s |%s )"
                       .formatted(NUMERAL_REGEX, OPERAND_REGEX, OPERATOR_REGEX, TOLERANCE_REGEX),
                   "(?=%s)(?<=%s \\S{1,8}(?<![.!?]) )".formatted(TOLERANCE_REGEX, OPERAND_REGEX))

@@ -216,7 +216,7 @@ public final class TextConflicts {
     }
     List<Span> spans = new ArrayList<>();
     for (Node host : shown.isEmpty() && hosts.contains(node.id) ? List.of(node) : shown) {
-      spans.add(findSpan(host, side, first, last));
+      spans.addAll(findSpans(host, side, first, last));
     }
     List<Span> deletedSpans = new ArrayList<>(0);
     for (long host : hosts) {
@@ -238,6 +238,27 @@ public final class TextConflicts {
       spans.removeFirst();
     }
     return new Located(item, side.sides(), spans, deletedSpans, renderSpans(spans));
+  }
+
+  /**
+   * Returns two spans if a move and a join have put {@code first} at the end, after {@code last}.
+   */
+  private List<Span> findSpans(Node host, TextSides side, long first, long last) {
+    Span span = findSpan(host, side, first, last);
+    Paragraph paragraph = getParagraph(host);
+    String characters = paragraph.characters;
+    if (nodes.getRules() != MergeRules.FORMAT_2
+        && first != last
+        && paragraph.text.segments().getLast().member().id == first) {
+      int from = paragraph.text.findOffset(last, TextRange.MIN_KEY, sites);
+      int to = paragraph.text.findOffset(last, side.upper(), sites);
+      to = Words.isInsideWord(characters, to) ? Words.findEnd(characters, to) : to;
+      if (from < to && !Words.isInsideWord(characters, from) && to <= span.from()) {
+        return List.of(
+            new Span(host.id, span.from(), characters.length()), new Span(host.id, from, to));
+      }
+    }
+    return List.of(span);
   }
 
   /** The members {@code first} and {@code last} hold the bounds of {@code side}. */

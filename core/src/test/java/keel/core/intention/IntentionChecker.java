@@ -30,6 +30,7 @@ public final class IntentionChecker {
     MARKS,
     EXPONENTS,
     RESOLUTIONS,
+    QUANTITIES,
     TRACED_CHARACTERS,
     SURROGATE_PAIRS,
     TRACED_WORDS,
@@ -52,6 +53,7 @@ public final class IntentionChecker {
                 new TracedCharacterWorkload(TracedCharacterWorkload.FIRST_SUPPLEMENTARY_LETTER);
             case MARKS -> new MarkWorkload();
             case EXPONENTS -> new ExponentWorkload();
+            case QUANTITIES -> new QuantityWorkload();
             case RESOLUTIONS -> new ResolutionWorkload();
             case TRACED_WORDS -> new TracedWordWorkload();
             case HOT_PARAGRAPH -> new HotParagraphWorkload();

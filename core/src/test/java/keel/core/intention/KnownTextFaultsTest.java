@@ -79,7 +79,7 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void conflictOfReversedPartsListsAllItsWords() {
-    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8210589, 8401357, 12002469);
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8210589, 12002469);
   }
 
   @Test
@@ -241,13 +241,34 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void keysBesideARangePutNoUnfinishedWordIntoASide() {
-    assertHistoriesPass(WorkloadType.CHARACTERS, 15000307, 15009341, 15009587, 15022444);
+    assertHistoriesPass(WorkloadType.CHARACTERS, 15000307, 15009587);
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoInsideAConflictInventsNoWord() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 15021016, 15039396);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 15021016);
+  }
+
+  @Test
+  void undoOfAChoiceWithABreakInventsNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 15039396, 16016724);
+  }
+
+  @Test
+  void repeatedLetterIsNoStartOfANewWord() {
+    assertHistoriesPass(WorkloadType.CHARACTERS, 15009341, 15022444);
+  }
+
+  @Test
+  void conflictOfReversedPartsHasBothEnds() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8401357);
+    assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, 16048073);
+  }
+
+  @Test
+  void replacementsOfOneWordByThreeAuthorsShowOne() {
+    assertHistoriesPass(WorkloadType.QUANTITIES, 1624, 1850, 2540, 3898);
   }
 
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {

@@ -263,7 +263,12 @@ class QuantityMergeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Turn 4 bolts to 50 Nm.", "Turn M4 to 50 Nm.", "See 4. - 50 is next.", "Do 4 and 50."})
+  @CsvSource({
+    "Turn 4 bolts to 50 Nm.",
+    "Turn M4 to 50 Nm.",
+    "See 4. - 50 is next.",
+    "Do 4 and 50."
+  })
   void separateNumbersMerge(String text) {
     createPeers(text);
     first.replaceText("t", "4", "6");

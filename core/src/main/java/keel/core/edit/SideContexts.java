@@ -1,0 +1,120 @@
+package keel.core.edit;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.state.Entry.TextSides;
+import keel.core.state.EntryKind;
+import keel.core.state.HiddenSide;
+import keel.core.state.KeyRange;
+import keel.core.state.Node;
+import keel.core.state.OrderKeys;
+import keel.core.text.Patch;
+import keel.core.text.UndoRecords;
+import keel.core.text.Words;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import keel.core.tree.TextConflict.Span;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The <i>context</i> of a resolved conflict is the {@link Surroundings} of its range. The inverse
+ * keeps it as further sides, so that an undo reopens each number with its former unit.
+ */
+record SideContexts(EditContext edit) {
+  private static final String FLAG_TEXT = "\uffffc";
+
+  /** The text before the range, the text after it, and the flag. */
+  private static final int CONTEXT_SIDE_COUNT = 3;
+
+  /** Returns the open {@code item} with its context, if it may have a part of a quantity. */
+  TextSides addContext(Patch.Item<TextSides> item) {
+    TextSides entry = item.content();
+    Node host = findHost(item);
+    Span span = SideRanges.findSpan(edit, host, item);
+    if (span == null) {
+      return entry;
+    }
+    SideReader reader = SideReader.of(NodeText.of(edit.nodes, host), edit.sites);
+    Surroundings words = Surroundings.of(reader.text(), span.from(), span.to());
+    long author = entry.sides().getFirst().author();
+    List<HiddenSide> sides = new ArrayList<>(entry.sides());
+    sides.add(reader.readSide(author, span.from() - words.before().length(), span.from()));
+    sides.add(reader.readSide(author, span.to(), span.to() + words.after().length()));
+    sides.add(new HiddenSide(author, FLAG_TEXT, List.of(), List.of()));
+    return sides.stream().anyMatch(side -> Words.hasDigit(side.text()))
+        ? entry.withSides(sides)
+        : entry;
+  }
+
+  static TextSides removeContext(TextSides entry) {
+    return UndoRecords.hasFlag(entry, FLAG_TEXT)
+        ? entry.withSides(entry.sides().subList(0, entry.sides().size() - CONTEXT_SIDE_COUNT))
+        : entry;
+  }
+
+  /**
+   * Returns {@code reopened} with the context of {@code recorded}; or null if its quantity is
+   * unchanged.
+   */
+  Patch.@Nullable Item<TextSides> extendSides(Patch.Item<TextSides> reopened, TextSides recorded) {
+    if (!UndoRecords.hasFlag(recorded, FLAG_TEXT)) {
+      return null;
+    }
+    Node host = findHost(reopened);
+    Span span = SideRanges.findSpan(edit, host, reopened);
+    if (span == null) {
+      return null;
+    }
+    Revision text = Revision.of(NodeText.of(edit.nodes, host));
+    Surroundings words = Surroundings.of(text, span.from(), span.to());
+    List<HiddenSide> sides = reopened.content().sides();
+    List<HiddenSide> prefix =
+        selectChanged(sides, recorded.sides().get(sides.size()), words.before(), false);
+    List<HiddenSide> suffix =
+        selectChanged(sides, recorded.sides().get(sides.size() + 1), words.after(), true);
+    if (prefix.isEmpty() && suffix.isEmpty()) {
+      return null;
+    }
+    List<HiddenSide> extended = new ArrayList<>();
+    for (HiddenSide side : sides) {
+      List<HiddenSide> parts = new ArrayList<>(prefix);
+      parts.add(side);
+      parts.addAll(suffix);
+      HiddenSide whole = HiddenSide.concatenateSides(parts);
+      extended.add(new HiddenSide(side.author(), whole.text(), whole.marks(), whole.sources()));
+    }
+    return SideRanges.createEntry(
+        edit,
+        text,
+        span.from() - (prefix.isEmpty() ? 0 : words.before().length()),
+        span.to() + (suffix.isEmpty() ? 0 : words.after().length()),
+        recorded.winner(),
+        extended);
+  }
+
+  /** Returns {@code context} if {@code current} lacks a word of its quantity, and else nothing. */
+  private static List<HiddenSide> selectChanged(
+      List<HiddenSide> sides, HiddenSide context, String current, boolean isAfter) {
+    List<String> words = Words.split(context.text());
+    String middle = " ";
+    for (String word : isAfter ? words : words.reversed()) {
+      for (HiddenSide side : sides) {
+        if (Words.changesQuantity(side.text(), middle, word, current, isAfter)) {
+          return List.of(context);
+        }
+      }
+      middle = isAfter ? middle + word + " " : " " + word + middle;
+    }
+    return List.of();
+  }
+
+  private Node findHost(Patch.Item<TextSides> item) {
+    long member =
+        KeyRange.findOwner(
+            edit.nodes.getNode(item.family()),
+            EntryKind.TEXT_BOUNDARY,
+            OrderKeys.getBoundAfter(item.content().lower()),
+            edit.sites);
+    return edit.nodes.getNode(Joins.findHost(edit.nodes, member));
+  }
+}

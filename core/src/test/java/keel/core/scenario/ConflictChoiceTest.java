@@ -1,0 +1,150 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Choices and dismissals against other choices, undos and reverts. */
+class ConflictChoiceTest {
+  private final List<Peer> peers =
+      Scenario.createPeers("R(t'Set 105 Pa on the valve.' u'Use 40 Nm here.' A B n)", 2);
+  private final Peer first = peers.getFirst();
+  private final Peer second = peers.getLast();
+
+  private static String getConflictId(Peer peer) {
+    return peer.document.listConflicts().getFirst().id();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"label", "attribute"})
+  void dismissalConflictsWithAnOppositeChoice(String kind) {
+    assertOppositeChoiceConflicts(kind);
+  }
+
+  /** See journal/bug-opposite-resolutions.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void dismissalOfAMoveConflictsWithAnOppositeChoice() {
+    assertOppositeChoiceConflicts("move");
+  }
+
+  private void assertOppositeChoiceConflicts(String kind) {
+    for (String value : List.of("A", "B")) {
+      Peer peer = value.equals("A") ? first : second;
+      peer.clockMillis += peers.indexOf(peer);
+      switch (kind) {
+        case "label" -> peer.relabelNode("n", value);
+        case "attribute" -> peer.setAttribute("n", "variant", value);
+        default -> peer.moveNode("n", value, 0);
+      }
+    }
+    Peer.synchronize(peers);
+    List<String> expected = List.of("concurrent_" + kind + ":n");
+    String tree = second.renderTree();
+    Id dismissal = second.apply(new Operation.Dismiss(getConflictId(second)));
+    assertThat(second.renderTree()).isEqualTo(tree);
+    assertThat(second.describeConflicts()).isEmpty();
+    second.undoEdit(dismissal);
+    assertThat(second.describeConflicts()).as("after the undo").isEqualTo(expected);
+
+    first.apply(new Operation.Resolve(getConflictId(first), 1));
+    second.apply(new Operation.Dismiss(getConflictId(second)));
+    Peer.synchronize(peers);
+    assertThat(first.describeConflicts()).isEqualTo(expected);
+  }
+
+  @Test
+  void chosenSideStaysShownWhenItsAuthorUndoesItConcurrently() {
+    Id insertion = first.spliceText("u", 4, 0, "1");
+    second.replaceText("u", "40", "82");
+    Peer.synchronize(peers);
+    first.undoEdit(insertion);
+    second.apply(new Operation.Resolve(getConflictId(second), 1));
+    Peer.synchronize(peers);
+
+    assertThat(first.getText("u")).isEqualTo("Use 140 Nm here.");
+    assertThat(first.describeConflicts()).containsExactly("concurrent_text:u");
+  }
+
+  @Test
+  void skippedUndoOfAChoiceKeepsItsParagraphBreak() {
+    first.replaceText("t", "valve.", "V2");
+    Peer.synchronize(peers);
+    first.replaceText("u", "Use", "Apply");
+    second.joinText("u", "t");
+    Peer.synchronize(peers);
+    Id choice = first.apply(new Operation.Resolve(getConflictId(first), 1));
+    first.replaceText("u", "40", "45");
+    String expected = first.renderTree();
+
+    assertThat(first.document.listSkippedNodes(first.undoEdit(choice))).isNotEmpty();
+    assertThat(first.renderTree()).isEqualTo(expected);
+  }
+
+  @Test
+  void revertOfAnotherWordShowsNoExponentOfAHiddenSide() {
+    first.addMark("t", "5", "superscript");
+    second.replaceText("t", "1", "9");
+    Peer.synchronize(peers);
+    second.revertEdits(second.replaceText("t", "valve", "pump"));
+
+    assertThat(second.getText("t")).isEqualTo("Set 905 Pa on the valve.");
+    assertThat(second.describeMarks("t")).isEmpty();
+  }
+
+  @Test
+  void revertOfAnotherWordKeepsTheExponentOfTheShownSide() {
+    first.addMark("t", "5", "superscript");
+    Peer.synchronize(peers);
+    first.replaceText("t", "105", "77");
+    second.clockMillis += 10;
+    second.replaceText("t", "1", "9");
+    Peer.synchronize(peers);
+    second.revertEdits(second.replaceText("t", "valve", "pump"));
+
+    assertThat(second.getText("t")).isEqualTo("Set 905 Pa on the valve.");
+    assertThat(second.describeMarks("t")).containsExactly("superscript:5");
+  }
+
+  @Test
+  void revertOfAnExponentIsSkippedAfterAChangeOfItsDigits() {
+    first.revertEdits(first.addMark("t", "5", "superscript"));
+    assertThat(first.describeMarks("t")).isEmpty();
+
+    Id edit = first.addMark("t", "5", "superscript");
+    first.replaceText("t", "1", "9");
+    assertThat(first.document.listSkippedNodes(first.revertEdits(edit))).hasSize(1);
+    assertThat(first.describeMarks("t")).containsExactly("superscript:5");
+  }
+
+  @Test
+  void revertOfAnExponentAndAChangeOfItsDigitsRestoresTheNumber() {
+    first.revertEdits(first.addMark("t", "5", "superscript"), first.replaceText("t", "1", "9"));
+
+    assertThat(first.getText("t")).isEqualTo("Set 105 Pa on the valve.");
+    assertThat(first.describeMarks("t")).isEmpty();
+  }
+
+  @Test
+  void revertOfAChoiceRestoresTheMarksOfEachReplacedRange() {
+    first.spliceText("u", 5, 0, "7");
+    second.spliceText("u", 6, 0, "3");
+    second.spliceText("u", 4, 0, "2");
+    second.addMark("u", "2", "superscript");
+    second.addMark("u", "3", "superscript");
+    Peer.synchronize(peers);
+    second.revertEdits(second.apply(new Operation.Resolve(getConflictId(second), 1)));
+
+    assertThat(second.document.listConflicts().getFirst().sides())
+        .extracting(Conflict.Side::value)
+        .containsExactly("2403", "470");
+    assertThat(second.describeMarks("u")).containsExactly("superscript:2", "superscript:3");
+  }
+}
