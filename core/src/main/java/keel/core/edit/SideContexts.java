@@ -26,9 +26,8 @@ record SideContexts(EditContext edit) {
   /** The text before the range, the text after it, and the flag. */
   private static final int CONTEXT_SIDE_COUNT = 3;
 
-  /** Returns the open {@code item} with its context, if it may have a part of a quantity. */
-  TextSides addContext(Patch.Item<TextSides> item) {
-    TextSides entry = item.content();
+  /** Returns {@code entry} with the context of the open {@code item}, if they have a number. */
+  TextSides addContext(TextSides entry, Patch.Item<TextSides> item) {
     Node host = findHost(item);
     Span span = SideRanges.findSpan(edit, host, item);
     if (span == null) {
@@ -68,10 +67,11 @@ record SideContexts(EditContext edit) {
     Revision text = Revision.of(NodeText.of(edit.nodes, host));
     Surroundings words = Surroundings.of(text, span.from(), span.to());
     List<HiddenSide> sides = reopened.content().sides();
+    int start = recorded.sides().size() - CONTEXT_SIDE_COUNT;
     List<HiddenSide> prefix =
-        selectChanged(sides, recorded.sides().get(sides.size()), words.before(), false);
+        selectChanged(sides, recorded.sides().get(start), words.before(), false);
     List<HiddenSide> suffix =
-        selectChanged(sides, recorded.sides().get(sides.size() + 1), words.after(), true);
+        selectChanged(sides, recorded.sides().get(start + 1), words.after(), true);
     if (prefix.isEmpty() && suffix.isEmpty()) {
       return null;
     }

@@ -26,7 +26,9 @@ final class SideOperations {
     List<Patch.Item<Entry.TextSides>> items = new ArrayList<>(conflict.entries());
     if (items.size() <= SideRanges.MAX_ENTRY_COUNT) {
       items.replaceAll(
-          item -> new Patch.Item<>(item.family(), new SideContexts(edit).addContext(item)));
+          item ->
+              new Patch.Item<>(
+                  item.family(), new SideContexts(edit).addContext(item.content(), item)));
     }
     for (Patch.Item<Entry.TextSides> item : items) {
       setSideOpen(edit.nodes.getNode(item.family()), item.content(), false);

@@ -354,10 +354,15 @@ record SideReverter(
 
   /** Closes only the side of {@code open}, which is the first of {@code closedSides}. */
   private void closeSide(OpenSide open, List<HiddenSide> closedSides) {
+    TextSides closed = copyEntry(open, closedSides);
+    if (!UndoRecords.isPromotion(closed)) {
+      closed =
+          new SideContexts(edit).addContext(closed, new Patch.Item<>(open.family.id, open.entry));
+    }
     if (open.entry.sides().size() == 1) {
       edit.removeEntry(open.family.id, open.entry.id());
     }
-    sides.setSideOpen(open.family, copyEntry(open, closedSides), false);
+    sides.setSideOpen(open.family, closed, false);
   }
 
   private TextSides copyEntry(OpenSide open, List<HiddenSide> newSides) {
