@@ -85,7 +85,8 @@ final class ConcurrentSplices {
     for (long id : editedIds.longStream().map(textIds).distinct().toArray()) {
       boolean isRevertedEdit = isReverted.test(current.sites.pack(edit.getId()));
       if (isRevertedEdit ? replay.getNodes().findNode(id) == null : baselines.remove(id) != null) {
-        textIds.values().removeAll(LongSet.of(id));
+        // removeAll would remove only the first family with that id.
+        textIds.values().removeIf((long textId) -> textId == id);
       } else if (isRevertedEdit && !baselines.containsKey(id)) {
         NodeSource nodes = replay.getNodes();
         baselines.put(

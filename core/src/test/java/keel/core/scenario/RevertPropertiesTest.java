@@ -32,6 +32,11 @@ class RevertPropertiesTest {
     runHistory(75692);
   }
 
+  @Test
+  void spliceAcrossAJoinIsNotRevertedInPart() {
+    List.of(94299, 132123, 239420, 305182, 592443).forEach(RevertPropertiesTest::runHistory);
+  }
+
   /** Returns the number of reverts that changed the words. */
   private static int runHistory(int seed) {
     Random random = new Random(seed);
