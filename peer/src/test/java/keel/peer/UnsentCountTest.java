@@ -8,7 +8,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import keel.core.NodeContent;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,31 @@ class UnsentCountTest {
     Manuals.copyManual(directory.resolve("backup"), restored);
 
     assertThat(readStoppedCount(restored)).isOne();
+  }
+
+  @Test
+  void editsStayUnsentAfterABackupIsCopiedOverTheDirectory() throws Exception {
+    Path data = directory.resolve("laptop");
+    Path backup = directory.resolve("backup");
+    PeerFixture.createManual(data).close();
+    Manuals.copyManual(data, backup);
+    try (PeerFixture laptop = PeerFixture.startPeer(data, null)) {
+      laptop.insertNode("root", "{'type':'para','text':'Open the valve.'}");
+    }
+    for (String name : List.of("manifest", "peers")) {
+      Files.copy(backup.resolve(name), data.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    try (PeerFixture laptop = PeerFixture.startPeer(data, null)) {
+      assertThat(getCount(laptop)).isOne();
+    }
+    assertThat(readStoppedCount(data)).isOne();
+    try (PeerFixture laptop = PeerFixture.startPeer(data, null);
+        PeerFixture _ =
+            PeerFixture.startPeer(directory.resolve("office"), laptop.getInvitation())) {
+      PeerFixture.waitUntil("the confirmation", () -> getCount(laptop) == 0);
+    }
+    assertThat(readStoppedCount(data)).isZero();
   }
 
   @ParameterizedTest

@@ -4,14 +4,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.HistoryPart;
 import keel.core.Version;
-import keel.core.document.Document;
 import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
 import keel.storage.DifferenceCursor;
@@ -22,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Implements replication's port with a storage replica, which a join supplies later. */
 final class StorageAdapter implements keel.replication.Replica {
   private final Executor worker;
+  private final LocalDevices localDevices;
   private @Nullable Replica replica;
 
   private @Nullable Supplier<CheckpointReceiver> join;
@@ -29,12 +28,17 @@ final class StorageAdapter implements keel.replication.Replica {
   /** Opened ahead of the first download, so that a locked directory is reported at the start. */
   private @Nullable CheckpointReceiver unusedReceiver;
 
-  StorageAdapter(Executor worker) {
+  StorageAdapter(Executor worker, LocalDevices localDevices) {
+    this.localDevices = localDevices;
     this.worker = worker;
   }
 
   void setReplica(Replica replica) {
     this.replica = replica;
+    int deviceId = getDeviceId();
+    if (localDevices.addDevice(deviceId)) {
+      worker.execute(() -> localDevices.writeMarker(deviceId));
+    }
   }
 
   void prepareJoin(Supplier<CheckpointReceiver> join) {
@@ -75,13 +79,7 @@ final class StorageAdapter implements keel.replication.Replica {
 
   @Override
   public long findLocalStartMillis(long site) {
-    return findLocalStartMillis(getReplica().getDocument(), getDeviceId(), site);
-  }
-
-  static long findLocalStartMillis(Document document, int deviceId, long site) {
-    return document.isSiteOfDevice(site, deviceId) && site != document.getRootId().site()
-        ? TimeUnit.MICROSECONDS.toMillis(document.getStartTimestamp(site))
-        : -1;
+    return localDevices.findStartMillis(getReplica().getDocument(), site);
   }
 
   @Override

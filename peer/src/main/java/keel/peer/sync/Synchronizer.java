@@ -59,7 +59,7 @@ public final class Synchronizer {
       StorageEnvironment environment,
       Scheduler scheduler,
       ReplicationListener listener) {
-    StorageAdapter adapter = new StorageAdapter(environment.worker());
+    StorageAdapter adapter = new StorageAdapter(environment.worker(), new LocalDevices(directory));
     adapter.setReplica(replica);
     Synchronizer synchronizer =
         new Synchronizer(directory, adapter, environment, scheduler, listener);
@@ -80,7 +80,7 @@ public final class Synchronizer {
       StorageEnvironment environment,
       Scheduler scheduler,
       ReplicationListener listener) {
-    StorageAdapter adapter = new StorageAdapter(environment.worker());
+    StorageAdapter adapter = new StorageAdapter(environment.worker(), new LocalDevices(directory));
     Synchronizer synchronizer =
         new Synchronizer(directory, adapter, environment, scheduler, listener);
     adapter.prepareJoin(
@@ -110,7 +110,7 @@ public final class Synchronizer {
     return StoredState.countUnsentEdits(
         AddressFile.readFile(directory, ADDRESS_FILE_NAME),
         manual.document().getVersion(),
-        createStartMillisLookup(manual, manual.manifest().deviceId()),
+        createStartMillisLookup(directory, manual, manual.manifest().deviceId()),
         (range, consumer) -> readIntactEdits(manual, range, consumer));
   }
 
@@ -125,15 +125,18 @@ public final class Synchronizer {
         StoredState.addUnconfirmedSites(
             state,
             manual.document().getVersion(),
-            createStartMillisLookup(manual, sourceDeviceId),
+            createStartMillisLookup(copy, manual, sourceDeviceId),
             System.currentTimeMillis());
     if (!Arrays.equals(state, updatedState)) {
       copy.writeSideFile(ADDRESS_FILE_NAME, updatedState);
     }
   }
 
-  private static LongUnaryOperator createStartMillisLookup(StoredManual manual, int deviceId) {
-    return site -> StorageAdapter.findLocalStartMillis(manual.document(), deviceId, site);
+  private static LongUnaryOperator createStartMillisLookup(
+      DataDirectory directory, StoredManual manual, int deviceId) {
+    LocalDevices devices = new LocalDevices(directory);
+    devices.addDevice(deviceId);
+    return site -> devices.findStartMillis(manual.document(), site);
   }
 
   private static void readIntactEdits(

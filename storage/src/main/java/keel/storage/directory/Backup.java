@@ -100,12 +100,19 @@ final class Backup {
             Code.CORRUPT,
             "the copy of " + source + " failed verification: " + report.problems().getFirst());
       }
-      beforeCommit.accept(Recovery.read(target, targetManifest, new SplittableRandom(0)));
+      Recovery recovery = Recovery.read(target, targetManifest, new SplittableRandom(0));
+      beforeCommit.accept(recovery);
+      if (!recovery.history().listUncomposedGaps().isEmpty()) {
+        new TableSpares(target).writeMissingFiles(recovery.checkpoint().store().listTables());
+      }
       DiskFiles.commitRename(target, FileNames.PENDING_MANIFEST, FileNames.MANIFEST);
       return report;
     } catch (IOException | RuntimeException e) {
       DiskFiles.deleteQuietly(target, FileNames.MANIFEST);
-      openFiles.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
+      for (String name : openFiles.keySet()) {
+        DiskFiles.deleteQuietly(target, name);
+        DiskFiles.deleteQuietly(target, TableSpares.getSpareName(name));
+      }
       contents.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
       sideFileNames.forEach(name -> DiskFiles.deleteQuietly(target, name));
       DiskFiles.deleteQuietly(target, FileNames.PENDING_MANIFEST);

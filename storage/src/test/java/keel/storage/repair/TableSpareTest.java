@@ -90,11 +90,12 @@ class TableSpareTest {
   }
 
   @Test
-  void restoredBackupWritesItsOwnSpares() throws IOException {
+  void backupHasSparesAndAStartWritesMissingOnes() throws IOException {
     MemoryDisk backup = new MemoryDisk();
     new DataDirectory(disk).copyTo(new DataDirectory(backup), List.of());
-    assertThat(new TableSpares(backup).listNames()).isEmpty();
+    assertEachTableIsRestored(backup);
 
+    new TableSpares(backup).deleteFiles();
     startPeer(backup);
 
     assertEachTableIsRestored(backup);
