@@ -7,6 +7,7 @@ export const IGNORED_TAGS =
   /^(script|style|head|title|meta|template|noscript|svg|object|iframe|xml)$/;
 /** A smaller shift only aligns a glyph. */
 const MIN_SCRIPT_PIXELS = 2.5;
+const PIXELS_BY_UNIT: Record<string, number> = { em: 16, ch: 8, in: 96, cm: 38, mm: 3.8 };
 const REDUCED_FONT_SIZE = /^(smaller|x+-small|0\.[1-8]\d*em|[1-8]\d(\.\d+)?%)$/;
 
 export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] } {
@@ -60,8 +61,12 @@ function getElevation(element: Element): number {
   if (element.localName !== "span") return 0;
   if (verticalAlign.endsWith("top") && REDUCED_FONT_SIZE.test(fontSize)) return 1;
   const [length, sign] = position === "relative" && top ? [top, -1] : [verticalAlign, 1];
-  const pixels = parseFloat(length) * (length.endsWith("em") ? 16 : 1);
+  const pixels = parsePixels(length);
   return Math.abs(pixels) >= MIN_SCRIPT_PIXELS ? sign * pixels : 0;
+}
+
+export function parsePixels(length: string): number {
+  return parseFloat(length) * (PIXELS_BY_UNIT[length.slice(-2)] ?? 1);
 }
 
 /** A style overrides the tag: Google Docs wraps everything in a `b` of normal weight. */

@@ -1,5 +1,6 @@
 /** Parses pasted HTML into an inert document whose text is what its source program showed as valid. */
 import { parseDocument } from "../html-document";
+import { parsePixels } from "./html-inline";
 import { formatMath } from "./mathml";
 
 /** Spreadsheets and word processors set these through classes too. */
@@ -17,6 +18,13 @@ const INLINED_PROPERTIES = [
   "font-size",
   "font-variant-position",
   "visibility",
+  "float",
+  "width",
+  "min-width",
+  "margin-left",
+  "margin-right",
+  "padding-left",
+  "padding-right",
 ];
 
 /** The characters that the Symbol font draws for the codes from 0x20 and from 0xA0. */
@@ -32,6 +40,8 @@ const WINGDINGS_CODES = "ßàáâçèéêóûüýþo¨nl§ØJL";
 const WINGDINGS_CHARACTERS = "←→↑↓⬅➔⬆⬇⇔✗✓☒☑□◻■●▪➢☺☹";
 /** Word also writes a Symbol character as its code plus this. */
 const PRIVATE_USE_OFFSET = 0xf000;
+/** A smaller gap is kerning, or the padding of a highlight. */
+const MIN_GAP_PIXELS = 3;
 const WORD_COMMENTS = ".msocomanchor, .msocomtxt, [style*='comment-list']";
 
 export function parseStyledHtml(html: string): HTMLElement {
@@ -45,6 +55,11 @@ export function parseStyledHtml(html: string): HTMLElement {
   for (const math of body.querySelectorAll("math")) {
     const isAfterDigit = /\d$/.test(math.previousSibling?.textContent ?? "");
     math.replaceWith((isAfterDigit ? " " : "") + formatMath(math));
+  }
+  for (const select of body.querySelectorAll("select")) {
+    const shown = select.multiple || select.size > 1 ? select.options : select.selectedOptions;
+    const labels = [...shown].map(({ label }) => label);
+    select.replaceChildren(` ${labels.join(", ")} `);
   }
   inlineStyles(body, sheet);
   removeHiddenCells(body);
@@ -117,6 +132,38 @@ function normalizeText(element: HTMLElement, inheritedFont: string, inheritsRemo
     if (child instanceof HTMLElement) normalizeText(child, font, isRemoved);
     if (child instanceof Text) child.data = isRemoved ? "" : decodeFont(child.data, font);
   }
+  if (!isRemoved) separateInlineBoxes(element);
+}
+
+/** Inserts a space between adjacent children of `parent` that only their styles separate. */
+function separateInlineBoxes(parent: HTMLElement): void {
+  let previous: ChildNode | undefined;
+  let isSeparated = false;
+  for (const child of [...parent.childNodes]) {
+    if (!(child instanceof Text || child instanceof HTMLElement)) continue;
+    isSeparated ||= hasGap(child, "Left");
+    if (child.textContent !== "") {
+      const edges = (previous?.textContent?.slice(-1) ?? " ") + child.textContent.charAt(0);
+      if (isSeparated && /^[^\s([][^\s.,;:)\]]$/.test(edges)) child.before(" ");
+      previous = child;
+      isSeparated = false;
+    }
+    isSeparated ||= hasGap(child, "Right");
+  }
+}
+
+/** Whether the styles of `node`, or of its outermost descendants on `side`, leave a gap there. */
+function hasGap(node: Node | null, side: "Left" | "Right"): boolean {
+  if (!(node instanceof HTMLElement) || isHidden(node)) return false;
+  const { style } = node;
+  const width = style.display.startsWith("inline-") ? [style.width, style.minWidth] : [];
+  return (
+    !["", "none"].includes(style.cssFloat) ||
+    [style[`margin${side}`], style[`padding${side}`], ...width].some(
+      (length) => parsePixels(length) >= MIN_GAP_PIXELS,
+    ) ||
+    hasGap(side === "Left" ? node.firstChild : node.lastChild, side)
+  );
 }
 
 /** Whether `element` is an inline container that shows its children stacked, or with space between. */
