@@ -55,11 +55,11 @@ export function outdentItems(draft: Draft): void {
     );
   if (
     [...items, ...later].some(hasOtherValue) ||
-    (afterList.length > 0 && readConditions([last, parent])) ||
-    (later.length > 0 && readConditions([last]))
+    (afterList.length > 0 && readConditions([last, parent, owner])) ||
+    (later.length > 0 && readConditions([last, owner]))
   ) {
     draft.refusal =
-      "This was not outdented, because conditions or flags would come to cover other text.";
+      "This was not outdented, because it would change the conditions or flags of other text.";
     return;
   }
   for (const item of [...items, ...later]) draft.addMissingAttributes(item, conditions);

@@ -1,0 +1,19 @@
+/** An outdent changes no condition of the content that it takes along. */
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { pressKeys } from "../support/shell";
+import { createDita, test } from "./open-import";
+
+for (const [name, content] of [
+  ["substep", "<ol><li>Vent</li><li>Drain</li></ol>"],
+  ["warning", "<ol><li>Vent</li></ol><note>Hot</note>"],
+]) {
+  test(`a following ${name} keeps the condition of its step`, async ({ openImport }) => {
+    const section = await openImport(createDita(`<ol><li product="tug">Open${content}</li></ol>`));
+    const expected = await section.peer.exportNodes();
+    await section.selectText("|Vent");
+    await pressKeys(section.page, "Shift+Tab");
+    await waitUntilSaved(section.page);
+    expect(await section.peer.exportNodes()).toEqual(expected);
+    await expect(section.page.locator("#notices")).toContainText("not outdented");
+  });
+}
