@@ -1,7 +1,15 @@
 /** Commands on imported blocks keep their reuses, conditions and columns. */
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { pressKeys } from "../support/shell";
-import { copyText, createDita, createDocBook, expectPrinted, pasteAt, test } from "./open-import";
+import {
+  copyText,
+  createDita,
+  createDocBook,
+  expectPrinted,
+  formatTable,
+  pasteAt,
+  test,
+} from "./open-import";
 import type { OpenSection } from "./open-section";
 import { clickAction, sendClipboardEvent } from "./support";
 
@@ -129,6 +137,49 @@ test("a paste into an omitted middle entry is refused, and loses nothing", async
   await expectRefusal(section, "has no cell", () =>
     sendClipboardEvent(section.page, "paste", { "text/plain": "M12\t85\n" }),
   );
+});
+
+const formatRow = (attributes: string, ...values: string[]) =>
+  `<row ${attributes}>${values.map((value) => `<entry>${value}</entry>`).join("")}</row>`;
+
+test("column commands apply to each group under the same headings", async ({ openImport }) => {
+  const formatGroup = (head: string, ...values: string[]) =>
+    `<tgroup cols="3">${head}<tbody>${formatRow("", ...values)}</tbody></tgroup>`;
+  const head = `<thead>${formatRow("", "Bolt", "Dry", "Oiled")}</thead>`;
+  const groups =
+    formatGroup(head, "M8", "25", "20") +
+    formatGroup("", "M10", "50", "40") +
+    formatGroup(head, "M12", "80", "65");
+  const section = await openImport(createDocBook(`<informaltable>${groups}</informaltable>`));
+  await section.selectText("|25");
+  await clickAction(section.page, "Move column right");
+  await expectPrinted(section, "Bolt Oiled Dry M8 20 25 M10 40 50 Bolt Dry Oiled M12 80 65");
+  await section.undoStep();
+  await section.selectText("|50");
+  await clickAction(section.page, "Delete column");
+  await expectPrinted(section, "Bolt Oiled M8 20 M10 40 Bolt Dry Oiled M12 80 65");
+});
+
+test("copy, paste and Enter put no value into a reused row, or under another heading", async ({
+  openImport,
+}) => {
+  const rows =
+    formatRow("", "M10", "50", "40") +
+    formatRow('conref="#a/r"', "") +
+    formatRow("", "M12", "80", "65");
+  const section = await openImport(
+    createDita(formatTable(3, rows) + formatTable(3, formatRow('id="r"', "M8", "25", "20"))),
+  );
+  await section.selectText("|50", "65|");
+  await expectRefusal(section, "Nothing was copied", () =>
+    sendClipboardEvent(section.page, "cut", {}),
+  );
+  await expectRefusal(section, "Nothing was pasted", () =>
+    sendClipboardEvent(section.page, "paste", { "text/plain": "51\n26\n81\n" }),
+  );
+  await section.selectText("50|");
+  await pressKeys(section.page, "Enter", ..."81");
+  await expectPrinted(section, "M10 50 40 M8 25 20 M12 81 65");
 });
 
 const formatSegmentedList = (dry: string) =>

@@ -1,9 +1,16 @@
 /** A change acts on what its user saw, however long it waits for the peer or in a dialog. */
 import type { Operation } from "../../src/api/types";
+import { createTextPosition } from "../../src/page/model/anchors";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { createSection, getRow, indexNodes, openPanel, pressKeys } from "../support/shell";
 import { createLine, test, type OpenSection } from "./open-section";
-import { clickAction, createParagraph, createTable, sendClipboardEvent } from "./support";
+import {
+  clickAction,
+  createParagraph,
+  createTable,
+  selectRange,
+  sendClipboardEvent,
+} from "./support";
 
 /** Runs `input` while the peer is down. The peer has `operation` before the tab sends its queue. */
 async function raceQueue(
@@ -45,6 +52,69 @@ test("a queued digit conflicts with a colleague's exponent", async ({ openSectio
   expect(exported.marks ?? []).toEqual([]);
   expect(exported.conflicts!.flatMap(({ values }) => values)).toEqual(["206", "106"]);
 });
+
+for (const isRaised of [false, true]) {
+  test(`a queued ${isRaised ? "removal" : "addition"} of an exponent conflicts with a colleague's digit`, async ({
+    openSection,
+  }) => {
+    const marks = isRaised ? [{ from: 8, to: 9, type: "superscript", attributes: {} }] : [];
+    const section = await openSection(createParagraph("Top"), {
+      ...createParagraph("Limit 106 Pa"),
+      marks,
+    });
+    const { page, peer } = section;
+    const node = await peer.findNodeId("Limit 106 Pa");
+    await section.selectText("Top|");
+    const toggleExponent = async () => {
+      // The page is read after this key is saved, and before the mark is sent.
+      await pressKeys(page, "s");
+      await selectRange(page, createTextPosition(node, 8), createTextPosition(node, 9));
+      await clickAction(page, "Superscript");
+    };
+    await raceQueue(section, toggleExponent, {
+      op: "text",
+      node,
+      offset: 6,
+      delete: 1,
+      insert: "2",
+    });
+    const exported = (await peer.exportNodes()).find(({ id }) => id === node)!;
+    expect(exported.text).toBe("Limit 206 Pa");
+    expect(exported.marks ?? []).toHaveLength(marks.length);
+    expect(exported.conflicts!.flatMap(({ values }) => values)).toEqual(["206", "106"]);
+  });
+}
+
+const repeatKey = (key: string, count: number) => Array<string>(count).fill(key);
+
+const KEYS_AFTER_JOIN: [keys: string[], expected: string][] = [
+  [["Backspace", ..."; "], "Stop it; |Vent|Open at 4 bar."],
+  [[" ", "End", ...repeatKey("ArrowLeft", 5), "Backspace", "6"], "Stop it. |Vent|Open at 6 bar."],
+  [["End", ..." Wait.", "Enter", ..."Fill"], "Stop it.|Vent|Open at 4 bar. Wait.|Fill"],
+  [["Enter", "End", ..." Wait."], "Stop it.|Vent|Open at 4 bar. Wait."],
+  [["ArrowLeft", ...repeatKey("Shift+ArrowRight", 5), ";"], "Stop it;|Vent| at 4 bar."],
+  [[...repeatKey("ArrowRight", 5), "Enter", "End", "!"], "Stop it.|Vent|Open |at 4 bar.!"],
+  [[...repeatKey("ArrowLeft", 3), "Enter", "End", "!"], "Stop |it.|Vent|Open at 4 bar.!"],
+];
+
+for (const [keys, expected] of KEYS_AFTER_JOIN) {
+  test(`keys after a refused join give "${expected}"`, async ({ openSection }) => {
+    const steps = ["Stop it.", "Open at 4 bar."].map((text) => createLine("step", text));
+    const section = await openSection(createLine("procedure", "", ...steps));
+    const { page, peer } = section;
+    const { id: after, parent } = await peer.api.getNode(await peer.findNodeId("Stop it."));
+    await section.selectText("|Open at 4 bar.");
+    const operation = {
+      op: "insert",
+      parent: parent!,
+      after,
+      node: createLine("step", "Vent"),
+    } as const;
+    await raceQueue(section, () => pressKeys(page, "Backspace", ...keys), operation);
+    await section.expectExport("procedure:", ...expected.split("|").map((text) => ` step:${text}`));
+    expect(await peer.api.requestJson("GET", "/conflicts", {})).toMatchObject({ items: [] });
+  });
+}
 
 test("a queued step keeps its position after its sibling is indented", async ({ openSection }) => {
   const steps = ["Stop", "Close", "Open"].map((text) => createLine("step", text));

@@ -195,3 +195,30 @@ for (const [target, text] of [
     await pair.expectText(corrected.replace("to ", "to max "));
   });
 }
+
+test("a typist continues their own hidden number after their peer restarts", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(createManual(createParagraph("Use  Nm")));
+  const node = await first.findNodeId("Use  Nm");
+  const page = await openEditor(first, "Ann", node);
+  await page.clock.setFixedTime(Date.now());
+  await placeCaret(page, node, 4);
+  await editConcurrently(first, second, async () => {
+    await page.keyboard.type("1");
+    await waitUntilSaved(page);
+    await second.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+  });
+  await expectTexts(page, ["Use 346 Nm"]);
+  await page.route("**/api/v1/edits", (route) => route.abort());
+  await Promise.all([page.waitForRequest("**/api/v1/edits"), page.keyboard.type("2")]);
+  await page.keyboard.type("5");
+  await first.kill();
+  await first.start();
+  await page.unrouteAll({ behavior: "wait" });
+  await waitUntilSaved(page);
+  const { text, conflicts } = (await first.exportNodes()).find(({ id }) => id === node)!;
+  expect(text).toBe("Use 125 Nm");
+  expect(conflicts!.flatMap(({ values }) => values)).toContain("346");
+});

@@ -9,6 +9,7 @@ import {
   createSpanAttributes,
   findGridCell,
   getColumnName,
+  hasReusedRow,
   readGrid,
 } from "../model/grid";
 import type { Grid, GridCell } from "../model/grid";
@@ -42,9 +43,22 @@ export function copySelection(draft: Draft): CopiedNode[] | undefined {
     draft.refusal =
       "The subsections that are shown as links were not copied. Open each to copy it.";
   }
+  if (dividesReusedRow(draft, extent)) {
+    draft.refusal = "Nothing was copied: a reused row can only be copied with all its columns.";
+    return undefined;
+  }
   if (extent.listCrossedWindows().length === 0) return new Copier(draft, extent).copySelection();
   draft.refusal =
     "Nothing was copied: the selection holds a table or list that is too long. Move it in the outline.";
+}
+
+function dividesReusedRow({ model }: Draft, { rectangle }: SelectionExtent): boolean {
+  if (!rectangle) return false;
+  const bounds = computeBounds(rectangle.cells);
+  return (
+    bounds.columnSpan < computeBounds(rectangle.grid.cells).columnSpan &&
+    hasReusedRow(model, rectangle.grid, bounds)
+  );
 }
 
 /** Returns the copy, and the page's nodes that were deleted whole; undefined after a refusal. */

@@ -10,6 +10,7 @@ import {
   findGridCell,
   findOmittedEntryType,
   formatSlot,
+  hasReusedRow,
   indexSlots,
   layOutEntries,
   readGrid,
@@ -114,6 +115,9 @@ function findObstacle(draft: Draft, grid: Grid, values: PastedValue[]): string |
     grid.table.columns && (!window || window.from + children.length >= window.totalCount);
   if (pasted.rowIndex + pasted.rowSpan > grid.rows.length && !canGrow) {
     return `Nothing was pasted: this table takes at most ${grid.rows.length - pasted.rowIndex} rows here at a time.`;
+  }
+  if (hasReusedRow(draft.model, grid, pasted)) {
+    return "Nothing was pasted: a reused row is in the way. Click it to edit it where it is written.";
   }
   const targets = indexSlots(grid.cells);
   const isCovered = (value: Area) =>

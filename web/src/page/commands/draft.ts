@@ -1,6 +1,12 @@
 import type { Attributes, Mark, NewNode, NodeId } from "../../api/types";
 import type { Deletion, DeletionSize } from "../../deletion-size";
-import { clampOffset, createAnchor, createTextPosition, isSameField } from "../model/anchors";
+import {
+  clampOffset,
+  createAnchor,
+  createTextAnchor,
+  createTextPosition,
+  isSameField,
+} from "../model/anchors";
 import type { Field, Position } from "../model/anchors";
 import {
   addReuseId,
@@ -21,8 +27,10 @@ import type { PageSession } from "../sync/session";
 import type { EditedValue } from "./value-marks";
 
 import {
+  computeOwnVersion,
   continueRun,
   findContestedOrigin,
+  findHiddenVersion,
   isAtPosition,
   resumeRun,
   type TypingRun,
@@ -222,8 +230,19 @@ export class Draft {
   }
 
   addMark(node: NodeId, from: number, to: number, { type, attributes }: Markup): void {
-    const runs = sliceRuns(this.getNode(node).runs, from, to);
-    this.addChange({ kind: "mark", node, runs, type, attributes });
+    this.addChange({ kind: "mark", ...this.describeMarkRange(node, from, to), type, attributes });
+  }
+
+  /** A mark on a part of a number changes its value, so the peer must know the seen number. */
+  private describeMarkRange(node: NodeId, from: number, to: number) {
+    const { text, runs } = this.getNode(node);
+    const range = { node, runs: sliceRuns(runs, from, to) };
+    const word =
+      text.slice(0, from).split(/\s/).at(-1)! +
+      text.slice(from, to) +
+      text.slice(to).split(/\s/, 1)[0]!;
+    if (word.length === to - from || /\s/.test(word) || !/\p{N}/u.test(word)) return range;
+    return { ...range, anchor: createTextAnchor(node, runs, from), seen: this.copyText(node) };
   }
 
   /**
@@ -246,8 +265,12 @@ export class Draft {
   }
 
   removeMarks(node: NodeId, from: number, to: number, type: string): void {
-    const runs = sliceRuns(this.getNode(node).runs, from, to);
-    this.addChange({ kind: "mark", node, runs, type, attributes: null });
+    this.addChange({
+      kind: "mark",
+      ...this.describeMarkRange(node, from, to),
+      type,
+      attributes: null,
+    });
   }
 
   private setLabel(node: NodeId, label: string): void {
@@ -278,15 +301,19 @@ export class Draft {
         const merged = last.text.slice(0, from - own.from) + text + last.text.slice(to - own.from);
         if (to < own.to || last.cursor !== cursor) this.run = undefined;
         this.session.withdrawIntents(1);
-        if (merged !== "" || last.removed.length > 0) this.addChange({ ...last, text: merged });
+        if (merged !== "" || last.removed.length > 0) this.addSplice({ ...last, text: merged });
         return;
       }
     }
     const anchor = createAnchor(this.model, createTextPosition(node, from));
     const removed = sliceRuns(runs, from, to);
     const seen = this.copyText(node);
-    const origin = from === to ? findContestedOrigin(run, anchor, seen.text) : undefined;
-    this.addChange({
+    const origin =
+      from === to
+        ? (findContestedOrigin(run, anchor, seen.text) ??
+          findHiddenVersion(run, this.getNode(node), to))
+        : undefined;
+    this.addSplice({
       kind: "splice",
       anchor,
       removed,
@@ -296,6 +323,11 @@ export class Draft {
       cursor,
       ...origin,
     });
+  }
+
+  private addSplice(splice: Extract<Change, { kind: "splice" }>): void {
+    if (this.run) this.run.ownVersion = computeOwnVersion(splice);
+    this.addChange(splice);
   }
 
   /** Returns the run of typing that the next key at the caret continues, if any. */

@@ -1,6 +1,7 @@
 /** Joining the text of two neighbouring nodes. */
 import { createAnchor, type Field } from "../model/anchors";
 import { getSiblingId, omitIds, type PageNode } from "../model/page-model";
+import { sliceRuns } from "../model/runs";
 import { isListCell } from "../model/selection";
 import { getRole } from "../model/vocabulary";
 import type { Draft } from "./draft";
@@ -30,7 +31,13 @@ export function joinText(draft: Draft, first: Field, second: Field): void {
     draft.refusal = "These texts were not joined, because they have different conditions or flags.";
     return;
   } else if (source.state === "live" && target.state === "live") {
-    draft.addChange({ kind: "joinText", anchor: createAnchor(draft.model, end), node: source.id });
+    draft.addChange({
+      kind: "joinText",
+      anchor: createAnchor(draft.model, end),
+      node: source.id,
+      runs: sliceRuns(source.runs, 0),
+      isSibling: source.parent === target.parent,
+    });
   } else {
     draft.refusal = "Restore this text before you join it.";
     return;

@@ -1,7 +1,14 @@
 /** Moving between cells, and row, column and span commands. The peer plans the latter. */
 import type { NewNode, NodeId } from "../../api/types";
 import { createTextPosition, isSameField, type Position } from "../model/anchors";
-import { computeBounds, findGridCell, readGrid, type Grid } from "../model/grid";
+import {
+  computeBounds,
+  findGridCell,
+  hasReusedRow,
+  readGrid,
+  type Grid,
+  type GridCell,
+} from "../model/grid";
 import {
   findTable,
   getParent,
@@ -34,10 +41,15 @@ export function findCell(model: PageModel, id: NodeId): CellLocation | undefined
 export function moveToNextCell(draft: Draft, direction: -1 | 1): boolean {
   const { grid, cell } = findGridCell(draft.model, draft.node.id) ?? {};
   if (!grid) return false;
-  const next = grid.cells[grid.cells.indexOf(cell!) + direction];
+  const cells = grid.cells.filter((other) => isEditable(draft.model, grid, other));
+  const next = cells[cells.indexOf(cell!) + direction];
   if (next) selectCell(draft, next);
   else if (direction > 0) moveToNewRow(draft, grid, 0);
   return true;
+}
+
+function isEditable(model: PageModel, grid: Grid, cell: GridCell): boolean {
+  return !hasReusedRow(model, grid, { ...cell, rowSpan: 1 });
 }
 
 /** Whether Enter goes to the cell below. An imported cell may hold its value in one paragraph. */
@@ -60,12 +72,14 @@ export function isCellValue(draft: Draft): boolean {
 export const moveToCellBelow: Command = (draft) => {
   const { grid, cell } = findGridCell(draft.model, draft.node.id) ?? {};
   if (!grid || !cell) return;
-  const below = grid.cells.find(
-    ({ rowIndex, columnIndex, columnSpan }) =>
-      rowIndex > cell.rowIndex &&
-      columnIndex <= cell.columnIndex &&
-      cell.columnIndex < columnIndex + columnSpan,
-  );
+  const below = grid.cells
+    .filter((other) => isEditable(draft.model, grid, other))
+    .find(
+      ({ rowIndex, columnIndex, columnSpan }) =>
+        rowIndex > cell.rowIndex &&
+        columnIndex <= cell.columnIndex &&
+        cell.columnIndex < columnIndex + columnSpan,
+    );
   if (below) selectCell(draft, below);
   else moveToNewRow(draft, grid, cell.columnIndex);
 };
@@ -160,7 +174,42 @@ export function runTableAction(draft: Draft, action: TableAction): void {
     if (endRow) plan.end = { row: endRow.id, column: endColumn.id };
   }
   const command = { ...plan, row: row.id, column: table.columns![cell.columnIndex]!.id };
+  addTableCommand(draft, table, command);
+}
+
+/** A column command applies to each `tgroup` that is read under the same headings as `table`. */
+function addTableCommand(draft: Draft, table: PageNode, command: TableCommand): void {
   draft.addChange({ kind: "table", table: table.id, command });
+  if (!command.command.endsWith("Column")) return;
+  const columnIndex = table.columns!.findIndex(({ id }) => id === command.column);
+  for (const group of listAlignedGroups(draft.model, table)) {
+    const [row, column] = [listRows(draft.model, group)[0]?.id, group.columns![columnIndex]!.id];
+    if (row)
+      draft.addChange({ kind: "table", table: group.id, command: { ...command, row, column } });
+  }
+}
+
+/** A `tgroup` without headings continues the previous one, if that has as many columns. */
+function listAlignedGroups(model: PageModel, table: PageNode): PageNode[] {
+  if (table.type !== "tgroup") return [];
+  const sequences: PageNode[][] = [];
+  const hasHeadings = (group: PageNode) =>
+    listChildren(model, group).some(({ type }) => type === "thead");
+  for (const group of listChildren(model, getParent(model, table)!).filter(
+    ({ columns }) => columns,
+  )) {
+    const first = sequences.at(-1)?.[0];
+    const continues =
+      first &&
+      hasHeadings(first) &&
+      !hasHeadings(group) &&
+      first.columns!.length === group.columns!.length;
+    if (continues) sequences.at(-1)!.push(group);
+    else sequences.push([group]);
+  }
+  return sequences
+    .find((groups) => groups.some(({ id }) => id === table.id))!
+    .filter(({ id }) => id !== table.id);
 }
 
 /** Deletes each row, or each column, in which a selected cell starts. */
@@ -190,7 +239,7 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
       row: grid.rows[rowIndex]!.id,
       column: grid.table.columns![columnIndex]!.id,
     };
-    draft.addChange({ kind: "table", table: grid.table.id, command });
+    addTableCommand(draft, grid.table, command);
   }
 }
 

@@ -3,18 +3,25 @@
  * merges a run with a colleague's keys at the same point as if both had been typed offline.
  */
 import { createRandomKey } from "../../api/client";
-import type { Anchor, Position } from "../model/anchors";
+import { createTextAnchor, type Anchor, type Position } from "../model/anchors";
 import type { PageNode } from "../model/page-model";
-import { hasSameCharacters, sliceRuns } from "../model/runs";
-import type { SeenText } from "../sync/intents";
+import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
+import { isLocalId, type Change, type SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
+
+interface SeenCaret {
+  anchor: Anchor;
+  seen: SeenText;
+}
 
 export interface TypingRun {
   cursor: string;
   /** The time of the latest splice, or before the first, that of a colleague's typing at the caret. */
   changeMillis?: number;
   /** Until the first splice: the caret and its text before that typing. */
-  origin?: { anchor: Anchor; seen: SeenText; revision?: string };
+  origin?: SeenCaret & { revision?: string };
+  /** The caret and its text after the latest splice, without what colleagues have typed since. */
+  ownVersion?: SeenCaret;
   /** The latest splice's cursor and resulting text, if it ended in a word or only deleted. It outlasts a pause. */
   unfinishedWord?: { cursor: string; text: string; isDeletion: boolean };
 }
@@ -44,14 +51,57 @@ export function resumeRun(
   from: number,
   to: number,
 ): TypingRun | undefined {
-  const isDisputed = node.conflicts?.some(
-    (conflict) => conflict.kind === "concurrent_text" && conflict.from <= to && to <= conflict.to,
-  );
   const word = run.unfinishedWord;
   // While the page shows no change, the peer may already have a conflict.
-  if (word && from === to && (isDisputed ? !word.isDeletion : node.text === word.text))
-    return { cursor: word.cursor };
+  if (word && from === to && (isDisputed(node, to) ? !word.isDeletion : node.text === word.text))
+    return { cursor: word.cursor, ownVersion: run.ownVersion };
   return isExpired(run) ? undefined : run;
+}
+
+function isDisputed({ conflicts = [] }: PageNode, offset: number): boolean {
+  return conflicts.some(
+    ({ kind, from, to }) => kind === "concurrent_text" && from <= offset && offset <= to,
+  );
+}
+
+/** Returns the caret and the text that `splice` gives its author. */
+export function computeOwnVersion(
+  splice: Extract<Change, { kind: "splice" }>,
+): SeenCaret | undefined {
+  const { anchor, seen, removed, source, text } = splice;
+  if (!seen || text === "") return undefined;
+  const to = removed.reduce((sum, { length }) => sum + length, anchor.offset);
+  const runs = [
+    ...sliceRuns(seen.runs, 0, anchor.offset),
+    { source, start: 0, length: text.length },
+    ...sliceRuns(seen.runs, to),
+  ];
+  return {
+    anchor: createTextAnchor(anchor.node, runs, anchor.offset + text.length),
+    seen: { text: seen.text.slice(0, anchor.offset) + text + seen.text.slice(to), runs },
+  };
+}
+
+/**
+ * Returns the own version of `run` if a conflict at `offset` hides some of the word that it is
+ * typing. A peer that has restarted no longer knows the cursor, and would extend the shown word.
+ */
+export function findHiddenVersion(
+  run: TypingRun,
+  node: PageNode,
+  offset: number,
+): SeenCaret | undefined {
+  if (run.origin || run.ownVersion?.anchor.node !== node.id || !node.conflicts) return undefined;
+  const { anchor, seen } = run.ownVersion;
+  const lastShown = findRanges(sliceRuns(seen.runs, 0, anchor.offset), node.runs).at(-1);
+  const hiddenEnd = lastShown?.to === anchor.offset ? lastShown.from : anchor.offset;
+  // The page shows unsaved keys behind the colleague's word, also after a space.
+  const [next] = sliceRuns(seen.runs, hiddenEnd, anchor.offset);
+  const continuesHidden =
+    !next || isLocalId(next.source) || !/\s/.test(seen.text.slice(hiddenEnd, anchor.offset));
+  return hiddenEnd > 0 && continuesHidden && isDisputed(node, offset - (anchor.offset - hiddenEnd))
+    ? structuredClone(run.ownVersion)
+    : undefined;
 }
 
 function isExpired({ changeMillis, origin }: TypingRun): boolean {
@@ -63,7 +113,11 @@ function isExpired({ changeMillis, origin }: TypingRun): boolean {
 
 /** Returns what `run` becomes when the page has changed, and its caret is `anchor`. */
 export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): TypingRun {
-  const restartRun = () => ({ ...startRun(session, anchor), unfinishedWord: run.unfinishedWord });
+  const restartRun = () => ({
+    ...startRun(session, anchor),
+    unfinishedWord: run.unfinishedWord,
+    ownVersion: run.ownVersion,
+  });
   if (isExpired(run)) return restartRun();
   if (!run.origin) return run;
   const text = session.model.nodes.get(anchor.node)?.text ?? "";

@@ -36,8 +36,12 @@ const MAX_LEFT_RUN_COUNT = 8;
 export function createAnchor(model: PageModel, { node, field, offset }: Position): Anchor {
   const { label, runs = [] } = model.nodes.get(node) ?? {};
   if (field === "label") return { node, field, offset, label, left: [], right: [] };
+  return createTextAnchor(node, runs, offset);
+}
+
+export function createTextAnchor(node: NodeId, runs: readonly Run[], offset: number): Anchor {
   const left = sliceRuns(runs, 0, offset).slice(-MAX_LEFT_RUN_COUNT);
-  return { node, field, offset, left, right: sliceRuns(runs, offset, offset + 1) };
+  return { node, field: "text", offset, left, right: sliceRuns(runs, offset, offset + 1) };
 }
 
 /** Returns where `anchor` is now, or null if `model` lacks its node. */

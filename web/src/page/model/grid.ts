@@ -53,6 +53,13 @@ export function readGrid(model: PageModel, table: PageNode): Grid {
   return { table, rows, cells };
 }
 
+/** Returns whether `area` has a row whose cells are written elsewhere, and shown by reference. */
+export function hasReusedRow(model: PageModel, { rows }: Grid, area: Area): boolean {
+  return rows
+    .slice(area.rowIndex, area.rowIndex + area.rowSpan)
+    .some((row) => [row, model.nodes.get(row.parent!)].some((node) => node?.presentation?.reused));
+}
+
 function layOutRows(model: PageModel, table: PageNode, rows: PageNode[]): GridCell[] {
   const propertyColumns = listPropertyColumns(model, table);
   const columnIndexes = new Map<string | undefined, number>();
@@ -68,7 +75,11 @@ function layOutRows(model: PageModel, table: PageNode, rows: PageNode[]): GridCe
     const [first = NaN, last = NaN] = [columnIndexes.get(namest), columnIndexes.get(nameend)];
     // A span ends with its group of rows.
     const spannedRows = rows
-      .slice(rowIndex, rowIndex + clampSpan(Number(morerows) + 1 || Number(rowspan)))
+      .slice(
+        rowIndex,
+        rowIndex +
+          clampSpan(Number(morerows) + 1 || (rowspan === "0" ? MAX_SPAN : Number(rowspan))),
+      )
       .filter(({ parent }) => parent === rows[rowIndex]!.parent);
     return {
       id: node.id,

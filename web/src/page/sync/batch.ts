@@ -1,7 +1,7 @@
 /** Turns the first intents of the queue into one edit against the peer's last known state. */
 import { createRandomKey } from "../../api/client";
 import type { EditReply, NewNode, NodeId, Operation } from "../../api/types";
-import { resolveAnchor } from "../model/anchors";
+import { resolveAnchor, type Anchor } from "../model/anchors";
 import type { PageModel, PageReply } from "../model/page-model";
 import { findRanges, hasSameCharacters } from "../model/runs";
 import {
@@ -132,11 +132,14 @@ function isStructural(intent: Intent): boolean {
   return intent.operation.op === "move" || intent.operation.op === "delete";
 }
 
-type TextIntent = Extract<Intent, { kind: "splice" | "splitText" }> & { seen: SeenText };
+type TextIntent = Extract<Intent, { kind: "splice" | "splitText" | "mark" }> & {
+  anchor: Anchor;
+  seen: SeenText;
+};
 
 /** Whether the text that `intent` changes is not, in `model`, what its user saw. */
 function hasOtherText(model: PageModel, intent: Intent): intent is TextIntent {
-  if (!("seen" in intent) || !intent.seen) return false;
+  if (!("seen" in intent) || !intent.seen || !intent.anchor) return false;
   const holder = model.nodes.get(resolveAnchor(model, intent.anchor)!.node)!;
   if (intent.kind === "splitText" && holder.state !== "live") return false;
   return holder.id !== intent.anchor.node || !hasSameCharacters(holder.runs, intent.seen.runs);
@@ -153,12 +156,16 @@ function createSeenOperation(
     createdIds.push(intent.id);
     return { op: "splitText", node, offset, revision };
   }
-  const deleteCount = intent.removed.reduce((sum, { length }) => sum + length, 0);
+  const runs = intent.kind === "mark" ? intent.runs : intent.removed;
+  const count = runs.reduce((sum, { length }) => sum + length, 0);
+  if (intent.kind === "mark") {
+    return createMarkOperation(intent, { node, from: offset, to: offset + count, revision });
+  }
   return {
     op: "text",
     node,
     offset,
-    delete: deleteCount,
+    delete: count,
     insert: intent.text,
     revision,
     cursor: intent.cursor,
@@ -201,13 +208,9 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
         { op: "joinText", node: intent.node, target: resolveAnchor(model, intent.anchor)!.node },
       ];
     case "mark":
-      return findMarkRanges(model, intent.runs).map(({ node, from, to }) => {
-        const range = { node: node.id, from, to, type: intent.type, revision: node.revision };
-        const { attributes } = intent;
-        return attributes
-          ? { op: "addMark", ...range, attributes }
-          : { op: "removeMark", ...range };
-      });
+      return findMarkRanges(model, intent.runs).map(({ node, from, to }) =>
+        createMarkOperation(intent, { node: node.id, from, to, revision: node.revision }),
+      );
     case "insert": {
       const node = removeLocalIds(intent.content, createdIds);
       return [{ op: "insert", parent: intent.parent, after: intent.after, node }];
@@ -218,6 +221,15 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
     case "undo":
       throw new Error(`An intent of kind ${intent.kind} is sent alone.`);
   }
+}
+
+function createMarkOperation(
+  { type, attributes }: Extract<Intent, { kind: "mark" }>,
+  range: { node: NodeId; from: number; to: number; revision?: string },
+): Operation {
+  return attributes
+    ? { op: "addMark", ...range, type, attributes }
+    : { op: "removeMark", ...range, type };
 }
 
 function removeLocalIds({ id, children, ...content }: LocalNode, createdIds: NodeId[]): NewNode {

@@ -27,7 +27,7 @@ export function isProvenUnsaved(page: PageModel, intent: Intent): boolean {
       !parent.window || parent.children.slice(0, -1).includes(intent.after ?? "");
     return showsPosition && parent.children.every((id) => containsId(baseVersion, id));
   }
-  if (!("seen" in intent) || !intent.seen) return false;
+  if (intent.kind === "mark" || !("seen" in intent) || !intent.seen) return false;
   const node = page.nodes.get(intent.anchor.node);
   return node !== undefined && hasSameCharacters(node.runs, intent.seen.runs);
 }

@@ -51,10 +51,18 @@ export type Change =
       seen?: SeenText;
     }
   | { kind: "splitText"; anchor: Anchor; id: NodeId; seen?: SeenText }
-  /** `anchor` is at the end of the text that `node` is appended to. */
-  | { kind: "joinText"; anchor: Anchor; node: NodeId }
-  /** Null `attributes` remove the marks of `type`. */
-  | { kind: "mark"; node: NodeId; runs: Run[]; type: string; attributes: Attributes | null }
+  /** `anchor` is at the end of the text that `node`, with the characters `runs`, is appended to. */
+  | { kind: "joinText"; anchor: Anchor; node: NodeId; runs?: Run[]; isSibling?: boolean }
+  /** Null `attributes` remove the marks of `type`. On a part of a number, it has `anchor` and `seen`. */
+  | {
+      kind: "mark";
+      node: NodeId;
+      runs: Run[];
+      type: string;
+      attributes: Attributes | null;
+      anchor?: Anchor;
+      seen?: SeenText;
+    }
   | { kind: "insert"; parent: NodeId; after?: NodeId | null; content: LocalNode }
   /** `subtree` previews a move of nodes that the page no longer has. */
   | { kind: "operation"; operation: NodeOperation; subtree?: PageNode[] }
@@ -102,7 +110,7 @@ export function assignLocalIds(node: NewNode): LocalNode {
 
 /** Returns the node whose current text `intent` needs in order to be sent. */
 export function getTextNode(intent: Intent): NodeId | undefined {
-  if ("anchor" in intent) return intent.anchor.node;
+  if ("anchor" in intent && intent.anchor) return intent.anchor.node;
   return intent.kind === "mark" ? intent.node : undefined;
 }
 

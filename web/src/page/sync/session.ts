@@ -24,6 +24,7 @@ import {
   type Intent,
 } from "./intents";
 import { applyIntent, previewIntents } from "./preview";
+import { separateIntents } from "./refused-join";
 import { SavedEdits } from "./saved-edits";
 
 export interface SessionListener {
@@ -303,6 +304,9 @@ export class PageSession {
       applyAliases(intents, aliases);
     }
     this.confirmed = createModel(page);
+    if (outcome instanceof ApiError && finished[0]?.kind === "joinText" && outcome !== EXPIRED) {
+      separateIntents(this.confirmed, finished[0], intents, aliases);
+    }
     this.baseVersions.setPageVersion(page.baseVersion, intents);
     this.showTypedLabel(finished);
     this.model = previewIntents(this.confirmed, intents);

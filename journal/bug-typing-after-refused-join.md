@@ -1,0 +1,8 @@
+# Typing after a refused join doubled a step, or landed in another
+
+- **Found by:** an independent tester of the clients (a model).
+- **Symptom:** A join and more typing waited in the browser while a colleague put a step between the two. The first step then had a copy
+  of the second, or what had been appended to it.
+- **Cause:** The peer refused the join, but the later intents still named the first step and the joined text.
+- **Fix:** `separateIntents` restates them against the paragraph that has their characters.
+- **Test:** `seen-state.spec.ts`, "keys after a refused join …".
