@@ -110,6 +110,24 @@ record Crossings(EditContext edit) {
         .forEach(crossing -> edit.removeEntry(host.childFamily, crossing.id()));
   }
 
+  /**
+   * The author of a redo has not seen the children that have left {@code host} since the first
+   * split.
+   */
+  void removeAbsentChildren(Node host, Node part) {
+    List<Entry.Crossing> crossings = listCrossings(host, part);
+    if (crossings.stream().anyMatch(each -> each.cause() != Cause.KNOWN_CHILD)) {
+      return; // The crossing of the first split is still there, and needs its children.
+    }
+    for (Entry.Crossing crossing : crossings) {
+      if (UnseenCrossings.listChildren(
+              edit.nodes, edit.nodes.getNode(host.childFamily), crossing.range())
+          .isEmpty()) {
+        edit.removeEntry(host.childFamily, crossing.id());
+      }
+    }
+  }
+
   private void removeTextEnds(Node host) {
     TextEnds.listEnds(edit.nodes.getNode(host.childFamily))
         .forEach(end -> edit.removeEntry(host.childFamily, end.id()));
@@ -207,7 +225,9 @@ record Crossings(EditContext edit) {
               .toList());
     }
     List<Entry.Crossing> seen = new ArrayList<>(UnseenCrossings.listAll(edit.nodes, node));
-    seen.addAll(recordTextEnd(edit.nodes.getOwner(node.placement)));
+    Node parent = edit.nodes.getOwner(node.placement);
+    seen.addAll(UnseenCrossings.listSplitsOfEarlierMember(edit.nodes, parent));
+    seen.addAll(recordTextEnd(parent));
     extendContext(node, node.placement.key(), seen);
   }
 
@@ -395,19 +415,25 @@ record Crossings(EditContext edit) {
             .noneMatch(Entry.Crossing::isForward);
   }
 
+  /** Includes the children whose text is joined to {@code host}, which an undo can separate. */
   private void recordKnownChildren(Node host, Node member) {
     insertCrossings(
         host,
         false,
         member,
         Cause.KNOWN_CHILD,
-        IntStream.range(0, host.getChildCount())
-            .filter(
-                index ->
-                    edit.requestVersion == null
-                        || edit.isKnownToAuthor(
-                            edit.nodes.getNode(host.getChild(index)).placement.id()))
-            .mapToObj(index -> KeyRange.around(ChildLists.getChildKey(edit.nodes, host, index)))
+        Stream.concat(
+                Joins.listMembers(edit.nodes, host).stream()
+                    .filter(joined -> joined.placement.family() == host.childFamily)
+                    .map(joined -> joined.placement.key()),
+                IntStream.range(0, host.getChildCount())
+                    .filter(
+                        index ->
+                            edit.requestVersion == null
+                                || edit.isKnownToAuthor(
+                                    edit.nodes.getNode(host.getChild(index)).placement.id()))
+                    .mapToObj(index -> ChildLists.getChildKey(edit.nodes, host, index)))
+            .map(KeyRange::around)
             .toList());
   }
 

@@ -53,8 +53,11 @@ record MoveConflictResolver(EditContext edit, MoveOperations moves) {
           Placements.findPosition(edit.nodes, successor, successor.placement));
     } else if (displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_SPLIT
         || displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_END) {
-      moveRun(
-          run, neighbour, Placements.findPositionAmongFormerSiblings(edit.nodes, node, neighbour));
+      Node parent = displacement.findLastPart(edit.nodes);
+      for (Node child : displacement.listRunWithKnownSiblings(edit.nodes)) {
+        moves.moveNode(
+            child, parent, Placements.findPositionAmongFormerSiblings(edit.nodes, child, parent));
+      }
     } else {
       moveRun(
           run,

@@ -294,7 +294,7 @@ final class MoveOperations {
         entries.withdrawEntry(node, target);
         tree.resolve();
         if (move.prior().state() == NodeState.LIVE) { // As in withdrawTarget.
-          edit.runWithoutInverses(() -> restoreNode(node));
+          keepAgainstDeletion(node);
         }
         return true;
       }
@@ -434,7 +434,7 @@ final class MoveOperations {
         crossings.confirmRegroupedPart(holder, node);
       }
       if (!mayHide) { // The author has seen that the move overrode a deletion, and keeps the node.
-        edit.runWithoutInverses(() -> restoreNode(node));
+        keepAgainstDeletion(node);
       }
       if (placements.get(index).id() == target.id()) {
         edit.inverses.add(
@@ -442,6 +442,22 @@ final class MoveOperations {
                 node.id, node.placement.key(), placements.get(index), node.state));
       }
     }
+  }
+
+  /**
+   * Restores {@code node}, but leaves its conflict with a deletion open unless someone may have
+   * dismissed that.
+   */
+  private void keepAgainstDeletion(Node node) {
+    if (!node.hasKind(EntryKind.DISMISSAL)) {
+      entries.keptTargets =
+          LongArrayList.toList(
+              node.getDeleteMarkers().stream()
+                  .filter(marker -> !marker.isWeak())
+                  .mapToLong(Entry::id));
+    }
+    edit.runWithoutInverses(() -> restoreNode(node));
+    entries.keptTargets = LongList.of();
   }
 
   private void returnNode(Node node, Entry.Placement earlier) {

@@ -26,6 +26,7 @@ import keel.core.state.NodeTable;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.PartKeys;
+import keel.core.state.SiteTable;
 import keel.core.tree.AttributeScopes;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
@@ -363,7 +364,12 @@ final class SplitOperations {
       int index = ChildLists.findChild(nodes, parent, host.id) + 1;
       ChildGap gap = keys.findGap(parent, index, part.id);
       // As a derived key does, it precedes what others insert after the host.
-      int[] anchored = PartKeys.createPartKey(Objects.requireNonNull(gap.left()), kind, key);
+      int[] anchored =
+          createAnchoredKey(
+              host,
+              Objects.requireNonNull(gap.left()),
+              key,
+              text.listMembers().subList(headCount, text.segments().size()));
       entries.insertTarget(
           part,
           parent.childFamily,
@@ -410,11 +416,32 @@ final class SplitOperations {
             }
           }
         } else {
+          crossings.removeAbsentChildren(host, part);
           crossings.recordTextMove(host, part, true);
         }
       }
       edit.inverses.add(new Inverse.JoinText(part.id, family.id));
     }
+  }
+
+  /**
+   * Returns the key of a part of joined text. Its {@code boundary} is not comparable with those of
+   * {@code host}, so a prefix puts it after their parts, unless that would pass the key of a node
+   * in {@code tail}.
+   */
+  private int[] createAnchoredKey(Node host, int[] base, int[] boundary, List<Node> tail) {
+    int[] prefix = {Integer.MAX_VALUE, SiteTable.INITIAL_SITE, OrderKeys.OFFSET_STEP};
+    int[] key =
+        PartKeys.createPartKey(
+            base, EntryKind.TEXT_BOUNDARY, OrderKeys.concatenate(prefix, boundary));
+    KeyRange passed = new KeyRange(base, key);
+    return tail.stream()
+            .anyMatch(
+                member ->
+                    member.placement.family() == host.placement.family()
+                        && passed.contains(member.placement.key(), edit.sites))
+        ? PartKeys.createPartKey(base, EntryKind.TEXT_BOUNDARY, boundary)
+        : key;
   }
 
   private boolean isJoinUnseen(Node member) {

@@ -41,7 +41,10 @@ final class TreeEntries {
   private final BoundaryCopies copies;
   private final long[] initialRejectingNodes;
 
-  /** Losing targets that a new one does not supersede, as its author has not chosen among them. */
+  /**
+   * Losing targets or delete markers that a new target does not supersede, as its author has not
+   * chosen among them.
+   */
   LongList keptTargets = LongList.of();
 
   TreeEntries(EditContext edit, TreeResolver tree, TreeSummary summary) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import keel.core.Conflict;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -79,7 +80,7 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
    */
   public @Nullable Node findFormerSuccessor(NodeSource nodes) {
     return listCandidates(nodes, node).stream()
-        .filter(each -> !each.isForward())
+        .filter(each -> each.cause() == Entry.Crossing.Cause.BACKWARD_MOVE)
         .map(each -> Regroupings.findContent(nodes, each))
         .filter(Objects::nonNull)
         .reduce((first, second) -> DocumentOrder.isBefore(nodes, first, second) ? first : second)
@@ -103,6 +104,66 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
       run.add(next);
     }
     return run;
+  }
+
+  /**
+   * Returns the run, and its later siblings up to the last that the author of the split saw and
+   * left behind.
+   */
+  public List<Node> listRunWithKnownSiblings(NodeSource nodes) {
+    List<Entry.Crossing> crossings =
+        Regroupings.listCrossings(nodes.getNode(node.placement.family()), crossing.node());
+    List<Node> siblings = new ArrayList<>();
+    int count = listRun(nodes).size();
+    for (Node next = node; next != null; next = ChildLists.findSibling(nodes, next, 1)) {
+      siblings.add(next);
+      int[] key = next.placement.key();
+      if (crossings.stream()
+          .anyMatch(
+              each ->
+                  each.cause() == Entry.Crossing.Cause.KNOWN_CHILD
+                      && each.range().contains(key, nodes.sites))) {
+        count = Math.max(count, siblings.size());
+      }
+    }
+    return siblings.subList(0, count);
+  }
+
+  /**
+   * Returns the last part of the split-off text, or an earlier one that has former siblings of the
+   * node.
+   */
+  public Node findLastPart(NodeSource nodes) {
+    Node last = neighbour;
+    Boundaries boundaries = nodes.getTextFamily(last).getBoundaries(EntryKind.TEXT_BOUNDARY);
+    while (crossing.cause() == Entry.Crossing.Cause.TEXT_SPLIT
+        && last.textFamily != last.id
+        && !hasFormerSibling(nodes, last)) {
+      int lastIndex = boundaries.findMember(last.id);
+      Node next =
+          last.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
+              .filter(
+                  each ->
+                      each.cause() == Entry.Crossing.Cause.TEXT_SPLIT
+                          && boundaries.findMember(each.node()) > lastIndex)
+              .map(each -> nodes.findVisibleNode(each.node()))
+              .filter(Objects::nonNull)
+              .max(Comparator.comparingInt(part -> boundaries.findMember(part.id)))
+              .orElse(null);
+      if (next == null) {
+        break;
+      }
+      last = next;
+    }
+    return last;
+  }
+
+  private boolean hasFormerSibling(NodeSource nodes, Node parent) {
+    return ChildLists.getVisibleChildren(nodes, parent)
+        .longStream()
+        .mapToObj(nodes::getNode)
+        .flatMap(Placements::streamPlacements)
+        .anyMatch(earlier -> earlier.family() == node.placement.family());
   }
 
   /** Returns the side of the crossing, and one for each node of the run. */
@@ -152,6 +213,23 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
             == crossing.isForward();
   }
 
+  /**
+   * Returns whether {@code child} went from an earlier to a later member of the text of {@code
+   * part}, as on Enter.
+   */
+  private static boolean hasFollowedItsText(
+      NodeSource nodes, Node part, Entry.Crossing crossing, Node child) {
+    if (part.textFamily == part.id || crossing.cause() != Entry.Crossing.Cause.FORWARD_MOVE) {
+      return false;
+    }
+    Boundaries boundaries = nodes.getTextFamily(part).getBoundaries(EntryKind.TEXT_BOUNDARY);
+    int partIndex = boundaries.findMember(part.id);
+    return boundaries.findMember(child.placement.family()) > partIndex
+        && Placements.streamPlacements(child)
+            .mapToInt(earlier -> boundaries.findMember(earlier.family()))
+            .anyMatch(index -> 0 <= index && index < partIndex);
+  }
+
   private static boolean isOverBoundary(NodeSource nodes, Node part, Entry.Crossing crossing) {
     return UnseenCrossings.listBoundaryCrossings(nodes, part).stream()
         .anyMatch(each -> each.id() == crossing.id());
@@ -176,6 +254,7 @@ public record Displacement(Node node, Entry.Crossing crossing, Node neighbour) {
     }
     boolean isPartOfNeighbour = neighbour.placement.id() == node.placement.id();
     return !isPartOfNeighbour
+        && !hasFollowedItsText(nodes, node, crossing, neighbour)
         && ((DocumentOrder.isBefore(nodes, node, neighbour) == crossing.isForward()
                 && !DocumentOrder.isInside(nodes, neighbour, node))
             || isInOtherMember(nodes, node, crossing, neighbour));

@@ -40,6 +40,8 @@ public final class TextEnds {
         Node host = findHost(nodes, end);
         return host == null
                 || host.childFamily == child.placement.family()
+                || (host.placement.family() == child.placement.family()
+                    && DocumentOrder.isBefore(nodes, host, child))
                 || JoinedChildren.findOverriddenOrigin(nodes, child) != null
             ? null
             : new Displacement(child, end, host);

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -30,14 +31,76 @@ public final class UnseenCrossings {
     }
     Node family = nodes.getNode(node.placement.family());
     List<Entry.Crossing> crossings = listCrossingsOver(nodes, family, node.placement.key());
-    crossings.addAll(listSplitsOfEarlierMember(nodes, nodes.getOwner(node.placement)));
-    List<Entry.Crossing> seen =
-        crossings.stream()
-            .filter(crossing -> Regroupings.isSeen(node, node.placement.key(), crossing))
-            .toList();
+
+    Predicate<Entry.Crossing> isSeen =
+        crossing -> Regroupings.isSeen(node, node.placement.key(), crossing);
+    Node parent = nodes.getOwner(node.placement);
+    // Text that was joined unseen followed the node, and so do its parts.
+    if (Regroupings.selectUnreverted(crossings.stream().filter(isSeen.negate()).toList()).stream()
+        .noneMatch(
+            each ->
+                each.cause() == Entry.Crossing.Cause.TEXT_JOIN
+                    && Joins.findHost(nodes, each.node()) == parent.id)) {
+      crossings.addAll(listSplitsOfEarlierMember(nodes, parent));
+    }
+    List<Entry.Crossing> seen = crossings.stream().filter(isSeen).toList();
+    for (Entry.Crossing split : Regroupings.selectUnreverted(seen)) {
+      crossings.removeIf(crossing -> isLaterSplit(nodes, crossing, split));
+    }
     crossings.removeIf(crossing -> seen.stream().anyMatch(other -> areEqual(crossing, other)));
+    removeMovesSeenByHolder(nodes, node, crossings);
     crossings.addAll(listBoundaryCrossings(nodes, node));
     return crossings;
+  }
+
+  /**
+   * The mover of a node has also chosen the position of its {@code part}, which inherits the
+   * target.
+   */
+  private static void removeMovesSeenByHolder(
+      NodeSource nodes, Node part, List<Entry.Crossing> crossings) {
+    if (crossings.isEmpty() || part.placement.kind() != EntryKind.TARGET) {
+      return;
+    }
+    Node holder = findTargetHolder(nodes, part);
+    for (List<Entry.Crossing> group : Regroupings.groupByNode(crossings)) {
+      if (group.stream()
+          .allMatch(
+              each -> each.isMove() && Regroupings.isSeen(holder, holder.placement.key(), each))) {
+        crossings.removeAll(group);
+      }
+    }
+  }
+
+  /**
+   * Returns the visible member from which {@code node} has inherited its target, or else {@code
+   * node}.
+   */
+  private static Node findTargetHolder(NodeSource nodes, Node node) {
+    Node holder = node;
+    while (holder.isPart() && holder.findEntry(node.placement.id()) < 0) {
+      Boundaries boundaries = Parts.getBoundaries(nodes, holder);
+      int index = boundaries.findMember(holder.id);
+      holder = index < 1 ? null : nodes.findVisibleNode(boundaries.getMember(index - 1));
+      if (holder == null) {
+        return node;
+      }
+    }
+    return holder.placement.id() == node.placement.id() ? holder : node;
+  }
+
+  /** Returns whether {@code crossing} splits off only text that {@code split} has split off. */
+  private static boolean isLaterSplit(
+      NodeSource nodes, Entry.Crossing crossing, Entry.Crossing split) {
+    Node part =
+        split.cause() == Entry.Crossing.Cause.TEXT_SPLIT && crossing.cause() == split.cause()
+            ? nodes.findVisibleNode(split.node())
+            : null;
+    if (part == null) {
+      return false;
+    }
+    Boundaries boundaries = nodes.getTextFamily(part).getBoundaries(EntryKind.TEXT_BOUNDARY);
+    return boundaries.findMember(crossing.node()) > boundaries.findMember(part.id);
   }
 
   /** Two concurrent joins of one text pass its host's children once. */
@@ -120,7 +183,7 @@ public final class UnseenCrossings {
       List<Entry.Crossing> crossings =
           member == null ? List.of() : Regroupings.listCrossings(member, end.member());
       if (!crossings.isEmpty()) {
-        return boundaries.getMember(index) == parent.id
+        return boundaries.getMember(index) == parent.id || wasChild(nodes, last, parent)
             ? List.of()
             : crossings.stream()
                 .filter(each -> each.cause() == Entry.Crossing.Cause.TEXT_SPLIT)
@@ -128,6 +191,15 @@ public final class UnseenCrossings {
       }
     }
     return List.of();
+  }
+
+  /**
+   * The parts of a child that is joined to {@code host} are children too, and so have passed none.
+   */
+  private static boolean wasChild(NodeSource nodes, Node member, Node host) {
+    return member.id != host.id
+        && Joins.listMembers(nodes, host).stream()
+            .anyMatch(each -> each.childFamily == member.placement.family());
   }
 
   private static @Nullable Node findShownMember(NodeSource nodes, long id) {
