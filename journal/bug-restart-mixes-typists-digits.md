@@ -6,3 +6,5 @@
 - **Fix:** It names its own version of the text (`findHiddenVersion`).
 - **Test:** `text-conflicts.spec.ts`, "a typist continues their own hidden number …".
 - **Cost:** The conflict can also list the digits that were saved before the restart as a side.
+- **Later find:** A developer (a model) found that Backspace discarded the own version. A deletion now keeps it.
+- **Failed attempt:** Rebuilding the cursor on the peer, from the id of its previous edit, still mixed the digits in three of four orders.

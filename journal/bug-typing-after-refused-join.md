@@ -6,3 +6,4 @@
 - **Cause:** The peer refused the join, but the later intents still named the first step and the joined text.
 - **Fix:** `separateIntents` restates them against the paragraph that has their characters.
 - **Test:** `seen-state.spec.ts`, "keys after a refused join …".
+- **Later finds:** A developer (a model) found that a retyped first word of the second step went to the first, and that a split of the first took the substeps of the second. Both now stay with the second.

@@ -91,6 +91,7 @@ const KEYS_AFTER_JOIN: [keys: string[], expected: string][] = [
   [["Backspace", ..."; "], "Stop it; |Vent|Open at 4 bar."],
   [[" ", "End", ...repeatKey("ArrowLeft", 5), "Backspace", "6"], "Stop it. |Vent|Open at 6 bar."],
   [["End", ..." Wait.", "Enter", ..."Fill"], "Stop it.|Vent|Open at 4 bar. Wait.|Fill"],
+  [[...repeatKey("Delete", 4), ..."Shut"], "Stop it.|Vent|Shut at 4 bar."],
   [["Enter", "End", ..." Wait."], "Stop it.|Vent|Open at 4 bar. Wait."],
   [["ArrowLeft", ...repeatKey("Shift+ArrowRight", 5), ";"], "Stop it;|Vent| at 4 bar."],
   [[...repeatKey("ArrowRight", 5), "Enter", "End", "!"], "Stop it.|Vent|Open |at 4 bar.!"],
@@ -115,6 +116,29 @@ for (const [keys, expected] of KEYS_AFTER_JOIN) {
     expect(await peer.api.requestJson("GET", "/conflicts", {})).toMatchObject({ items: [] });
   });
 }
+
+test("a substep stays in its step after a refused join and a split", async ({ openSection }) => {
+  const steps = [
+    createLine("step", "Stop it."),
+    createLine("step", "Open.", createLine("step", "Lift")),
+  ];
+  const section = await openSection(createLine("procedure", "", ...steps));
+  const { page, peer } = section;
+  const { id: after, parent } = await peer.api.getNode(await peer.findNodeId("Stop it."));
+  await section.selectText("|Open.");
+  const keys = ["Backspace", ...repeatKey("ArrowLeft", 3), "Enter"];
+  const node = createLine("step", "Vent");
+  const operation = { op: "insert", parent: parent!, after, node } as const;
+  await raceQueue(section, () => pressKeys(page, ...keys), operation);
+  await section.expectExport(
+    "procedure:",
+    " step:Stop ",
+    " step:it.",
+    " step:Vent",
+    " step:Open.",
+    "  step:Lift",
+  );
+});
 
 test("a queued step keeps its position after its sibling is indented", async ({ openSection }) => {
   const steps = ["Stop", "Close", "Open"].map((text) => createLine("step", text));

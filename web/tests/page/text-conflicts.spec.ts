@@ -196,29 +196,33 @@ for (const [target, text] of [
   });
 }
 
-test("a typist continues their own hidden number after their peer restarts", async ({
-  startPeers,
-  openEditor,
-}) => {
-  const [first, second] = await startPeers(createManual(createParagraph("Use  Nm")));
-  const node = await first.findNodeId("Use  Nm");
-  const page = await openEditor(first, "Ann", node);
-  await page.clock.setFixedTime(Date.now());
-  await placeCaret(page, node, 4);
-  await editConcurrently(first, second, async () => {
-    await page.keyboard.type("1");
+for (const keys of [["1"], ["1", "7", "Backspace"]]) {
+  test(`a typist continues their hidden number after ${keys.join(" ")} and a restart`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [first, second] = await startPeers(createManual(createParagraph("Use  Nm")));
+    const node = await first.findNodeId("Use  Nm");
+    const page = await openEditor(first, "Ann", node);
+    await page.clock.setFixedTime(Date.now());
+    await placeCaret(page, node, 4);
+    await editConcurrently(first, second, async () => {
+      for (const key of keys) {
+        await page.keyboard.press(key);
+        await waitUntilSaved(page);
+      }
+      await second.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+    });
+    await expectTexts(page, ["Use 346 Nm"]);
+    await page.route("**/api/v1/edits", (route) => route.abort());
+    await Promise.all([page.waitForRequest("**/api/v1/edits"), page.keyboard.type("2")]);
+    await page.keyboard.type("5");
+    await first.kill();
+    await first.start();
+    await page.unrouteAll({ behavior: "wait" });
     await waitUntilSaved(page);
-    await second.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+    const { text, conflicts } = (await first.exportNodes()).find(({ id }) => id === node)!;
+    expect(text).toBe("Use 125 Nm");
+    expect(conflicts!.flatMap(({ values }) => values)).toContain("346");
   });
-  await expectTexts(page, ["Use 346 Nm"]);
-  await page.route("**/api/v1/edits", (route) => route.abort());
-  await Promise.all([page.waitForRequest("**/api/v1/edits"), page.keyboard.type("2")]);
-  await page.keyboard.type("5");
-  await first.kill();
-  await first.start();
-  await page.unrouteAll({ behavior: "wait" });
-  await waitUntilSaved(page);
-  const { text, conflicts } = (await first.exportNodes()).find(({ id }) => id === node)!;
-  expect(text).toBe("Use 125 Nm");
-  expect(conflicts!.flatMap(({ values }) => values)).toContain("346");
-});
+}

@@ -69,11 +69,11 @@ export function computeOwnVersion(
   splice: Extract<Change, { kind: "splice" }>,
 ): SeenCaret | undefined {
   const { anchor, seen, removed, source, text } = splice;
-  if (!seen || text === "") return undefined;
+  if (!seen) return undefined;
   const to = removed.reduce((sum, { length }) => sum + length, anchor.offset);
   const runs = [
     ...sliceRuns(seen.runs, 0, anchor.offset),
-    { source, start: 0, length: text.length },
+    ...(text === "" ? [] : [{ source, start: 0, length: text.length }]),
     ...sliceRuns(seen.runs, to),
   ];
   return {

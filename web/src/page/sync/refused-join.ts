@@ -27,6 +27,8 @@ class IntentSeparator {
   private host: NodeId | undefined;
   /** The characters of the second paragraph, with those that were typed into it. */
   private readonly tailRuns: Run[];
+  /** Whether the latest splice deleted the start of the second paragraph, which the next retypes. */
+  private followsTailDeletion = false;
 
   constructor(
     model: PageModel,
@@ -40,8 +42,9 @@ class IntentSeparator {
   restateIntent(intent: Intent): Intent[] {
     const tail = this.join.node;
     if (this.host === undefined) return [intent];
-    if (intent.kind === "insert" && intent.after === this.host && this.join.isSibling) {
-      return [{ ...intent, after: tail }];
+    if (intent.kind === "insert") return [this.restatePosition(intent)];
+    if (intent.kind === "operation" && intent.operation.op === "move") {
+      return [{ ...intent, operation: this.restatePosition(intent.operation) }];
     }
     if (intent.kind === "joinText" && intent.anchor.node === this.host) {
       this.tailRuns.push(...(intent.runs ?? []));
@@ -68,6 +71,15 @@ class IntentSeparator {
     return [{ ...intent, ...sliceChange(change, change.anchor.node, 0, junction) }];
   }
 
+  /** The children of the joined node, and the position after it, belong to the second paragraph. */
+  private restatePosition<Change extends { parent: NodeId; after?: NodeId | null }>(
+    change: Change,
+  ): Change {
+    if (!this.join.isSibling) return change;
+    if (change.parent === this.host) return { ...change, parent: this.join.node };
+    return change.after === this.host ? { ...change, after: this.join.node } : change;
+  }
+
   /** At the junction, an insertion goes to the paragraph with its word, as it does on the peer. */
   private restateSplice(splice: Splice & TextChange, junction: number): Intent[] {
     const { anchor, seen, removed, source, text } = splice;
@@ -75,8 +87,10 @@ class IntentSeparator {
     const tail = { ...splice, ...this.sliceTail(splice, junction) };
     const startsTail =
       anchor.offset === junction &&
-      junction < seen.text.length &&
-      (removed.length > 0 || !/\S/.test(seen.text.charAt(junction - 1)));
+      (this.followsTailDeletion ||
+        removed.length > 0 ||
+        (junction < seen.text.length && !/\S/.test(seen.text.charAt(junction - 1))));
+    this.followsTailDeletion = startsTail && text === "";
     if (anchor.offset > junction || startsTail) {
       this.tailRuns.push({ source, start: 0, length: text.length });
       return [tail];
