@@ -5,7 +5,7 @@
 - **Cause:** The key's hash was only in the edit.
 - **Fix:** States and compositions carry the last 8 keyed edits of each of 512 sites (`LatestRequests`), which are those that a crash leaves unanswered. A join also brings [recent history](bug-joiner-sends-whole-manual.md).
 - **Test:** `StateWithoutHistoryTest.retryOnAnOldCopyGetsTheFirstReplyOnceTheStateHasReturned` and `earlyRetryIsListedOnceACompositionHasReturned`.
-- **Cost:** In each composition and checkpoint, about 27 bytes for a site's first request and 14 for each further one.
+- **Cost:** In each composition and checkpoint, about 26 bytes a request before compression.
 - **Still open:** A request that eight later ones of the same run followed, or whose edit exceeds 256 KB, or exceeds 4 KB with over 256 new nodes.
   No bound closes that. Two days of keys at 1,000 edits a second are 1.4 GB of incompressible hashes in each join.
   Without a key, the peer cannot tell a retry from a new request; refusing both until the history arrives would end all editing if it is lost.

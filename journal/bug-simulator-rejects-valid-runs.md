@@ -2,8 +2,8 @@
 
 | Seed | Report | Cause | Rule now |
 | --- | --- | --- | --- |
-| 50051113 | A peer joined again without a received edit. | The edit was salvaged, and waited for four earlier ones that were [destroyed with a table and its spare](bug-destroyed-table-hides-joiners-edits.md). The rule used the author's dependencies, which no receiver knows. | At the join, an edit may wait for a destroyed edit that its directory had shown before it. The final check is unchanged. |
+| 50051113, 60050612 | A peer joined again without a received edit. | The edit was salvaged, and waited for earlier ones that were [destroyed with a table and its spare](bug-destroyed-table-hides-joiners-edits.md). The rule used the author's dependencies, which no receiver knows. | At the join, an edit may wait for a destroyed edit that its directory had shown before it, or had received in the same join. The final check is unchanged. |
 | 36004727 | An undo removed an unrelated node. | A move into the part of an undone split had split it off again, inside a deleted node, where `LocalEditChecker` saw no change. | The undo of a move into a hidden part may remove that one node. |
 
-Both seeds pass with these rules on the unchanged product. `TableSpareTest.editBehindADestroyedTableReturnsWithTheEditsOfThatTable` and
+These seeds pass with these rules on the unchanged product. `TableSpareTest.editBehindADestroyedTableReturnsWithTheEditsOfThatTable` and
 `OverriddenEditTest.undoOfAMoveIntoAnUndonePartRevertsItsSplit` have the histories.

@@ -32,6 +32,7 @@ import keel.peer.link.DeviceKey;
 import keel.peer.link.Exclusion;
 import keel.peer.link.Invitation;
 import keel.peer.link.NettyTransport;
+import keel.peer.past.ReleasePictures;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
@@ -249,6 +250,11 @@ public final class Manuals {
     int unsentEditCount = Synchronizer.countUnsentEdits(directory, manual);
     Set<String> missingHashes = BlobReferences.findHashes(manual.document().createSnapshot());
     BlobStore.Listing blobs = new BlobStore(dataDirectory).listBlobs(() -> missingHashes);
+    if (BlobReferences.mayNameBlob(manual.document())) {
+      missingHashes.addAll(
+          ReleasePictures.findStoredHashes(
+              dataDirectory, manual.document().getReleases().listAll()));
+    }
     blobs.hashes().forEach(missingHashes::remove);
     try (JsonGenerator json = Json.createGenerator(output)) {
       json.writeStartObject();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,6 +212,12 @@ class BlobApiTest {
     try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
       PeerFixture.waitUntil("the scan of release A", () -> getCount(peer, "missingBlobCount") == 1);
     }
+
+    // The status of a stopped peer needs only the cached scan.
+    Files.move(directory.resolve("states"), directory.resolve("evicted-states"));
+    ByteArrayOutputStream status = new ByteArrayOutputStream();
+    Manuals.writeStatus(directory, status);
+    assertThat(status.toString(UTF_8)).contains("\"missingBlobCount\":1");
   }
 
   private static int getCount(PeerFixture peer, String field) throws Exception {

@@ -17,9 +17,8 @@ import keel.core.MalformedDataException;
  * be lost with that disk. They are no part of the tree, and may differ between peers. Not
  * thread-safe.
  *
- * <p>Layout: the counted requests. Each has a byte that is 1 if a site (8 bytes) follows, its hash
- * (8 bytes), its last counter and wall-clock time, and the counted distances of its created nodes
- * from that counter. Without a site, the counter and time are relative to the previous request.
+ * <p>Layout: the counted requests, each its site and hash (8 bytes each), last counter, wall-clock
+ * time, and the counted distances of its created nodes from that counter.
  */
 public final class LatestRequests {
   /** A small edit is decoded only if it is still kept when it is read. */
@@ -48,22 +47,15 @@ public final class LatestRequests {
 
   public static List<KeyedRequest> readRequests(ByteReader input) {
     List<KeyedRequest> requests = new ArrayList<>();
-    long site = 0;
-    int counter = 0;
-    long wallClockMillis = 0;
     for (int count = input.readInt(MAX_SITE_COUNT * MAX_REQUESTS_PER_SITE); count > 0; count--) {
-      if (input.readInt(1) == 1) {
-        site = input.readLong();
-        counter = 0;
-        wallClockMillis = 0;
-      }
+      long site = input.readLong();
       long hash = input.readLong();
-      counter += input.readInt(Edit.MAX_COUNTER - counter);
+      int counter = input.readInt(Edit.MAX_COUNTER);
       if (site <= 0 || hash <= 0 || counter == 0) {
         throw new MalformedDataException(
             "invalid request: site=" + site + ", hash=" + hash + ", counter=" + counter);
       }
-      wallClockMillis += input.readSignedVarint();
+      long wallClockMillis = input.readSignedVarint();
       List<Id> created = new ArrayList<>();
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         created.add(new Id(site, counter - input.readInt(counter - 1)));
@@ -73,27 +65,15 @@ public final class LatestRequests {
     return requests;
   }
 
-  /** The {@code requests} of each site must be in ascending order of counter. */
   public static void writeRequests(ByteWriter output, List<KeyedRequest> requests) {
     output.writeVarint(requests.size());
-    long site = 0;
-    int counter = 0;
-    long wallClockMillis = 0;
     for (KeyedRequest request : requests) {
-      output.writeByte(request.edit().site() == site ? 0 : 1);
-      if (request.edit().site() != site) {
-        site = request.edit().site();
-        counter = 0;
-        wallClockMillis = 0;
-        output.writeLong(site);
-      }
+      output.writeLong(request.edit().site());
       output.writeLong(request.hash());
-      output.writeVarint(request.edit().counter() - counter);
-      output.writeSignedVarint(request.wallClockMillis() - wallClockMillis);
+      output.writeVarint(request.edit().counter());
+      output.writeSignedVarint(request.wallClockMillis());
       output.writeVarint(request.created().size());
       request.created().forEach(id -> output.writeVarint(request.edit().counter() - id.counter()));
-      counter = request.edit().counter();
-      wallClockMillis = request.wallClockMillis();
     }
   }
 

@@ -22,7 +22,7 @@ final class DiskRecord {
   /** The edits that it has shown. */
   final BitSet shownCompletely = new BitSet();
 
-  /** By edit index, the edits that it had shown before that edit. */
+  /** By edit index, the edits that it had shown before or together with that edit. */
   private final Map<Integer, BitSet> predecessorsByEdit = new HashMap<>();
 
   /** The edits that it made and acknowledged, which its later processes can undo. */
@@ -80,7 +80,8 @@ final class DiskRecord {
 
   void addShownEdits(BitSet edits) {
     BitSet predecessors = (BitSet) shownCompletely.clone();
-    Ledger.subtract(edits, predecessors).stream()
+    predecessors.or(edits);
+    Ledger.subtract(edits, shownCompletely).stream()
         .forEach(index -> predecessorsByEdit.putIfAbsent(index, predecessors));
     shownCompletely.or(edits);
   }
