@@ -16,13 +16,16 @@ final class DiskRecord {
   /** The edits whose stored copy a flipped bit may have destroyed. */
   final BitSet damaged = new BitSet();
 
+  /** Those of {@link #damaged} that were lost with a table. */
+  final BitSet destroyedWithTable = new BitSet();
+
   /** Its edits that were not yet promised when it was copied; the copy may spread them. */
   final BitSet copiedEarly = new BitSet();
 
   /** The edits that it has shown. */
   final BitSet shownCompletely = new BitSet();
 
-  /** By edit index, the edits that it had shown before or together with that edit. */
+  /** By edit index, the edits of the first state in which it showed that edit. */
   private final Map<Integer, BitSet> predecessorsByEdit = new HashMap<>();
 
   /** The edits that it made and acknowledged, which its later processes can undo. */
@@ -79,20 +82,19 @@ final class DiskRecord {
   }
 
   void addShownEdits(BitSet edits) {
-    BitSet predecessors = (BitSet) shownCompletely.clone();
-    predecessors.or(edits);
     Ledger.subtract(edits, shownCompletely).stream()
-        .forEach(index -> predecessorsByEdit.putIfAbsent(index, predecessors));
+        .forEach(index -> predecessorsByEdit.putIfAbsent(index, edits));
     shownCompletely.or(edits);
   }
 
   /**
-   * Returns whether {@code record} is stored after a destroyed edit that {@code heldEdits} lacks.
-   * An edit does not list its dependencies, so a peer must treat that one as a dependency.
+   * Returns whether {@code record} was received after a destroyed edit that {@code heldEdits}
+   * lacks. An edit does not list its dependencies, so a peer must treat that one as a dependency.
    */
   boolean followsDestroyedEdit(EditRecord record, BitSet heldEdits) {
-    return Ledger.subtract(predecessorsByEdit.getOrDefault(record.index(), new BitSet()), heldEdits)
-        .intersects(damaged);
+    return !record.disk().equals(this)
+        && Ledger.subtract(predecessorsByEdit.getOrDefault(record.index(), new BitSet()), heldEdits)
+            .intersects(destroyedWithTable);
   }
 
   /** Returns whether a log record may have been damaged without an intact second copy. */
@@ -104,6 +106,7 @@ final class DiskRecord {
     DiskRecord copy = new DiskRecord();
     copy.promised.or(promised);
     copy.damaged.or(damaged);
+    copy.destroyedWithTable.or(destroyedWithTable);
     copy.predecessorsByEdit.putAll(predecessorsByEdit);
     copy.acknowledgedEdits.addAll(acknowledgedEdits);
     copy.intactEdits.addAll(intactEdits);

@@ -20,10 +20,11 @@ final class LocalEditChecker {
   /** Disjoint sets of the nodes that splits and joins relate, as a link towards each set's root. */
   private final Map<Id, Id> lineageParents = new HashMap<>();
 
-  /** For each move into a hidden part of a split, that part, which it may have split off again. */
+  /** For each move into a hidden part of an undone split, that part, which it splits off again. */
   private final Map<Id, Id> hiddenPartsByMove = new HashMap<>();
 
-  private final Set<Id> splitParts = new HashSet<>();
+  private final Map<Id, Id> partsBySplit = new HashMap<>();
+  private final Set<Id> undoneParts = new HashSet<>();
 
   /** Returns the nodes that were live in {@code before} and are not in {@code after}. */
   Set<Id> checkRemovedNodes(Id edit, Operation operation, TreeView before, TreeView after) {
@@ -91,25 +92,29 @@ final class LocalEditChecker {
         affected.add(node.id());
       }
       if (previous == null && operation instanceof Operation.Split split) {
-        splitParts.add(node.id());
+        partsBySplit.put(edit, node.id());
         uniteLineages(node.id(), split.node());
       } else if (previous == null && operation instanceof Operation.SplitText split) {
-        splitParts.add(node.id());
+        partsBySplit.put(edit, node.id());
         uniteLineages(node.id(), split.node());
       }
     }
     switch (operation) {
       case Operation.Move move -> {
         affected.add(move.node());
-        if (splitParts.contains(move.parent()) && !after.isLive(move.parent())) {
+        if (undoneParts.contains(move.parent()) && !after.isLive(move.parent())) {
           hiddenPartsByMove.put(edit, move.parent());
         }
       }
       case Operation.Delete delete -> affected.add(delete.node());
       case Operation.Restore restore -> affected.add(restore.node());
       case Operation.JoinText join -> uniteLineages(join.node(), join.target());
-      case Operation.Undo undo ->
-          affected.addAll(affectedNodesByEdit.getOrDefault(undo.edit(), Set.of()));
+      case Operation.Undo undo -> {
+        affected.addAll(affectedNodesByEdit.getOrDefault(undo.edit(), Set.of()));
+        if (partsBySplit.containsKey(undo.edit())) {
+          undoneParts.add(partsBySplit.get(undo.edit()));
+        }
+      }
       default -> {}
     }
     affectedNodesByEdit.put(edit, affected);

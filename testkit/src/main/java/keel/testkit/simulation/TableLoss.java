@@ -54,6 +54,7 @@ record TableLoss(Simulation simulation, Machine machine) {
           && (!record.disk().equals(disk)
               || (disk.flippedBitCount > 1 && record.index() < disk.editCountAtLastFlip))) {
         disk.damaged.set(record.index());
+        disk.destroyedWithTable.set(record.index());
       }
     }
   }
