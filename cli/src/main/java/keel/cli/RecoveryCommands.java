@@ -119,9 +119,14 @@ final class RecoveryCommands {
     private void writeOperations(JsonGenerator json) throws IOException {
       json.writeArrayFieldStart("operations");
       json.writeStartObject();
-      json.writeStringField("op", parent == null ? "restore" : "move");
+      // Unlike a move alone, a restore tells a later revert that an ancestor had deleted the node.
+      json.writeStringField("op", "restore");
       json.writeStringField("node", node);
       if (parent != null) {
+        json.writeEndObject();
+        json.writeStartObject();
+        json.writeStringField("op", "move");
+        json.writeStringField("node", node);
         json.writeStringField("parent", parent);
       }
       if (after != null) {

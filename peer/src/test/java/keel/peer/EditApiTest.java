@@ -67,6 +67,16 @@ class EditApiTest {
   }
 
   @Test
+  void previousIsNullForAnAttributeThatTheClientDidNotSee() throws Exception {
+    String operation = "{'op':'setAttribute','node':'%s','name':'condition','value':'%s'%s}";
+    peer.applyEdit(operation, first, "port", "");
+    peer.applyEdit(operation, first, "starboard", ",'previous':null");
+
+    assertThat(peer.sendGet("/nodes/" + first + "/conflicts").getJson().findValuesAsText("value"))
+        .containsExactlyInAnyOrder("port", "starboard");
+  }
+
+  @Test
   void afterIsNullForFirstAndAbsentForLast() throws Exception {
     String insert = "{'op':'insert','parent':'" + chapter + "','node':{'type':'note'}%s}";
     List<String> created =

@@ -279,6 +279,12 @@ public final class EditBuilder {
   }
 
   private void joinText(Node node, Node target) {
+    NodeText text = joins.findTextBeforeUnseenWord(node, target);
+    if (text != null) {
+      spliceText(
+          new Operation.Splice(
+              edit.sites.unpack(text.getNode().id), text.getCharacters().length(), 0, " ", null));
+    }
     textReverter.changeBreak(() -> joins.joinText(node, target));
   }
 

@@ -32,6 +32,7 @@ import keel.core.text.Confirmations;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
 import keel.core.text.Words;
+import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextDifference;
@@ -43,12 +44,14 @@ import org.jspecify.annotations.Nullable;
  * peer has kept. The undo of that peer then applies them, so a revert follows the same rules.
  */
 final class InverseRecorder implements StepSink {
+  private final NodeSource current;
   private final NodeReplay replay;
   private final NodeSource nodes;
   private final EditOutline outline;
   private final UnseenText unseenText;
   private final ResizeRecorder resizes = new ResizeRecorder();
   private final List<Inverse> inverses = new ArrayList<>();
+  private final LongSet invertedIds = new LongOpenHashSet();
   private final LongSet createdIds = new LongOpenHashSet();
 
   /** The attribute names that each node had before this edit changed one. */
@@ -62,7 +65,8 @@ final class InverseRecorder implements StepSink {
 
   private int stepIndex;
 
-  private InverseRecorder(NodeReplay replay, EditOutline outline) {
+  private InverseRecorder(NodeSource current, NodeReplay replay, EditOutline outline) {
+    this.current = current;
     this.replay = replay;
     nodes = replay.getNodes();
     this.outline = outline;
@@ -70,8 +74,9 @@ final class InverseRecorder implements StepSink {
   }
 
   /** {@code replay} must have the older nodes of {@code outline}. */
-  static List<Inverse> replayEdit(NodeReplay replay, Edit edit, EditOutline outline) {
-    InverseRecorder recorder = new InverseRecorder(replay, outline);
+  static List<Inverse> replayEdit(
+      NodeSource current, NodeReplay replay, Edit edit, EditOutline outline) {
+    InverseRecorder recorder = new InverseRecorder(current, replay, outline);
     EditDecoder.inspect(edit, recorder.nodes.sites, recorder);
     recorder.inverses.removeIf(recorder::isPin);
     recorder.addNumberGuards();
@@ -336,11 +341,23 @@ final class InverseRecorder implements StepSink {
 
   private void recordTarget(Node node, Entry.Placement target, boolean isInsert, Runnable step) {
     Entry.Placement previous = node.placement;
-    Inverse.PriorState prior = capturePriorState(node);
+    Inverse.PriorState prior =
+        isInsert
+                && node.state == NodeState.LIVE
+                && target.hasSamePosition(previous)
+                && !invertedIds.contains(node.id)
+            ? findStateBeforeRestore(node, target)
+            : capturePriorState(node);
+    List<Node> parts = isInsert ? List.of() : replay.listInheritingParts(node, target.id());
+    List<Entry.Placement> partTargets = parts.stream().map(part -> part.placement).toList();
     Entry.Join join = Joins.findJoin(nodes, node);
     runAndResolve(step);
     if (!isInsert && previous.id() == target.id()) {
-      addInverse(new Inverse.RepeatMove(node.id, node.placement.key(), target, node.state));
+      NodeState state =
+          target.hasSamePosition(node.placement)
+              ? findStateBeforeRestore(node, target).state()
+              : node.state;
+      addInverse(new Inverse.RepeatMove(node.id, node.placement.key(), target, state));
     } else if (isInsert
         && node.id != unplacedId
         && (prior.state() != NodeState.LIVE || !target.hasSamePosition(previous))) {
@@ -352,6 +369,31 @@ final class InverseRecorder implements StepSink {
               prior,
               join == null ? PackedIds.NONE : join.family()));
     }
+    for (int index = 0; index < parts.size(); index++) {
+      Node part = parts.get(index);
+      if (partTargets.get(index).id() == target.id() && part.state == NodeState.LIVE) {
+        addInverse(
+            new Inverse.RepeatMove(
+                part.id, part.placement.key(), partTargets.get(index), part.state));
+      }
+    }
+  }
+
+  /** The replay has no ancestors, so their deletions that still hold stand for the former ones. */
+  private Inverse.PriorState findStateBeforeRestore(Node node, Entry.Placement restore) {
+    Node parent = current.getOwner(restore);
+    for (Node ancestor = parent;
+        ancestor != null && ancestor.state != NodeState.LIVE;
+        ancestor = current.getParent(ancestor)) {
+      for (Entry.DeleteMarker marker : ancestor.getDeleteMarkers()) {
+        if (marker.timestamp() < restore.timestamp()
+            && !Joins.isJoinMarker(current, ancestor, marker)
+            && Deletions.isReachedBy(current, parent, node, id -> id == marker.id())) {
+          return new Inverse.PriorState(NodeState.DELETED, marker.context());
+        }
+      }
+    }
+    return capturePriorState(node);
   }
 
   private void recordMarker(Node node, Entry.DeleteMarker marker, boolean isInsert, Runnable step) {
@@ -360,6 +402,11 @@ final class InverseRecorder implements StepSink {
         node.getDeleteMarkers().contains(marker) && !Joins.isJoinMarker(nodes, node, marker);
     Entry.Join join = Joins.findJoin(nodes, node);
     Node host = nodes.getNode(Joins.findHost(nodes, node));
+    List<Inverse.RepeatDelete> partInverses =
+        (wasDeletion ? replay.listInheritingParts(node, marker.id()) : List.<Node>of())
+            .stream()
+                .map(part -> new Inverse.RepeatDelete(part.id, marker, capturePriorState(part)))
+                .toList();
     runAndResolve(step);
     if (isInsert) {
       addInverse(
@@ -369,6 +416,7 @@ final class InverseRecorder implements StepSink {
       unplacedId = node.id;
     } else if (wasDeletion) {
       addInverse(new Inverse.RepeatDelete(node.id, marker, prior));
+      partInverses.forEach(this::addInverse);
     }
   }
 
@@ -420,6 +468,7 @@ final class InverseRecorder implements StepSink {
 
   private void addInverse(Inverse inverse) {
     inverses.add(inverse);
+    invertedIds.add(inverse.node());
     textBeforeSplice = null;
     unplacedId = PackedIds.NONE;
   }

@@ -12,11 +12,15 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
 import keel.core.tree.ChildLists;
+import keel.core.tree.JoinedWords;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeText.Segment;
 import keel.core.tree.Placements;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the text of a node to the one before it; see {@link Joins}. A restore reverts that. */
 final class JoinOperations {
@@ -55,6 +59,27 @@ final class JoinOperations {
           "target " + edit.sites.unpack(target.id) + " has been split since base.version");
     }
     applyJoin(node, host);
+  }
+
+  /** Returns the text of {@code target} if a join would fuse a word that its author did not see. */
+  @Nullable NodeText findTextBeforeUnseenWord(Node node, Node target) {
+    BaseVersion version = edit.requestVersion;
+    Node host = nodes.getNode(Joins.findHost(nodes, target.id));
+    if (version == null || node.state != NodeState.LIVE || host.state != NodeState.LIVE) {
+      return null;
+    }
+    edit.texts.openText(host);
+    edit.texts.openText(node);
+    NodeText text = NodeText.of(nodes, host);
+    return JoinedWords.listFusedChanges(text, NodeText.of(nodes, node), edit.sites)
+            .longStream()
+            .allMatch(
+                id ->
+                    PackedIds.getSiteIndex(id) == SiteTable.INITIAL_SITE
+                        || edit.isOwnSite(id)
+                        || version.containsId(id))
+        ? null
+        : text;
   }
 
   private boolean hasUnseenTail(Node host) {

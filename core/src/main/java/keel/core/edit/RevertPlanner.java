@@ -117,7 +117,7 @@ public final class RevertPlanner {
     if (outline == null) {
       EditDecoder.inspect(edit, sites, replay);
     } else if (outline.canReplayOn(replay.getNodes())) {
-      List<Inverse> recorded = InverseRecorder.replayEdit(replay, edit, outline);
+      List<Inverse> recorded = InverseRecorder.replayEdit(current, replay, edit, outline);
       recorded.forEach(inverse -> addInverse(inverse, edit.timestamp()));
       recorded.forEach(inverse -> revertDeletionsFirst(inverse, edit));
       remainingEdits.remove(edit.getId());

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,6 +78,24 @@ public final class NodeReplay implements StepSink {
 
   public NodeSource getNodes() {
     return nodes;
+  }
+
+  /** Returns the parts that inherit the entry {@code entryId} of {@code holder}. */
+  public List<Node> listInheritingParts(Node holder, long entryId) {
+    List<Node> parts = new ArrayList<>();
+    addInheritingParts(
+        holder.isPart() ? holder.getFamily(holder.getSplitKind()) : holder.id, entryId, parts);
+    return parts;
+  }
+
+  private void addInheritingParts(long familyId, long entryId, List<Node> parts) {
+    for (long id : partsByFamily.getOrDefault(familyId, LongList.of())) {
+      Node part = nodes.getNode(id);
+      if (part.getInheritedEntries().stream().anyMatch(entry -> entry.id() == entryId)) {
+        parts.add(part);
+      }
+      addInheritingParts(id, entryId, parts);
+    }
   }
 
   /** Ends an edit, and returns whether it has changed a replayed node. */

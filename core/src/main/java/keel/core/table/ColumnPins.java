@@ -18,6 +18,9 @@ public final class ColumnPins {
         || name.equals(SpanRows.MOVED)) {
       return true;
     }
+    if (name.startsWith(SpanIds.SPANS + "n") && !oldNames.contains(name)) {
+      return !oldNames.contains(TableAttributes.POSITION + name.substring(SpanIds.SPANS.length()));
+    }
     return (name.equals(TableAttributes.COLUMN) || name.equals(TableAttributes.LAST_COLUMN))
         && !oldNames.contains(TableAttributes.COLUMN)
         && newNames.contains(TableAttributes.COLUMN);

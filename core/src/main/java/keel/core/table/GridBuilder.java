@@ -209,7 +209,7 @@ final class GridBuilder {
     // The commands of format 2 did not list the spans of a column.
     boolean isInUnlistedRange =
         spans == null
-            // The undo of an insertion removes the position, and the spans with it.
+            // The undo of an insertion removes the position.
             && (number > 0
                 || source.table.attributes().containsKey(TableAttributes.POSITION + column))
             && findSpans(entry.column()) == null

@@ -71,7 +71,8 @@ public final class TablePlanner {
                 cell.columnIndex() < columnIndex
                     && columnIndex < cell.columnIndex() + cell.columnSpan(),
             pins);
-    List<Operation> operations = new ArrayList<>(List.of(setPosition(id, position), spans));
+    pins.add(spans); // An undo keeps the column if someone has written in it.
+    List<Operation> operations = new ArrayList<>(List.of(setPosition(id, position)));
     operations.addAll(markCopiesInColumns(List.of(columnIndex)));
     return new TablePlan(List.copyOf(pins), operations);
   }

@@ -107,6 +107,21 @@ class MergedCellTest {
   }
 
   @Test
+  void spanCoversAnUndoneColumnInWhichSomeoneHasWritten() {
+    for (boolean isRevert : List.of(false, true)) {
+      Peer peer = createPeer();
+      applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 3));
+      Id insertion = applyPlan(peer, planner -> planner.planInsertColumn(1));
+      Id pins = peer.log.get(peer.log.size() - 2).getId();
+      applyPlan(peer, planner -> planner.planFillCell(4, 1, "new"));
+
+      Id _ = isRevert ? peer.revertEdits(pins, insertion) : peer.undoEdit(insertion);
+
+      assertThat(renderGrid(peer)).startsWith("title[1x4]|").endsWith("pin new _ _");
+    }
+  }
+
+  @Test
   void spanOverADeletedColumnDoesNotCoverANewOne() {
     Peer peer = createPeer();
     applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 3));

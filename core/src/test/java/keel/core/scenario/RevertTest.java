@@ -256,6 +256,48 @@ class RevertTest {
     assertThat(reverter.getText("p")).isIn("Tighten to 50 Nm now", "Tighten to 90 Nm now");
   }
 
+  @Test
+  void repeatsAMoveOrDeletionForAConcurrentlySplitPart() {
+    for (String node : List.of("p", "A")) {
+      for (boolean isMove : List.of(true, false)) {
+        List<Peer> pair = Scenario.createPeers(TREE, 2);
+        Peer peer = pair.getFirst();
+        Id change = isMove ? peer.moveNode(node, "B", 0) : peer.deleteNode(node);
+        if (node.equals("p")) {
+          pair.getLast().splitText("p", "50 Nm now", "r");
+          pair.getLast().splitText("r", "now", "s");
+        } else {
+          pair.getLast().splitNode("A", "q", "C");
+        }
+        Peer.synchronize(pair);
+        String expected = peer.renderTree();
+
+        Id repetition = peer.revertEdits(peer.revertEdits(change));
+
+        assertThat(peer.renderTree()).isEqualTo(expected);
+        assertThat(peer.document.listSkippedNodes(repetition)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void revertsARestoreInADeletedSection() {
+    shareEdit(reverter.deleteNode("A"));
+    Id restore = shareEdit(author.restoreNode("p"));
+    String restoredTree = author.renderTree();
+
+    assertReverted(restore, "M(B)");
+    assertReverted(reverter.log.getLast().getId(), restoredTree);
+  }
+
+  @Test
+  void keepsANodeWhoseRevertedMoveRacedWithTheDeletionOfItsSection() {
+    reverter.deleteNode("A");
+    reverter.revertEdits(shareEdit(author.moveNode("p", "B", 0)));
+
+    assertThat(reverter.renderTree()).contains("Torque to 50 Nm");
+  }
+
   private Id shareEdit(Id edit) {
     Peer.synchronize(peers);
     return edit;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeContent;
@@ -149,8 +150,12 @@ final class OperationParser {
     if (name.isEmpty()) {
       throw reader.createError("has an empty attribute name");
     }
-    return new Operation.SetAttribute(
-        takeId("node"), name, takeNullableString("value"), takeNullableString("previous"));
+    // As in "value", null is an absent attribute.
+    String previous =
+        fields.containsKey("previous")
+            ? Objects.requireNonNullElse(takeNullableString("previous"), "")
+            : null;
+    return new Operation.SetAttribute(takeId("node"), name, takeNullableString("value"), previous);
   }
 
   private Position takePosition() {
