@@ -81,7 +81,8 @@ final class ConcurrentSplices {
     if (textIds.isEmpty()) {
       return;
     }
-    LongSet editedIds = EditOutline.read(edit, current.sites, textIds.keySet()).heads.keySet();
+    LongSet editedIds = EditedFamilies.findIds(edit, current.sites);
+    editedIds.retainAll(textIds.keySet());
     for (long id : editedIds.longStream().map(textIds).distinct().toArray()) {
       boolean isRevertedEdit = isReverted.test(current.sites.pack(edit.getId()));
       if (isRevertedEdit ? replay.getNodes().findNode(id) == null : baselines.remove(id) != null) {
@@ -111,6 +112,7 @@ final class ConcurrentSplices {
     Baseline baseline = baselines.get(textId);
     if (baseline == null
         || !listBreakIds(current, textId).equals(baseline.breakIds)
+        || !listFamilies(current, textId).stream().allMatch(this::isFullyReplayed)
         || !listHeadIds(current, textId).stream()
             .allMatch(id -> isReverted.test(id) || baseline.headIds.contains(id))) {
       return null;
@@ -143,6 +145,17 @@ final class ConcurrentSplices {
       }
     }
     return inverses;
+  }
+
+  /** The replay ends at the last reverted edit, and a later edit of format 1 leaves no head. */
+  private boolean isFullyReplayed(Node family) {
+    Node replayed = replay.getNodes().findNode(family.id);
+    return replayed != null
+        && TextDifference.compute(replayed.text, family.text, current.sites).isEmpty()
+        && replayed.getList(EntryKind.WORD_CHANGE).stream()
+            .map(Entry::id)
+            .toList()
+            .equals(family.getList(EntryKind.WORD_CHANGE).stream().map(Entry::id).toList());
   }
 
   private static List<Node> listFamilies(NodeSource nodes, long familyId) {

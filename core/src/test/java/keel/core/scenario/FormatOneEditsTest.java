@@ -347,6 +347,46 @@ class FormatOneEditsTest {
     assertThat(peer.document.getChildren(peer.getId("R"))).containsExactly(peer.getId("S"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void revertOfConcurrentSplicesKeepsAnUnselectedEdit(int storedIndex) {
+    for (String name : List.of("insertion", "deletion")) {
+      Branch unselected = readBranches(name).getFirst();
+      List<Edit> edits = createConcurrentSplices(List.of());
+      Id[] selected = edits.stream().map(Edit::getId).toArray(Id[]::new);
+      edits.addAll(storedIndex, unselected.edits);
+      Peer peer = createPeer(3);
+      edits.forEach(edit -> peer.receiveEdits(List.of(edit)));
+      peer.revertEdits(selected);
+
+      assertThat(peer.getText("p")).endsWith(unselected.text.substring("Set 10".length()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"insertion", "deletion"})
+  void revertOfConcurrentSplicesIncludesAnEarlierSelectedEdit(String name) {
+    List<Edit> edits = new ArrayList<>(readEdits(name));
+    edits.addAll(createConcurrentSplices(edits));
+    Peer peer = createPeer(3);
+    peer.receiveEdits(edits);
+    peer.revertEdits(edits.stream().map(Edit::getId).toArray(Id[]::new));
+
+    assertThat(peer.getText("p")).isEqualTo(TEXT);
+  }
+
+  /** Two upgraded peers, which have {@code seenEdits}, each change one of the first two words. */
+  private List<Edit> createConcurrentSplices(List<Edit> seenEdits) {
+    List<Edit> edits = new ArrayList<>();
+    for (String word : List.of("Set", "10")) {
+      Peer peer = createPeer(edits.size() + 1);
+      peer.receiveEdits(seenEdits);
+      peer.replaceText("p", word, edits.isEmpty() ? "Adjust" : "27");
+      edits.add(peer.log.getLast());
+    }
+    return edits;
+  }
+
   @Test
   void historyNamesASectionSplit() {
     Peer peer = createPeer(1);
