@@ -29,12 +29,39 @@ class PrintedReplacementTest {
                 "<topichead navtitle='Pump P-40'><topicref href='a.dita' navtitle='Hidden P-40'/></topichead>"),
             "a.dita",
             formatTopic("a", "<p>Stop P-40.</p>"));
+    replacePartNumber(document, 2);
+
+    assertThat(SourceFixture.printText(document))
+        .contains("Pump P-60", "Stop P-60.")
+        .doesNotContain("P-40");
+  }
+
+  @Test
+  void replacesReferenceLabels(@TempDir Path directory) throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            """
+            <article xmlns='http://docbook.org/ns/docbook' version='5.0'><title>Pumps</title>
+            <para xml:id='a' xreflabel='Pump P-40'>Stop <anchor xml:id='b' xreflabel='Seal P-40'/>the
+            <phrase xml:id='c' xreflabel='Valve P-40'>old P-40 valve</phrase>.</para>
+            <para>See <xref linkend='a'/>, <xref linkend='b'/>, <xref linkend='c'/>.</para></article>
+            """);
+    replacePartNumber(document, 4);
+
+    assertThat(SourceFixture.printText(document))
+        .contains("Pump P-60", "Seal P-60", "Valve P-60", "Stop the old P-60 valve.")
+        .doesNotContain("P-40");
+  }
+
+  private static void replacePartNumber(Document document, int expectedCount) {
     PrintedReplacement replacement =
         new PrintedReplacement(
             new Presenter(new ManualTree(document.createSnapshot()), () -> TargetIndex.EMPTY),
             new Replacement("P-40", "P-60", true, false));
     List<NodeView> nodes = XmlFixture.listNodes(document);
-    assertThat(nodes.stream().mapToInt(replacement::countMatches).sum()).isEqualTo(2);
+    assertThat(nodes.stream().mapToInt(replacement::countMatches).sum()).isEqualTo(expectedCount);
 
     document
         .prepareEdit(
@@ -44,9 +71,5 @@ class PrintedReplacementTest {
                 .toList(),
             1)
         .commit();
-
-    assertThat(SourceFixture.printText(document))
-        .contains("Pump P-60", "Stop P-60.")
-        .doesNotContain("P-40");
   }
 }

@@ -3,6 +3,7 @@ package keel.formats.replacement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,11 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
 
   private static final String NAVIGATION_TITLE = "navtitle";
 
+  /** The words that DocBook prints for a reference to the element. */
+  private static final String REFERENCE_LABEL = "xreflabel";
+
+  private static final List<String> PRINTED_ATTRIBUTES = List.of(NAVIGATION_TITLE, REFERENCE_LABEL);
+
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   private static final Pattern EXPONENT_SIGN = Pattern.compile("(?<=[\\p{L}\\p{N}])[-+−–]\\d");
@@ -48,7 +54,12 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
 
   public int countMatches(NodeView node) {
     return listLabelMatches(node).size()
-        + listNavigationTitleMatches(node).size()
+        + PRINTED_ATTRIBUTES.stream()
+            .mapToInt(name -> listAttributeMatches(node, name).size())
+            .sum()
+        + node.marks().stream()
+            .mapToInt(mark -> listPlainMatches(getReferenceLabel(mark)).size())
+            .sum()
         + (isTitleNode(node) ? 0 : listTextMatches(node).size())
         + listObjectChanges(node).stream().mapToInt(ObjectChange::matchCount).sum();
   }
@@ -63,7 +74,17 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     List<Change> changes = new ArrayList<>();
     changes.add(
         new Change(node.id(), Change.Kind.RENAMED, null, node.label(), replaceInLabel(node), null));
-    changes.add(createNavigationTitleChange(node));
+    PRINTED_ATTRIBUTES.forEach(name -> changes.add(createAttributeChange(node, name)));
+    for (Mark mark : node.marks()) {
+      changes.add(
+          new Change(
+              node.id(),
+              Change.Kind.ATTRIBUTE,
+              REFERENCE_LABEL,
+              getReferenceLabel(mark),
+              getReferenceLabel(replaceInMark(mark)),
+              null));
+    }
     if (!isTitleNode(node)) {
       changes.add(
           createTextChange(
@@ -85,12 +106,15 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     if (!label.equals(node.label())) {
       operations.add(new Operation.Relabel(node.id(), label, node.label()));
     }
-    Change navigationTitle = createNavigationTitleChange(node);
-    if (!navigationTitle.before().equals(navigationTitle.after())) {
-      operations.add(
-          new Operation.SetAttribute(node.id(), NAVIGATION_TITLE, navigationTitle.after()));
+    for (String name : PRINTED_ATTRIBUTES) {
+      Change change = createAttributeChange(node, name);
+      if (!change.before().equals(change.after())) {
+        operations.add(new Operation.SetAttribute(node.id(), name, change.after()));
+      }
     }
+    Map<Mark, Mark> changedObjects = new HashMap<>();
     for (ObjectChange object : listObjectChanges(node)) {
+      changedObjects.put(object.before, object.after);
       // A new character makes concurrent changes of one object a conflict of the text.
       List<Mark> marks = new ArrayList<>(node.marks());
       Collections.replaceAll(marks, object.before, object.after);
@@ -107,6 +131,15 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
                   marks,
                   node.state()),
               operations);
+    }
+    for (Mark mark : node.marks()) {
+      if (!replaceInMark(mark).equals(mark)) {
+        operations.add(
+            new Operation.RemoveMark(node.id(), mark.from(), mark.to(), mark.type(), null));
+        operations.add(
+            new Operation.AddMark(
+                node.id(), replaceInMark(changedObjects.getOrDefault(mark, mark)), null));
+      }
     }
     listPartsDescending(listTextMatches(node)).forEach(part -> part.planSplice(node, operations));
     return operations;
@@ -170,31 +203,53 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
         new InlineContent(node.label(), List.of()), isAligned ? title.spans() : List.of());
   }
 
-  private Change createNavigationTitleChange(NodeView node) {
-    InlineContent title = getNavigationTitle(node);
+  private Change createAttributeChange(NodeView node, String name) {
+    String value = node.attributes().getOrDefault(name, "");
     return new Change(
         node.id(),
         Change.Kind.ATTRIBUTE,
-        NAVIGATION_TITLE,
-        title.text(),
-        applyMatches(title, listNavigationTitleMatches(node)).text(),
+        name,
+        value,
+        applyMatches(new InlineContent(value, List.of()), listAttributeMatches(node, name)).text(),
         null);
   }
 
-  /** The attribute is printed only if its DITA map entry has no other title. */
-  private List<Match> listNavigationTitleMatches(NodeView node) {
-    InlineContent title = getNavigationTitle(node);
-    return replacement.occursIn(title.text())
-            && presenter.findLabelNode(getPresentedNode(node)).label().isEmpty()
-            && Titles.computeLabel(
-                    presenter.presentNode(getPresentedNode(node), true).title().formatPrinted())
-                .equals(Titles.computeLabel(title.text()))
-        ? listMatches(title, List.of())
+  private List<Match> listAttributeMatches(NodeView node, String name) {
+    String value = node.attributes().getOrDefault(name, "");
+    List<Match> matches = listPlainMatches(value);
+    return matches.isEmpty() || !name.equals(NAVIGATION_TITLE) || printsNavigationTitle(node, value)
+        ? matches
         : List.of();
   }
 
-  private static InlineContent getNavigationTitle(NodeView node) {
-    return new InlineContent(node.attributes().getOrDefault(NAVIGATION_TITLE, ""), List.of());
+  /** The attribute is printed only if its DITA map entry has no other title. */
+  private boolean printsNavigationTitle(NodeView node, String title) {
+    return presenter.findLabelNode(getPresentedNode(node)).label().isEmpty()
+        && Titles.computeLabel(
+                presenter.presentNode(getPresentedNode(node), true).title().formatPrinted())
+            .equals(Titles.computeLabel(title));
+  }
+
+  private Mark replaceInMark(Mark mark) {
+    String label = getReferenceLabel(mark);
+    List<Match> matches = listPlainMatches(label);
+    if (matches.isEmpty()) {
+      return mark;
+    }
+    Map<String, String> attributes = new TreeMap<>(mark.attributes());
+    attributes.put(
+        REFERENCE_LABEL, applyMatches(new InlineContent(label, List.of()), matches).text());
+    return new Mark(mark.from(), mark.to(), mark.type(), attributes);
+  }
+
+  private static String getReferenceLabel(Mark mark) {
+    return mark.attributes().getOrDefault(REFERENCE_LABEL, "");
+  }
+
+  private List<Match> listPlainMatches(String text) {
+    return replacement.occursIn(text)
+        ? listMatches(new InlineContent(text, List.of()), List.of())
+        : List.of();
   }
 
   /** After a rename, the text of a title node is no longer printed. */
