@@ -419,8 +419,19 @@ final class ContentRepair {
     if (child.isInline || state.acceptsName("p")) {
       return child.isInline ? content : Translator.wrapInlineRuns(content, "p");
     }
-    XmlNode space = XmlNode.createText(" ");
-    return Stream.of(List.of(space), content, List.of(space)).flatMap(List::stream).toList();
+    XmlNode before = createSeparator(child, placed.isEmpty() ? null : placed.getLast());
+    XmlNode after = createSeparator(child, pending.peek());
+    return Stream.of(List.of(before), content, List.of(after)).flatMap(List::stream).toList();
+  }
+
+  /** An empty block keeps a flattened paragraph apart from an inline {@code neighbor}. */
+  private XmlNode createSeparator(XmlNode flattened, @Nullable XmlNode neighbor) {
+    return flattened.name.equals("p")
+            && neighbor != null
+            && neighbor.isInline
+            && state.acceptsName("lines")
+        ? createElement("lines", List.of())
+        : XmlNode.createText(" ");
   }
 
   private static XmlNode createBold(List<XmlNode> content) {

@@ -195,16 +195,17 @@ final class ElementFactory {
     if (!leaf.isText()) {
       leaf.text = node.text();
       siblings.add(leaf);
-    } else if (!siblings.isEmpty() && siblings.getLast().isInline) {
-      siblings.add(XmlNode.createText("\n"));
     }
     // These cannot have a label or children in XML, so what an edit put there follows them.
     if (!node.label().isEmpty()) {
       siblings.add(createParagraph(node.label(), parent));
     }
     if (leaf.isText()) {
+      List<XmlNode> line =
+          createInlineNodes(node, new InlineContent(node.text(), node.marks()), parent);
+      boolean followsText = !line.isEmpty() && !siblings.isEmpty() && siblings.getLast().isInline;
       siblings.addAll(
-          createInlineNodes(node, new InlineContent(node.text(), node.marks()), parent));
+          followsText ? List.of(presented.createElement("para", line, parent.scope)) : line);
     }
     List<NodeView> childNodes = index.readChildren(node.id());
     if (!childNodes.isEmpty() || !index.listConflictNotes(node).isEmpty()) {

@@ -10,6 +10,7 @@ import java.util.Set;
 public final class S1000dStructure {
   private static final Set<String> STEP_PARENTS = Set.of("mainProcedure", "proceduralStep");
   private static final Set<String> LISTS = Set.of("randomList", "sequentialList");
+  private static final Set<String> PARAGRAPHS = Set.of("para", "notePara", "warningAndCautionPara");
 
   /** What a step starts with, in order. */
   private static final List<String> STEP_LEADERS = List.of("title", "warning", "caution");
@@ -47,6 +48,8 @@ public final class S1000dStructure {
         child.name = "verbatimText";
         child.isInline = true;
         result.add(wrapList(element, child));
+      } else if (PARAGRAPHS.contains(child.name)) {
+        result.addAll(splitParagraph(child));
       } else {
         child.name = isProcedure ? "sequentialList" : child.name;
         result.add(LISTS.contains(child.name) ? wrapList(element, child) : child);
@@ -59,6 +62,36 @@ public final class S1000dStructure {
       moveWarningsForward(result);
     }
     return result;
+  }
+
+  /**
+   * Paragraphs cannot nest. Each part repeats the attributes of {@code paragraph}, except its id.
+   */
+  private static List<XmlNode> splitParagraph(XmlNode paragraph) {
+    List<List<XmlNode>> contents = new ArrayList<>();
+    contents.add(new ArrayList<>());
+    for (XmlNode child : paragraph.pinChildren()) {
+      if (child.name.equals("para") && child.attributes.isEmpty()) {
+        contents.add(child.getChildren());
+        contents.add(new ArrayList<>());
+      } else {
+        contents.getLast().add(child);
+      }
+    }
+    paragraph.setChildren(contents.removeFirst());
+    List<XmlNode> parts = new ArrayList<>(List.of(paragraph));
+    for (List<XmlNode> content : contents) {
+      if (content.stream().allMatch(XmlNode::isIgnorable)) {
+        parts.addAll(content);
+      } else {
+        XmlNode part = paragraph.copyElement();
+        part.nodeId = null;
+        part.setAttribute("id", null);
+        part.setChildren(content);
+        parts.add(part);
+      }
+    }
+    return parts;
   }
 
   /** Moves the warnings, cautions and notes between two steps to the start of the second. */
