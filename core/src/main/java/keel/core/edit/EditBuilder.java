@@ -21,6 +21,7 @@ import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.table.EntryPinner;
+import keel.core.table.RestoredSpans;
 import keel.core.table.RowCopies;
 import keel.core.table.SpanDivider;
 import keel.core.text.Words;
@@ -364,10 +365,12 @@ public final class EditBuilder {
   }
 
   private void applyInverses(List<Inverse> inverses) {
-    if (new MergedCells(edit, workspace.view()).wouldDropOrDuplicateValue(inverses)) {
+    MergedCells mergedCells = new MergedCells(edit, workspace.view());
+    if (mergedCells.wouldDropOrDuplicateValue(inverses)) {
       edit.reportSkipped(inverses.getFirst().node());
       return;
     }
+    List<Id> restoredEntries = mergedCells.listRestoredEntries(inverses);
     inverses.reversed().forEach(this::applyInverse);
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertDelete
@@ -376,6 +379,9 @@ public final class EditBuilder {
         moves.confirmPosition(edit.nodes.getNode(inverse.node()));
       }
     }
+    RestoredSpans.restoreRows(
+            workspace.view(), restoredEntries, change -> applyOperation("", change))
+        .forEach(entry -> edit.reportSkipped(edit.sites.pack(entry)));
   }
 
   private void revertEdits(Operation.Revert revert) {

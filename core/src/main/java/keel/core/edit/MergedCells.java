@@ -37,6 +37,16 @@ record MergedCells(EditContext edit, DocumentView view) {
     return List.of();
   }
 
+  /** Returns the deleted entries that {@code inverses}, which are yet to be applied, restore. */
+  List<Id> listRestoredEntries(List<Inverse> inverses) {
+    return inverses.stream()
+        .filter(Inverse.RevertDelete.class::isInstance)
+        .map(inverse -> edit.nodes.getNode(inverse.node()))
+        .filter(node -> node.type.equals("entry") && !node.state.isVisible())
+        .map(node -> edit.sites.unpack(node.id))
+        .toList();
+  }
+
   /** Returns whether {@code inverses} would drop or duplicate the value of a merged cell. */
   boolean wouldDropOrDuplicateValue(List<Inverse> inverses) {
     return wouldSeparateColumns(inverses) || wouldRestoreCopyBesideSource(inverses);

@@ -66,12 +66,14 @@ public final class Reversion {
     return List.copyOf(operations);
   }
 
+  /** A deleted column stays deleted, as a row does, because its entries are other nodes. */
   private void planAttributes() {
     Set<String> names = new TreeSet<>(view.attributes().keySet());
     names.addAll(earlier.attributes().keySet());
     for (String name : names) {
       String value = earlier.attributes().get(name);
       if (!Objects.equals(value, view.attributes().get(name))
+          && !(value == null && ColumnPins.isColumnDeletion(name))
           && !ColumnPins.isPin(name, earlier.attributes().keySet(), view.attributes().keySet())) {
         operations.add(new Operation.SetAttribute(view.id(), name, value));
       }

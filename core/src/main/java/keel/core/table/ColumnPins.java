@@ -9,6 +9,11 @@ import java.util.Set;
 public final class ColumnPins {
   private ColumnPins() {}
 
+  /** Returns whether the table attribute {@code name} marks a column as deleted. */
+  public static boolean isColumnDeletion(String name) {
+    return name.startsWith(TableAttributes.DELETED);
+  }
+
   /** Returns whether {@code name} is a pin of a node that had and has the given attributes. */
   public static boolean isPin(String name, Set<String> oldNames, Set<String> newNames) {
     if (name.equals(SpanIds.SPAN)

@@ -85,7 +85,12 @@ public final class SpanDivider {
               planners.computeIfAbsent(
                   TableSource.findTable(document, group).id(),
                   table -> new TablePlanner(document, table, new Random(0)));
-          changes.addAll(planner.planDivideCell(entry, rows, () -> listRunStarts(rows)));
+          changes.addAll(
+              planner.planDivideCell(
+                  entry,
+                  rows.getFirst(),
+                  covered -> covered.containsAll(rows),
+                  () -> listRunStarts(rows)));
         });
     recordedTables.clear();
     rowsByEntry.clear();

@@ -25,7 +25,9 @@ final class SpanRows {
   /** On a row, followed by a span id: it was inserted into that span, and is not counted. */
   static final String INSERTED_IN = TableAttributes.PREFIX + "inserted-in-";
 
-  /** Marks a row that was inserted beside a pinned row, but into no span. */
+  /**
+   * Marks a row that was inserted beside a pinned row or after a column deletion, but into no span.
+   */
   static final String INSERTED_IN_NONE = INSERTED_IN + "none";
 
   /** Followed by a {@link PinKey}: the pin of an entry and of the rows that it covered. */
@@ -102,6 +104,12 @@ final class SpanRows {
       }
     }
     return end - rowIndex - 1;
+  }
+
+  /** Returns whether the attributes of the row at {@code index} assign it to the span. */
+  boolean isNamedByRow(int index) {
+    String merged = getAttributes(index).get(currentKey.formatName(MERGED));
+    return merged == null ? hasPin(index, currentKey) || isInserted(index) : merged.equals("true");
   }
 
   /** Returns the pins of the covered rows. That of the entry is last, and puts them into effect. */

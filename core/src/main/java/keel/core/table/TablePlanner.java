@@ -204,11 +204,12 @@ public final class TablePlanner {
       }
     }
     if (attributes.isEmpty()
-        && source
-            .rows
-            .subList(Math.max(0, rowIndex - 1), Math.min(rows.size(), rowIndex + 1))
-            .stream()
-            .anyMatch(SpanRows::hasPins)) {
+        && (!hiddenColumns.isEmpty() // A deleted column may have a span without pins.
+            || source
+                .rows
+                .subList(Math.max(0, rowIndex - 1), Math.min(rows.size(), rowIndex + 1))
+                .stream()
+                .anyMatch(SpanRows::hasPins))) {
       attributes.put(SpanRows.INSERTED_IN_NONE, "true");
     }
     List<NodeContent> entries = new ArrayList<>();
@@ -274,19 +275,20 @@ public final class TablePlanner {
   }
 
   /**
-   * Replaces the cell of {@code entryId} by a copy in each of {@code targetRows}, unless it still
-   * covers all {@code formerRows}. The entry is deleted, so that a concurrent change of its value
-   * is a conflict.
+   * Replaces the cell of {@code entryId} by a copy in each of {@code targetRows}, unless {@code
+   * isIntact} accepts the rows that it covers. The entry is deleted, so that a concurrent change of
+   * its value is a conflict.
    */
-  List<Operation> planDivideCell(Id entryId, List<Id> formerRows, Supplier<List<Id>> targetRows) {
-    int rowIndex = tablePins.findRow(formerRows.getFirst());
+  List<Operation> planDivideCell(
+      Id entryId, Id firstRow, Predicate<Set<Id>> isIntact, Supplier<List<Id>> targetRows) {
+    int rowIndex = tablePins.findRow(firstRow);
     List<Operation> operations = new ArrayList<>();
     for (Grid.Cell cell : rowIndex < 0 ? List.<Grid.Cell>of() : grid.rows().get(rowIndex).cells()) {
       if (cell.entries().stream().noneMatch(entry -> entry.id().equals(entryId))
-          || grid.rows().subList(rowIndex, rowIndex + cell.rowSpan()).stream()
-              .map(row -> row.node().id())
-              .collect(Collectors.toSet())
-              .containsAll(formerRows)) {
+          || isIntact.test(
+              grid.rows().subList(rowIndex, rowIndex + cell.rowSpan()).stream()
+                  .map(row -> row.node().id())
+                  .collect(Collectors.toSet()))) {
         continue;
       }
       for (NodeView entry : cell.entries()) {

@@ -307,7 +307,7 @@ class FormatTwoSpanTest {
     Id deletion = applyPlan(peer, planner -> planner.planDeleteColumn(1));
     insertRow(3).accept(peer);
     peer.undoEdit(deletion);
-    assertThat(describeSpan(peer)).isEqualTo("bolt nut B");
+    assertThat(describeSpan(peer)).isEqualTo("bolt nut B stud B");
   }
 
   @Test
