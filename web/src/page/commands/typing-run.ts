@@ -91,7 +91,7 @@ export function findHiddenVersion(
   node: PageNode,
   offset: number,
 ): SeenCaret | undefined {
-  if (run.origin || run.ownVersion?.anchor.node !== node.id || !node.conflicts) return undefined;
+  if (run.origin || !run.ownVersion || !node.conflicts) return undefined;
   const { anchor, seen } = run.ownVersion;
   const lastShown = findRanges(sliceRuns(seen.runs, 0, anchor.offset), node.runs).at(-1);
   const hiddenEnd = lastShown?.to === anchor.offset ? lastShown.from : anchor.offset;
