@@ -11,3 +11,6 @@
 - **Still open:** If both copies are destroyed, the later edits wait until a peer supplies the destroyed ones. No repair can avoid that. The laptop's own edits do depend on them.
   A received edit does not list its dependencies, so it has the same bytes whether or not its author had seen them, and showing it could break the causal order.
   `editThatIsConcurrentWithADestroyedTableIsShownAfterTheSecondJoin` is expected to fail.
+- **Also open** (seed 60097632): After such a loss, the salvaged edits are stored behind the new join. If its table and spare are destroyed too, they also wait for edits that they do not depend on.
+  Keeping the salvage files until the history is complete fixed that case. But it keeps twice the uncompressed archive for good if some history is lost, and failed two tests that require
+  their deletion, so it was dropped. Keeping only the unsent edits was not tried. `ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld` is expected to fail.

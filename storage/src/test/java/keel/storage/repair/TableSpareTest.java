@@ -73,6 +73,23 @@ class TableSpareTest {
     assertThat(rejoined.getDocument().getVersion().contains(edit)).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-destroyed-table-hides-joiners-edits.md",
+      withExceptions = AssertionError.class)
+  void ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld() throws IOException {
+    Id edit = runtime.await(Fixtures.submitInsert(laptop, "own", null)).edit();
+    Replica colleague = join(runtime, origin, new MemoryDisk());
+    saveInserts(runtime, colleague, 1);
+    MemoryDisk secondDisk = destroyTableAndRepair(disk);
+    join(runtime, colleague, secondDisk);
+    runtime.runAllTasks();
+
+    Replica rejoined = join(runtime, origin, destroyTableAndRepair(secondDisk));
+
+    assertThat(rejoined.getDocument().getVersion().contains(edit)).isTrue();
+  }
+
   /**
    * Joins from {@link #laptop}, receives the edits of {@code author}, loses a table and its spare,
    * and joins from {@link #origin}.
@@ -82,11 +99,15 @@ class TableSpareTest {
     Replica joiner = join(runtime, laptop, joinerDisk);
     Fixtures.sendEdits(runtime, author, joiner);
     runtime.await(joiner.flush());
-    MemoryDisk damaged = joinerDisk.copyAfterKill();
+    return join(runtime, origin, destroyTableAndRepair(joinerDisk));
+  }
+
+  private static MemoryDisk destroyTableAndRepair(MemoryDisk source) throws IOException {
+    MemoryDisk damaged = source.copyAfterKill();
     damaged.deleteFile(TableSpares.getTableName(new TableSpares(damaged).listNames().getFirst()));
     new TableSpares(damaged).deleteFiles();
     new Repair(damaged).repairFiles();
-    return join(runtime, origin, damaged);
+    return damaged;
   }
 
   @Test
