@@ -277,7 +277,7 @@ record TextConflictResolver(
   private void writeSpan(Span span, TextConflict.Version version, int start, int end) {
     Node host = edit.nodes.getNode(span.host());
     String text = version.text().substring(start, end);
-    typeDifference(host, span, text.replace(BREAK, ""));
+    texts.runWithoutSideUpdates(() -> typeDifference(host, span, text.replace(BREAK, "")));
     // A space stands for each break until the marks are added, and for good in a deleted node.
     int[] breaks =
         IntStream.range(0, text.length())

@@ -37,6 +37,7 @@ final class TextOperations {
   private final Map<ClientView, Text> clientTexts = new HashMap<>();
 
   private long reservedId = PackedIds.NONE;
+  private boolean updatesSides = true;
 
   TextOperations(
       EditContext edit, EditRevisions revisions, MarkOperations marks, SideOperations sides) {
@@ -120,6 +121,13 @@ final class TextOperations {
     return spliceText(node, offset, deleteCount, insert, List.of(), revisionName);
   }
 
+  /** Runs {@code splices}, whose intermediate texts must extend no hidden side. */
+  void runWithoutSideUpdates(Runnable splices) {
+    updatesSides = false;
+    splices.run();
+    updatesSides = true;
+  }
+
   /** Returns the position after the inserted text. */
   @SuppressWarnings("ReferenceEquality")
   Bound spliceText(
@@ -165,7 +173,7 @@ final class TextOperations {
       edit.texts.storeMerge(patch);
       storedTexts.forEach((family, text) -> finishChange(edit.nodes.getNode(family), text));
     }
-    if (ranges != null) {
+    if (ranges != null && updatesSides) {
       ranges.updateSides();
     }
     return bound;

@@ -71,7 +71,11 @@ final class TextReverter {
       if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
         new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
       }
+      SideRanges ranges = SideRanges.ofQuantity(edit, range);
       marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
+      if (ranges != null) {
+        ranges.updateSides();
+      }
       reverted.add(last);
       if (family.hasKind(EntryKind.TEXT_SIDE)) {
         revertedSplices.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(splice);

@@ -109,20 +109,15 @@ public final class UndoRecords {
       }
       for (TextSides entry : reverted) {
         List<Cell> range = Confirmations.listCells(entry, family, cells, sites);
+        TextSides opened =
+            extender.extendEntry(
+                family,
+                new TextSides(entry.id(), entry.id(), withdrawal.lower(), family.id, withdrawal.upper(), false, List.of(base)),
+                viewers);
         if (isChosen(withdrawal, family, sites)
+            || !opened.sides().equals(List.of(base))
             || !tryShowBase(cells, range, entry.sides().getFirst(), base, sites)) {
-          TextSides opened =
-              new TextSides(
-                  entry.id(),
-                  entry.id(),
-                  withdrawal.lower(),
-                  family.id,
-                  withdrawal.upper(),
-                  false,
-                  List.of(base));
-          patch
-              .insertedEntries()
-              .add(new Patch.Item<>(family.id, extender.extendEntry(family, opened, viewers)));
+          patch.insertedEntries().add(new Patch.Item<>(family.id, opened));
         }
       }
     }

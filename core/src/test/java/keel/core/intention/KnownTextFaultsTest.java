@@ -271,6 +271,42 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.QUANTITIES, 1624, 1850, 2540, 3898);
   }
 
+  @Test
+  void sideThatAMergeOrAnUndoOpensKeepsItsUnit() {
+    assertHistoriesPass(WorkloadType.QUANTITIES, 1507, 2078, 3030, 3338, 3826);
+  }
+
+  @Test
+  void redoOfAUnitExtendsTheSidesOfItsNumber() {
+    assertHistoriesPass(WorkloadType.QUANTITIES, 2646, 3235);
+  }
+
+  @Test
+  void withdrawalShowsNoBaseBesideAChangedNumber() {
+    assertHistoriesPass(WorkloadType.QUANTITIES, 20002564);
+  }
+
+  @Test
+  void choiceOrUndoExtendsNoSideWithAnIntermediateText() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 3419, 20004776);
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, 1744);
+    assertHistoriesPass(WorkloadType.MARKS, 20010533);
+  }
+
+  /** See journal/bug-chosen-side-takes-other-unit.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sideOfAThirdAuthorKeepsItsUnit() {
+    assertHistoriesPass(WorkloadType.QUANTITIES, 2111, 2229, 3735, 3890);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retypedSideDoublesNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 20002265, 16036065);
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 16000830, 16003022);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
