@@ -34,6 +34,12 @@ final class EditOutline implements StepSink {
 
   private final LongSet createdIds = new LongOpenHashSet(0);
 
+  /**
+   * Format 2 stores the marks of a merge between its text and its sides. This is the index at which
+   * they would start, or -1 after any other step.
+   */
+  private int firstMarkStep = -1;
+
   private EditOutline(LongSet selectedIds) {
     this.selectedIds = selectedIds;
   }
@@ -74,12 +80,19 @@ final class EditOutline implements StepSink {
     if (entry instanceof Entry.TextHead head && selectedIds.contains(node)) {
       heads.put(node, head);
     }
+    if (entry instanceof Entry.TextSides sides && !sides.isClosed() && firstMarkStep >= 0) {
+      mergeSteps.set(firstMarkStep, spentIds.size());
+    }
+    int earlierMarkStep = entry instanceof Entry.Markup ? firstMarkStep : -1;
     addStep(node, entry.id());
+    firstMarkStep = entry instanceof Entry.TextMerge ? spentIds.size() : earlierMarkStep;
   }
 
   @Override
   public void removeEntry(long node, long entryId) {
+    boolean followsMerge = firstMarkStep == spentIds.size();
     addStep(node, Long.MAX_VALUE);
+    firstMarkStep = followsMerge ? spentIds.size() : -1;
   }
 
   @Override
@@ -98,5 +111,6 @@ final class EditOutline implements StepSink {
     }
     spentIds.add(spentId);
     stepNodes.add(node);
+    firstMarkStep = -1;
   }
 }

@@ -71,7 +71,8 @@ final class TextReverter {
       if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
         new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
       }
-      SideRanges ranges = SideRanges.ofQuantity(edit, range);
+      // After an earlier step, the text may have an unfinished word.
+      SideRanges ranges = reverted.isEmpty() && isReplacement(splice) ? SideRanges.ofQuantity(edit, range) : null;
       marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
       if (ranges != null) {
         ranges.updateSides();

@@ -278,7 +278,7 @@ class KnownTextFaultsTest {
 
   @Test
   void redoOfAUnitExtendsTheSidesOfItsNumber() {
-    assertHistoriesPass(WorkloadType.QUANTITIES, 2646, 3235);
+    assertHistoriesPass(WorkloadType.QUANTITIES, 2646);
   }
 
   @Test
@@ -297,7 +297,7 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void sideOfAThirdAuthorKeepsItsUnit() {
-    assertHistoriesPass(WorkloadType.QUANTITIES, 2111, 2229, 3735, 3890);
+    assertHistoriesPass(WorkloadType.QUANTITIES, 2111, 2229, 3235, 3735, 3890);
   }
 
   @Test

@@ -54,6 +54,16 @@ class FormatTwoEditsTest {
     assertThat(listVersions(peer)).anyMatch(version -> version.contains("20^6"));
   }
 
+  @Test
+  void revertKeepsTheExponentThatItsEditStoredForAMerge() {
+    List<Edit> edits = readEdits("edit after a merged exponent");
+    Peer peer = new Peer(Map.of("p", Document.listCreatedNodes(edits.getFirst()).getFirst()), 1);
+    peer.receiveEdits(edits);
+    peer.revertEdits(edits.getLast().getId());
+
+    assertThat(listVersions(peer)).containsExactly("Set 90^5 Pa on the valve.", "77");
+  }
+
   static List<Edit> readEdits(String name) {
     return linesOf(FormatTwoEditsTest.class.getResource("/format-2-edits.tsv")).stream()
         .map(line -> line.split("\t", -1))
