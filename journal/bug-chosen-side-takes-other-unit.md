@@ -11,8 +11,26 @@
   an extended side (`marks` 12029400). `KnownTextFaultsTest` keeps the seeds.
 - **Narrowed.** An independent tester of the fix (a model) found three more. A disputed verb took the next number without its changed unit ("Use 50 lbf"); two ranges took the
   one word between them and mixed their authors; and a sentence typed before the previous word entered the range. A side is no longer extended in those cases.
-- **Open.** So a chosen word before a number ("above", "below") gets that number's later value, and so does a number whose unit lies directly before another conflict.
-  Extending those sides was the attempt that failed. `QuantityMergeTest` has the expected failure.
-- **Open, and caused by this fix.** If a later key than the first extends a side, that hidden side has the unfinished word (`characters` 15000307; 7 of 100,000 histories).
-  The fix stays, as the former fault gave a wrong unit in ordinary use.
 - **Cost.** Such a conflict is a word wider, and a choice reverts the change of that word. Whole words that are added beside a range still stay outside it.
+
+## Further causes
+
+An independent tester of merges (a model) found sides such as "61 lbf" under load. The `quantities` workload was written for that; `KnownTextFaultsTest` keeps its seeds.
+
+| Cause | Fix |
+| --- | --- |
+| A chosen "above" or "below" got the later number. | A qualifier takes its number and unit. A verb still does not. |
+| A unit directly before another conflict was in neither. | The earlier range takes it. |
+| A stored side inside a new hunk, or one that a merge opened, was not extended. | `SideExtender` extends those too. |
+| A confirmation opened although its text had been replaced or listed since. | It opens only while a head has its text. |
+| The replacement of one's own latest word counted as typing beside the range. | Only a keystroke does. |
+| An undo reopened a side beside a later unit. | The inverse keeps the former words (`SideContexts`). |
+| An undo inside a side, or the redo of a unit, ignored the rest of the quantity. | The first is skipped, and the second extends the side. |
+| A merge showed the base of a withdrawn unit beside a colleague's new number, with no conflict. | It lists the base instead. |
+
+## Open
+
+- A listed side still pairs a number with another unit in about 1 of 1,500 `quantities` histories (`sideOfAThirdAuthorKeepsItsUnit`). Reading the unit from the head that has seen the
+  fewest changes passed none of the seeds. Extending sides at every step of an undo put fragments into sides, in 5 of 15,000 `traced_words` histories.
+- If a later key than the first extends a side, that side has the unfinished word (`characters` 15000307). Extending at the first key after a colleague's character
+  fixed only two of four seeds.

@@ -28,6 +28,9 @@ These are fixed too. `KnownTextFaultsTest` and `IntentionTest` keep the seeds (C
 | C 12004937, 12005680 | a side had half a word | A space that was typed into a range shortened it. | The range keeps its end. |
 | `hot_paragraph` 10000938 | a choice doubled a word | The search for shown characters of a side took its keys to be ordered. | It reads all. |
 | `marks` 12037508 | a mark was lost | A skipped redo recorded the restoration of a mark, but not its removal. | It records neither. |
+| C 15039396, 16016724 | the undo of a choice fused words | The undo joined the paragraphs, and then skipped their text. | A choice separates them first. |
+| C 20004776 | a side fused words | A choice extended the next conflict with its intermediate text. | It extends none. |
+| W 8401357; `surrogate_pairs` 16048073 | a word returned, or a choice threw an exception | A move and a join had reversed the bounds of a side. | The conflict has a span at each end of the paragraph. |
 
 These changes were made together, so each seed's cause is from its history and merge trace.
 
@@ -37,14 +40,10 @@ These changes were made together, so each seed's cause is from its history and m
 
 | Seeds | Result | Cause | Attempt |
 | --- | --- | --- | --- |
-| W 8210589, 8401357, 12002469 | an erased word returns, beside a listed conflict | After a split, a move and a join, the bounds of a side are in reverse order. | A range over both whole parts passed 8401357 but not 8210589. It was dropped, as a choice would erase the undisputed words between them. |
 | C 8010316, 8212907, 8216557, 9013241 | a space is added | A join that an undo brings back, or a stored space, is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
 | C 12008614 | words fuse, in a listed conflict | The undo of a move reorders two texts that are joined to one target, after their merge was stored. | Counting only the join in effect fixed it without the stored merge. |
 | `marks` 13008295 | the undo of a redo shows the old text, in a listed conflict | Not diagnosed; a choice lies between the first undo and the redo. | None. |
-| C 15021016, 15039396 | a word that nobody wrote is shown, in a listed conflict | Not diagnosed; each history ends with an undo. | None. |
+| W 8210589, 12002469 | an erased word returns, beside a listed conflict | After a split, a move and a join, the bounds of a side are in reverse order. | A span at each end of the paragraph passed only 8401357. A range over both whole parts would let a choice erase undisputed words. |
+| C 15021016 | a word that nobody wrote is shown, in a listed conflict | The undo of a choice joins two paragraphs, and then skips their text. | Separating first fixed it only for a range in one paragraph. |
 | W 125266, 9030390 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | Ignoring one author's changes that cancel passed neither seed, and lost a word in 17 of 3,000 histories. |
-| `hot_paragraph` 12000237 | a choice shows a word twice, as its side did | Typing beside a range puts keys of its side outside it, so a choice types them again. | Giving words that are inserted before a range keys below those of its sides passed an earlier seed. It was dropped: it covers neither single keystrokes nor the end of a range. |
-
-`words` 8117839 and `hot_paragraph` 9001592 and 12000237 had the last two causes. They pass only because other rules have changed their histories.
-
-From seed 15000000, of 50,000 histories each, `traced_characters` failed 6, `characters` 4, `live_typing` 1, and `words`, `resolutions` and `replacements` none.
+| `hot_paragraph` 16000830, 16003022; C 20002265, 16036065 | a word shows twice | A choice or a merge has typed it again under new keys, and the old ones return. | Giving words that are inserted before a range keys below those of its sides passed an earlier seed. It was dropped: it covers neither single keystrokes nor the end of a range. |

@@ -9,3 +9,14 @@
 - **Cost.** One more entry for each resolution.
 - **Regression.** An independent tester of merges (a model) found that a confirmation beside competing joins made the merge throw, on a cell without copies.
   `ColleagueTextTest.choiceBesideCompetingJoinsMerges` shows it.
+
+## Dismissals and undos
+
+- **Found by** an independent tester of merges (a model).
+- **Symptom.** A `dismiss` lost to a concurrent choice of the other side, with no conflict. The choice of a side that its author undid concurrently showed the value that both had replaced.
+- **Cause.** A dismissal wrote nothing that could compete, and a withdrawal also reverted a chosen side.
+- **Fix.** The dismissal of a text, label or attribute conflict chooses the shown side. A withdrawal lists a conflict with a confirmed side.
+- **Tests.** `ConflictChoiceTest` and `QuantityMergeTest`.
+- **Cost.** Such a dismissal writes the value again, so a concurrent removal of that attribute leaves it.
+- **Failed attempt.** Dismissing a `concurrent_move` by a choice of its shown side reordered siblings (`LocalEditPropertiesTest`) and conflicted with a deletion (`JoinTest`).
+- **Open.** That dismissal, and with no attempt that of a `changed_order`. `ConflictChoiceTest` has the expected failures.

@@ -6,3 +6,12 @@
 - **Fix.** `Words` knows the abbreviations that precede a number, and `HunkFinder` carries a range over unchanged leading groups. Releases
   of format 2 keep their rule.
 - **Test.** `ColleagueTextTest.changesOfOneQuantityConflict`.
+
+## Tolerances, fractions and ranges
+
+- **Found by** an independent tester of the fixes (a model).
+- **Symptom.** "55 ± 4 Nm" and "50 ± 4 lbf" merged to "55 ± 4 lbf", and "3 1/2 in" became "2 1/2 ft". Undos and choices formed such values too.
+- **Cause.** Only groups of three digits continued a number, and `InsertionMerger` compared only adjacent words.
+- **Fix.** `Words.formsQuantity` also knows operators, fractions, tolerances and qualifiers.
+- **Tests.** `QuantityMergeTest.partsOfOneNumberAreNeverCombined` and `insertionsIntoOneQuantityConflict`.
+- **Cost.** Changes of the two ends of a range, or of a value and its tolerance, conflict.

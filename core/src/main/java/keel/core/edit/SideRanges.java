@@ -98,20 +98,27 @@ final class SideRanges {
         : null;
   }
 
-  /** For an undo of {@code range} beside the sides. Returns null if it touches one, or has already changed marks that they would need. */
+  /**
+   * For an undo of {@code range} beside the sides. Returns null if it touches one, or has already
+   * changed marks that they would need.
+   */
   static @Nullable SideRanges ofQuantity(EditContext edit, SplicedRange range) {
     if (!range.family().hasKind(EntryKind.TEXT_SIDE)
         || edit.inverses.reversed().stream()
             .takeWhile(inverse -> inverse.node() == range.family().id)
             .anyMatch(
-                inverse -> inverse instanceof Inverse.RevertMark || inverse instanceof Inverse.RevertResize)) {
+                inverse ->
+                    inverse instanceof Inverse.RevertMark
+                        || inverse instanceof Inverse.RevertResize)) {
       return null;
     }
     TextLocation start = range.locateStart(edit.nodes);
     int from = start.offset();
     int to = from + range.getEnd() - range.getStart();
     SideRanges ranges = new SideRanges(edit, start.text(), from, to);
-    return ranges.sides.stream().anyMatch(side -> side.span.from() <= to && from <= side.span.to()) ? null : ranges;
+    return ranges.sides.stream().anyMatch(side -> side.span.from() <= to && from <= side.span.to())
+        ? null
+        : ranges;
   }
 
   /** Call it after the splice. */

@@ -72,7 +72,8 @@ final class TextReverter {
         new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
       }
       // After an earlier step, the text may have an unfinished word.
-      SideRanges ranges = reverted.isEmpty() && isReplacement(splice) ? SideRanges.ofQuantity(edit, range) : null;
+      SideRanges ranges =
+          reverted.isEmpty() && isReplacement(splice) ? SideRanges.ofQuantity(edit, range) : null;
       marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
       if (ranges != null) {
         ranges.updateSides();

@@ -112,7 +112,14 @@ public final class UndoRecords {
         TextSides opened =
             extender.extendEntry(
                 family,
-                new TextSides(entry.id(), entry.id(), withdrawal.lower(), family.id, withdrawal.upper(), false, List.of(base)),
+                new TextSides(
+                    entry.id(),
+                    entry.id(),
+                    withdrawal.lower(),
+                    family.id,
+                    withdrawal.upper(),
+                    false,
+                    List.of(base)),
                 viewers);
         if (isChosen(withdrawal, family, sites)
             || !opened.sides().equals(List.of(base))

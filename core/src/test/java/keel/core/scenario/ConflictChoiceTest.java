@@ -147,4 +147,29 @@ class ConflictChoiceTest {
         .containsExactly("2403", "470");
     assertThat(second.describeMarks("u")).containsExactly("superscript:2", "superscript:3");
   }
+
+  /** See journal/bug-revert-changes-exponent.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void revertOfAStaleSpliceShowsTheSideThatItHid() {
+    String revision = first.getRevision("u");
+    first.replaceText("u", "40", "55");
+    first.revertEdits(first.apply(new Operation.Splice(first.getId("u"), 4, 2, "60", revision)));
+
+    assertThat(first.getText("u")).isEqualTo("Use 55 Nm here.");
+  }
+
+  /** See journal/bug-opposite-resolutions.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oppositeChoicesOfAnOrderConflict() {
+    first.moveNode("B", "A", 0);
+    second.insertNode("R", 3, "w");
+    Peer.synchronize(peers);
+    first.apply(new Operation.Resolve(getConflictId(first), 0));
+    second.apply(new Operation.Resolve(getConflictId(second), 1));
+    Peer.synchronize(peers);
+
+    assertThat(first.describeConflicts()).isNotEmpty();
+  }
 }
