@@ -156,6 +156,17 @@ export function explainConflict(
           ],
         };
       }
+      if (sides[0]!.action === "edit" && sides[1]!.action === "split") {
+        return {
+          headline: "A copy of a merged cell lacks a change",
+          outcome: "The cell was copied when one of its rows or columns was moved or deleted.",
+          sides: [
+            { deed: `wrote the cell that now has ${quoteTitle(sides[0]!.target)}` },
+            { deed: `made the copy ${quoteTitle(sides[1]!.target)}` },
+          ],
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
       if (sides[0]!.action === "edit") {
         return {
           headline: "A merged cell has several values",

@@ -1,5 +1,6 @@
 package keel.core.edit;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,8 @@ final class ValueOperations {
     if (value != null) {
       values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
     }
-    replaceValues(node, kind, name, before, values);
+    recordScope(node, kind, name, false);
+replaceValues(node, kind, name, before, values);
   }
 
   /**
@@ -88,7 +90,8 @@ final class ValueOperations {
         .noneMatch(value -> value.id() == value.origin() && hasOrigin(added, value.origin()))) {
       removeRetractions(node, result, _ -> true);
     }
-    replaceValues(node, sample.kind(), sample.name(), current, result);
+    recordScope(node, sample.kind(), sample.name(), true);
+replaceValues(node, sample.kind(), sample.name(), current, result);
     removeRetractions(
         node,
         subtractValues(change.before(), change.after()),
@@ -122,17 +125,18 @@ final class ValueOperations {
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
-    if (kind == EntryKind.ATTRIBUTE && SplitOperations.appliesToParts(name)) {
-      recordScope(node, name);
-    }
+    
     edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
   }
 
-  private void recordScope(Node node, String name) {
-    AttributeScopes.listScopes(node, name)
-        .forEach(earlier -> edit.removeEntry(node.id, earlier.id()));
-    LongList seenIds = AttributeScopes.listExtentIds(edit.nodes, node);
-    seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
+/** An undo, or a change during an open conflict, chooses nothing for the parts that the former change covered. */
+private void recordScope(Node node, EntryKind kind, String name, boolean isUndo) {
+if (kind != EntryKind.ATTRIBUTE || !SplitOperations.appliesToParts(name)) { return; }
+List<Entry.CrossingContext> earlier = AttributeScopes.listScopes(node, name);
+LongList seenIds = !earlier.isEmpty() && (isUndo || AttributeScopes.hasOpenConflict(edit.nodes, node, name))
+ ? new LongArrayList(earlier.getLast().context()) : AttributeScopes.listExtentIds(edit.nodes, node);
+seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
+earlier.forEach(scope -> edit.removeEntry(node.id, scope.id()));
     edit.insertEntry(node.id, AttributeScopes.createScope(edit.createId(), name, seenIds));
   }
 

@@ -1,5 +1,6 @@
 package keel.core.table;
 
+import java.util.function.Predicate;
 import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
@@ -90,7 +91,21 @@ public final class RowCopies {
             .toList();
   }
 
-  private NodeView readNode(Id id) {
+  /** Returns a side for the shown copy {@code node} and one for its source, if it lacks a change that no other conflict names. */
+public static List<Conflict.Side> listOutdatedCopySides(NodeSource nodes, Node node, Predicate<Node> hasLateEdit) {
+if (!isVisibleCopy(node)) { return List.of(); }
+RowCopies row = new RowCopies(nodes, node);
+NodeView source = row.copies.findChangedSource(row.entry);
+if (source == null || !row.copies.listCompetingCopies(row.entry, row.entries).isEmpty()
+ || row.copies.listRedundantCopies(row.entries).contains(row.entry) || row.matchesInSubtree(source, hasLateEdit)) { return List.of(); }
+return List.of(new Conflict.Side(Conflict.Action.EDIT, source.id(), null, source.id()), new Conflict.Side(Conflict.Action.SPLIT, row.entry.id(), null, row.entry.id()));
+}
+
+private boolean matchesInSubtree(NodeView root, Predicate<Node> test) {
+return test.test(nodes.getNode(nodes.sites.pack(root.id()))) || listChildren(root).stream().anyMatch(child -> matchesInSubtree(readNode(child), test));
+}
+
+private NodeView readNode(Id id) {
     Node node = nodes.sites.findIndex(id.site()) < 0 ? null : nodes.findNode(nodes.sites.pack(id));
     if (node == null) {
       throw new InvalidOperationException(

@@ -130,4 +130,13 @@ class RowMoveTest {
     }
     return values;
   }
+
+@Test
+void erasureDuringTheDeletionOfFirstRowsIsListed() {
+for (int deletionCount : new int[] {1, 2}) {
+new Scenario(MergedCellTest::insertTable)
+.editOffline(peer -> { for (int count = 0; count < deletionCount; count++) { applyPlan(peer, planner -> planner.planDeleteRow(1)); } })
+.editOffline(peer -> peer.apply(new Operation.Splice(TableTest.getEntry(peer, 1, 1), 1, 1, "", null)))
+.assertConflicts("concurrent_split:_");
+}}
 }
