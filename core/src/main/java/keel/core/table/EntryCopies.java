@@ -199,7 +199,7 @@ boolean isInDeletedColumn(NodeView copy) {
     return hash != null ? hash : hashContent(copy);
   }
 
-  private String hashContent(NodeView entry) {
+  String hashContent(NodeView entry) {
     String description =
         describeContent(removeXmlIds(readContent(entry, CalsAttributes.copyAttributes(entry.attributes()))));
     return UUID.nameUUIDFromBytes(description.getBytes(StandardCharsets.UTF_8)).toString();

@@ -1,5 +1,6 @@
 package keel.core.table;
 
+import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import java.util.List;
 import keel.core.Conflict;
@@ -96,9 +97,21 @@ public static List<Conflict.Side> listOutdatedCopySides(NodeSource nodes, Node n
 if (!isVisibleCopy(node)) { return List.of(); }
 RowCopies row = new RowCopies(nodes, node);
 NodeView source = row.copies.findChangedSource(row.entry);
+if (source == null) { source = row.findChangedCopyAbove(nodes.getOwner(node.placement)); }
 if (source == null || !row.copies.listCompetingCopies(row.entry, row.entries).isEmpty()
  || row.copies.listRedundantCopies(row.entries).contains(row.entry) || row.matchesInSubtree(source, hasLateEdit)) { return List.of(); }
 return List.of(new Conflict.Side(Conflict.Action.EDIT, source.id(), null, source.id()), new Conflict.Side(Conflict.Action.SPLIT, row.entry.id(), null, row.entry.id()));
+}
+
+/** Another deleter, who had inserted rows into the span, has copied the same source into the first of those. */
+private @Nullable NodeView findChangedCopyAbove(Node row) {
+String insertedIn = SpanRows.INSERTED_IN + SpanIds.getSpanId(entry);
+for (Node above = ChildLists.findListedSibling(nodes, row, -1); above != null && NodeViews.getAttributes(above).containsKey(insertedIn); above = ChildLists.findListedSibling(nodes, above, -1)) {
+for (Id id : listChildren(NodeViews.createView(nodes, above))) {
+NodeView other = readNode(id);
+if (EntryCopies.getSourceId(other).equals(EntryCopies.getSourceId(entry)) && !copies.hashContent(other).equals(copies.hashContent(entry))) { return other; }
+}}
+return null;
 }
 
 private boolean matchesInSubtree(NodeView root, Predicate<Node> test) {

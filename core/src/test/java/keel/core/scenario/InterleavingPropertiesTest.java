@@ -140,9 +140,11 @@ class InterleavingPropertiesTest {
   }
 
   @Test
-  void runsAtADeeplyNestedKeyDoNotInterleave() {
+  void runsAtADeeplyNestedKeyDoNotInterleave() { assertNestedRunsStayWhole(12); }
+
+static void assertNestedRunsStayWhole(int depth) {
     List<Peer> peers = Scenario.createPeers("P(a b c)", 3);
-    int depth = 12;
+    
     for (int index = 1; index < depth; index++) {
       peers.getLast().insertNode("P", index, "left");
       peers.getLast().insertNode("P", index + 1, "right");

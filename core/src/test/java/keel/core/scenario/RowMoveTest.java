@@ -139,4 +139,12 @@ new Scenario(MergedCellTest::insertTable)
 .editOffline(peer -> peer.apply(new Operation.Splice(TableTest.getEntry(peer, 1, 1), 1, 1, "", null)))
 .assertConflicts("concurrent_split:_");
 }}
+
+@Test
+void copiesOfTwoDeletersInDifferentRowsAreListedIfTheyDiffer() {
+new Scenario(MergedCellTest::insertTable)
+.editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteRow(1)))
+.editOffline(peer -> { applyPlan(peer, planner -> planner.planInsertRow(2)); applyPlan(peer, planner -> planner.planDeleteRow(1)); typeInCell(peer, 1, 1, "55"); })
+.assertConflicts("concurrent_split:_");
+}
 }
