@@ -6,3 +6,4 @@
 - **Fix:** `AttributeScopes` records both. The race is a `concurrent_split` that names the attribute, and the editor offers to change all parts.
 - **Test:** `AttributeSplitTest`, `web/tests/shell/conflicts.spec.ts`.
 - **Cost and limit:** One more entry for each changed attribute, and for each later part of its node. A change made on an earlier release has no record.
+- **Later:** A tester of the fix closed the conflict by `resolve`, or by an undo and redo. `resolve` now changes the parts, and an undo keeps the record.

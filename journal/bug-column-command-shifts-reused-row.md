@@ -7,4 +7,4 @@
   the XML export keeps the reference, so other tools would still shift the row.
 - **Test:** `PageApiTest.columnCommandsAreRefusedInTablesThatShareARow`.
 - **Cost and limit:** Such tables keep their columns. A command on a table whose rows have ids reads the whole manual.
-  A reference that is added later, or concurrently, gets the source's columns as they are then.
+  A reference that is added or restored later, or concurrently, gets the source's columns as they are then.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The endpoints behind the editor's page. */
 class PageApiTest {
@@ -229,6 +230,31 @@ class PageApiTest {
     assertThat(parseJson(peer.sendGet("/conflicts").body()).get("items"))
         .extracting(item -> item.get("node").asText())
         .containsExactly(ids.get(3));
+  }
+
+  /** See journal/bug-open-tree-faults.md. */
+  @Test
+  @ExpectedToFail(
+      value = "only visible references are checked",
+      withExceptions = AssertionError.class)
+  void reusedRowIsNotRestoredIntoOtherColumns() throws Exception {
+    insertSection(
+        "{'type':'table','children':["
+            + FULL_ROW.replace("'row',", "'row','attributes':{'id':'restored'},")
+            + "]}");
+    List<String> ids =
+        insertSection(
+            "{'type':'table','children':["
+                + FULL_ROW
+                + ",{'type':'row','attributes':{'conref':'#restored'}}]}");
+    peer.applyEdit("{'op':'delete','node':'%s'}", ids.getLast());
+    int moveStatus = sendCommand(ids.get(1), "{'command':'moveColumn','column':'1','offset':1}");
+    String restore =
+        "{\"operations\":[{\"op\":\"restore\",\"node\":\"%s\"}]}".formatted(ids.getLast());
+    int restoreStatus =
+        peer.sendRequest(peer.createRequest("/edits").POST(BodyPublishers.ofString(restore)))
+            .status();
+    assertThat(List.of(moveStatus, restoreStatus)).contains(400);
   }
 
   private static List<String> insertSection(String children) throws Exception {

@@ -92,11 +92,13 @@ record ConflictOperations(
     } else if (conflict.kind() == Conflict.Kind.CONCURRENT_MOVE
         || conflict.kind() == Conflict.Kind.REJECTED_MOVE) {
       moves.applyMove(node, conflict, side);
-    } else if (conflict.kind() == Conflict.Kind.CONCURRENT_SPLIT && conflict.attribute() != null && side.action() == Conflict.Action.EDIT) {
-for (Conflict.Side part : conflict.sides().subList(0, sideIndex)) {
-values.setAttribute(edit.getNode(part.entry()), conflict.attribute(), value);
-}
-} else if (value == null) {
+    } else if (conflict.kind() == Conflict.Kind.CONCURRENT_SPLIT
+        && conflict.attribute() != null
+        && side.action() == Conflict.Action.EDIT) {
+      for (Conflict.Side part : conflict.sides().subList(0, sideIndex)) {
+        values.setAttribute(edit.getNode(part.entry()), conflict.attribute(), value);
+      }
+    } else if (value == null) {
       throw Arguments.createBadRequest(
           "conflict '" + conflictId + "' has no value or position to choose; dismiss it");
     } else if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {

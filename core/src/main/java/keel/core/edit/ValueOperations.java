@@ -49,7 +49,7 @@ final class ValueOperations {
       values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
     }
     recordScope(node, kind, name, false);
-replaceValues(node, kind, name, before, values);
+    replaceValues(node, kind, name, before, values);
   }
 
   /**
@@ -91,7 +91,7 @@ replaceValues(node, kind, name, before, values);
       removeRetractions(node, result, _ -> true);
     }
     recordScope(node, sample.kind(), sample.name(), true);
-replaceValues(node, sample.kind(), sample.name(), current, result);
+    replaceValues(node, sample.kind(), sample.name(), current, result);
     removeRetractions(
         node,
         subtractValues(change.before(), change.after()),
@@ -125,18 +125,25 @@ replaceValues(node, sample.kind(), sample.name(), current, result);
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
-    
+
     edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
   }
 
-/** An undo, or a change during an open conflict, chooses nothing for the parts that the former change covered. */
-private void recordScope(Node node, EntryKind kind, String name, boolean isUndo) {
-if (kind != EntryKind.ATTRIBUTE || !SplitOperations.appliesToParts(name)) { return; }
-List<Entry.CrossingContext> earlier = AttributeScopes.listScopes(node, name);
-LongList seenIds = !earlier.isEmpty() && (isUndo || AttributeScopes.hasOpenConflict(edit.nodes, node, name))
- ? new LongArrayList(earlier.getLast().context()) : AttributeScopes.listExtentIds(edit.nodes, node);
-seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
-earlier.forEach(scope -> edit.removeEntry(node.id, scope.id()));
+  /**
+   * An undo, or a change during an open conflict, chooses nothing for the parts that the former
+   * change covered.
+   */
+  private void recordScope(Node node, EntryKind kind, String name, boolean isUndo) {
+    if (kind != EntryKind.ATTRIBUTE || !SplitOperations.appliesToParts(name)) {
+      return;
+    }
+    List<Entry.CrossingContext> earlier = AttributeScopes.listScopes(node, name);
+    LongList seenIds =
+        !earlier.isEmpty() && (isUndo || AttributeScopes.hasOpenConflict(edit.nodes, node, name))
+            ? new LongArrayList(earlier.getLast().context())
+            : AttributeScopes.listExtentIds(edit.nodes, node);
+    seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
+    earlier.forEach(scope -> edit.removeEntry(node.id, scope.id()));
     edit.insertEntry(node.id, AttributeScopes.createScope(edit.createId(), name, seenIds));
   }
 

@@ -1,14 +1,13 @@
 package keel.core.table;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -21,6 +20,7 @@ import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeContent;
 import keel.core.NodeView;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies that replace a merged entry whose first row or column is deleted. Concurrent deleters
@@ -139,38 +139,56 @@ record EntryCopies(
     }
   }
 
-  /** Returns a direct or indirect source of {@code copy} that has changed since it was copied, and differs from it; or null. */
-@Nullable NodeView findChangedSource(NodeView copy) {
-Set<Id> visitedIds = new HashSet<>();
-try {
-for (NodeView node = copy; node.attributes().containsKey(COPY_HASH) && visitedIds.add(node.id()); ) {
-Id sourceId = Id.parse(getSourceId(node));
-if (sourceId == null) { break; }
-NodeView source = nodeReader.apply(sourceId);
-String hash = hashContent(source);
-if (!hash.equals(getInitialHash(node)) && !hash.equals(hashContent(copy))) { return source; }
-node = source;
-}
-return null;
-} catch (ArchiveUnavailableException | InvalidOperationException e) {
-return null; // As in hasCurrentSource.
-}
-}
+  /**
+   * Returns a direct or indirect source of {@code copy} that has changed since it was copied, and
+   * differs from it; or null.
+   */
+  @Nullable NodeView findChangedSource(NodeView copy) {
+    Set<Id> visitedIds = new HashSet<>();
+    try {
+      for (NodeView node = copy;
+          node.attributes().containsKey(COPY_HASH) && visitedIds.add(node.id()); ) {
+        Id sourceId = Id.parse(getSourceId(node));
+        if (sourceId == null) {
+          break;
+        }
+        NodeView source = nodeReader.apply(sourceId);
+        String hash = hashContent(source);
+        if (!hash.equals(getInitialHash(node)) && !hash.equals(hashContent(copy))) {
+          return source;
+        }
+        node = source;
+      }
+      return null;
+    } catch (ArchiveUnavailableException | InvalidOperationException e) {
+      return null; // As in hasCurrentSource.
+    }
+  }
 
-/** Returns {@code content} without its XML ids, which a copy beside its source must not repeat. */
-static NodeContent removeXmlIds(NodeContent content) {
-return new NodeContent(content.type(), content.label(), content.text(), removeXmlIds(content.attributes()),
-content.marks().stream().map(mark -> new Mark(mark.from(), mark.to(), mark.type(), removeXmlIds(mark.attributes()))).toList(),
-content.children().stream().map(EntryCopies::removeXmlIds).toList());
-}
+  /**
+   * Returns {@code content} without its XML ids, which a copy beside its source must not repeat.
+   */
+  static NodeContent removeXmlIds(NodeContent content) {
+    return new NodeContent(
+        content.type(),
+        content.label(),
+        content.text(),
+        removeXmlIds(content.attributes()),
+        content.marks().stream()
+            .map(
+                mark ->
+                    new Mark(mark.from(), mark.to(), mark.type(), removeXmlIds(mark.attributes())))
+            .toList(),
+        content.children().stream().map(EntryCopies::removeXmlIds).toList());
+  }
 
-private static Map<String, String> removeXmlIds(Map<String, String> attributes) {
-Map<String, String> result = new TreeMap<>(attributes);
-result.keySet().removeAll(Set.of("id", "xml:id"));
-return result;
-}
+  private static Map<String, String> removeXmlIds(Map<String, String> attributes) {
+    Map<String, String> result = new TreeMap<>(attributes);
+    result.keySet().removeAll(Set.of("id", "xml:id"));
+    return result;
+  }
 
-boolean isInDeletedColumn(NodeView copy) {
+  boolean isInDeletedColumn(NodeView copy) {
     return table
         .attributes()
         .containsKey(TableAttributes.DELETED + copy.attributes().get(TableAttributes.COLUMN));
@@ -201,7 +219,8 @@ boolean isInDeletedColumn(NodeView copy) {
 
   String hashContent(NodeView entry) {
     String description =
-        describeContent(removeXmlIds(readContent(entry, CalsAttributes.copyAttributes(entry.attributes()))));
+        describeContent(
+            removeXmlIds(readContent(entry, CalsAttributes.copyAttributes(entry.attributes()))));
     return UUID.nameUUIDFromBytes(description.getBytes(StandardCharsets.UTF_8)).toString();
   }
 

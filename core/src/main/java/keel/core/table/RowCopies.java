@@ -1,8 +1,7 @@
 package keel.core.table;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -14,6 +13,7 @@ import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.NodeViews;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@link EntryCopies} to the row of one stored entry, without reading its table. */
 public final class RowCopies {
@@ -92,33 +92,57 @@ public final class RowCopies {
             .toList();
   }
 
-  /** Returns a side for the shown copy {@code node} and one for its source, if it lacks a change that no other conflict names. */
-public static List<Conflict.Side> listOutdatedCopySides(NodeSource nodes, Node node, Predicate<Node> hasLateEdit) {
-if (!isVisibleCopy(node)) { return List.of(); }
-RowCopies row = new RowCopies(nodes, node);
-NodeView source = row.copies.findChangedSource(row.entry);
-if (source == null) { source = row.findChangedCopyAbove(nodes.getOwner(node.placement)); }
-if (source == null || !row.copies.listCompetingCopies(row.entry, row.entries).isEmpty()
- || row.copies.listRedundantCopies(row.entries).contains(row.entry) || row.matchesInSubtree(source, hasLateEdit)) { return List.of(); }
-return List.of(new Conflict.Side(Conflict.Action.EDIT, source.id(), null, source.id()), new Conflict.Side(Conflict.Action.SPLIT, row.entry.id(), null, row.entry.id()));
-}
+  /**
+   * Returns a side for the shown copy {@code node} and one for its source, if it lacks a change
+   * that no other conflict names.
+   */
+  public static List<Conflict.Side> listOutdatedCopySides(
+      NodeSource nodes, Node node, Predicate<Node> hasLateEdit) {
+    if (!isVisibleCopy(node)) {
+      return List.of();
+    }
+    RowCopies row = new RowCopies(nodes, node);
+    NodeView source = row.copies.findChangedSource(row.entry);
+    if (source == null) {
+      source = row.findChangedCopyAbove(nodes.getOwner(node.placement));
+    }
+    if (source == null
+        || !row.copies.listCompetingCopies(row.entry, row.entries).isEmpty()
+        || row.copies.listRedundantCopies(row.entries).contains(row.entry)
+        || row.matchesInSubtree(source, hasLateEdit)) {
+      return List.of();
+    }
+    return List.of(
+        new Conflict.Side(Conflict.Action.EDIT, source.id(), null, source.id()),
+        new Conflict.Side(Conflict.Action.SPLIT, row.entry.id(), null, row.entry.id()));
+  }
 
-/** Another deleter, who had inserted rows into the span, has copied the same source into the first of those. */
-private @Nullable NodeView findChangedCopyAbove(Node row) {
-String insertedIn = SpanRows.INSERTED_IN + SpanIds.getSpanId(entry);
-for (Node above = ChildLists.findListedSibling(nodes, row, -1); above != null && NodeViews.getAttributes(above).containsKey(insertedIn); above = ChildLists.findListedSibling(nodes, above, -1)) {
-for (Id id : listChildren(NodeViews.createView(nodes, above))) {
-NodeView other = readNode(id);
-if (EntryCopies.getSourceId(other).equals(EntryCopies.getSourceId(entry)) && !copies.hashContent(other).equals(copies.hashContent(entry))) { return other; }
-}}
-return null;
-}
+  /**
+   * Another deleter, who had inserted rows into the span, has copied the same source into the first
+   * of those.
+   */
+  private @Nullable NodeView findChangedCopyAbove(Node row) {
+    String insertedIn = SpanRows.INSERTED_IN + SpanIds.getSpanId(entry);
+    for (Node above = ChildLists.findListedSibling(nodes, row, -1);
+        above != null && NodeViews.getAttributes(above).containsKey(insertedIn);
+        above = ChildLists.findListedSibling(nodes, above, -1)) {
+      for (Id id : listChildren(NodeViews.createView(nodes, above))) {
+        NodeView other = readNode(id);
+        if (EntryCopies.getSourceId(other).equals(EntryCopies.getSourceId(entry))
+            && !copies.hashContent(other).equals(copies.hashContent(entry))) {
+          return other;
+        }
+      }
+    }
+    return null;
+  }
 
-private boolean matchesInSubtree(NodeView root, Predicate<Node> test) {
-return test.test(nodes.getNode(nodes.sites.pack(root.id()))) || listChildren(root).stream().anyMatch(child -> matchesInSubtree(readNode(child), test));
-}
+  private boolean matchesInSubtree(NodeView root, Predicate<Node> test) {
+    return test.test(nodes.getNode(nodes.sites.pack(root.id())))
+        || listChildren(root).stream().anyMatch(child -> matchesInSubtree(readNode(child), test));
+  }
 
-private NodeView readNode(Id id) {
+  private NodeView readNode(Id id) {
     Node node = nodes.sites.findIndex(id.site()) < 0 ? null : nodes.findNode(nodes.sites.pack(id));
     if (node == null) {
       throw new InvalidOperationException(

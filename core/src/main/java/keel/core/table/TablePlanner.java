@@ -275,9 +275,9 @@ public final class TablePlanner {
   }
 
   /**
-   * Replaces the cell of {@code entryId} by a copy in each of {@code targetRows}, unless {@code
-   * isIntact} accepts the rows that it covers. The entry is deleted, so that a concurrent change of
-   * its value is a conflict.
+   * Repeats the cell of {@code entryId} in each of {@code targetRows}, unless {@code isIntact}
+   * accepts the rows that it covers. The entry stays if its rows are pinned; otherwise a copy
+   * replaces it.
    */
   List<Operation> planDivideCell(
       Id entryId, Id firstRow, Predicate<Set<Id>> isIntact, Supplier<List<Id>> targetRows) {
@@ -292,10 +292,16 @@ public final class TablePlanner {
         continue;
       }
       for (NodeView entry : cell.entries()) {
-        operations.add(new Operation.Delete(entry.id()));
         for (Id row : targetRows.get()) {
-          operations.add(
-              copyEntry(findEntry(rowIndex, entry), row, cell.columnIndex(), cell.columnSpan()));
+          Operation.Insert copy =
+              copyEntry(findEntry(rowIndex, entry), row, cell.columnIndex(), cell.columnSpan());
+          if (!row.equals(firstRow)) {
+            operations.add(
+                new Operation.Insert(
+                    row, copy.position(), EntryCopies.removeXmlIds(copy.content())));
+          } else if (!SpanRows.hasPinnedRows(entry)) {
+            operations.addAll(List.of(new Operation.Delete(entry.id()), copy));
+          }
         }
       }
     }
@@ -409,7 +415,7 @@ public final class TablePlanner {
    * Repeats a merged entry in the slots that remain of it. Moving it would take along a value that
    * someone concurrently types for the deleted row or column; that is a conflict instead.
    */
-  private Operation copyEntry(SourceEntry entry, Id row, int columnIndex, int columnSpan) {
+  private Operation.Insert copyEntry(SourceEntry entry, Id row, int columnIndex, int columnSpan) {
     List<String> columns = listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan));
     int lastIndex = endIndexes.getOrDefault(entry.lastColumn(), columnIndex);
     String lastColumn = columns.get(Math.clamp(lastIndex - columnIndex, 0, columnSpan - 1));

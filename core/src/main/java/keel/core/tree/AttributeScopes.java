@@ -52,13 +52,17 @@ public final class AttributeScopes {
     return listRecords(node).stream().filter(each -> Arrays.equals(each.key(), key)).toList();
   }
 
-  /** Returns whether an open conflict names a part that lacks a change of the attribute {@code name}. */
-public static boolean hasOpenConflict(NodeSource nodes, Node node, String name) {
-List<Conflict.Side> sides = findConflictSides(nodes, node).get(name);
-return sides != null && !ConflictFinder.isDismissed(node, Conflict.Kind.CONCURRENT_SPLIT, sides);
-}
+  /**
+   * Returns whether an open conflict names a part that lacks a change of the attribute {@code
+   * name}.
+   */
+  public static boolean hasOpenConflict(NodeSource nodes, Node node, String name) {
+    List<Conflict.Side> sides = findConflictSides(nodes, node).get(name);
+    return sides != null
+        && !ConflictFinder.isDismissed(node, Conflict.Kind.CONCURRENT_SPLIT, sides);
+  }
 
-/** Returns the ids of the splits and joins that delimit {@code node}. */
+  /** Returns the ids of the splits and joins that delimit {@code node}. */
   public static LongList listExtentIds(NodeSource nodes, Node node) {
     LongList ids = new LongArrayList(0);
     for (Node member : Joins.listMembers(nodes, node)) {

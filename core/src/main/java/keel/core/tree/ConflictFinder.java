@@ -71,8 +71,10 @@ public final class ConflictFinder {
               (name, sides) ->
                   finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, name, 0, 0, sides, 0));
       List<Conflict.Side> copies = RowCopies.listConflictSides(nodes, node);
-      if (copies.isEmpty()) { copies = RowCopies.listOutdatedCopySides(nodes, node, source -> hasLateEdit(nodes, source)); }
-if (!copies.isEmpty()) {
+      if (copies.isEmpty()) {
+        copies = RowCopies.listOutdatedCopySides(nodes, node, source -> hasLateEdit(nodes, source));
+      }
+      if (!copies.isEmpty()) {
         finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, copies);
       }
     }
@@ -83,10 +85,12 @@ if (!copies.isEmpty()) {
   }
 
   private static boolean hasLateEdit(NodeSource nodes, Node node) {
-return node.state == NodeState.DELETED && findAll(nodes, node).stream().anyMatch(conflict -> conflict.kind() == Conflict.Kind.EDITED_WHILE_DELETED);
-}
+    return node.state == NodeState.DELETED
+        && findAll(nodes, node).stream()
+            .anyMatch(conflict -> conflict.kind() == Conflict.Kind.EDITED_WHILE_DELETED);
+  }
 
-/** Returns the conflicts of {@code node} that nobody has dismissed. */
+  /** Returns the conflicts of {@code node} that nobody has dismissed. */
   public static List<Conflict> findOpen(NodeSource nodes, Node node) {
     List<Conflict> conflicts = findAll(nodes, node);
     conflicts.removeIf(conflict -> isDismissed(node, getFingerprint(conflict)));

@@ -111,26 +111,29 @@ class AttributeSplitTest {
     assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
   }
 
-@Test
-void conflictSurvivesUndosAndChangesUntilItsResolutionChangesThePart() {
-Scenario.parseTree(TREE).editOffline(setCondition("a", "diesel")).editOffline(peer -> peer.splitText("a", "Flush", "t"))
-.forEachOutcome(peers -> {
-Peer peer = peers.getFirst();
-peer.undoEdit(peer.undoEdit(peer.log.get(1).getId()));
-peer.undoEdit(peer.setAttribute("a", "condition", "steam"));
-assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
-peer.apply(new Operation.Resolve(peer.document.listConflicts().getFirst().id(), 1));
-assertThat(peer.getNode("t").attributes()).containsEntry("condition", "diesel");
-assertThat(peer.describeConflicts()).isEmpty();
-});
-}
+  @Test
+  void conflictSurvivesUndosAndChangesUntilItsResolutionChangesThePart() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("a", "diesel"))
+        .editOffline(peer -> peer.splitText("a", "Flush", "t"))
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              peer.undoEdit(peer.undoEdit(peer.log.get(1).getId()));
+              peer.undoEdit(peer.setAttribute("a", "condition", "steam"));
+              assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
+              peer.apply(new Operation.Resolve(peer.document.listConflicts().getFirst().id(), 1));
+              assertThat(peer.getNode("t").attributes()).containsEntry("condition", "diesel");
+              assertThat(peer.describeConflicts()).isEmpty();
+            });
+  }
 
-@Test
-void undoThatMissesALaterPartIsListed() {
-Peer peer = Scenario.createPeers(TREE, 1).getFirst();
-Id change = peer.setAttribute("a", "condition", "diesel");
-peer.splitText("a", "Flush", "t");
-peer.undoEdit(change);
-assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
-}
+  @Test
+  void undoThatMissesALaterPartIsListed() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    Id change = peer.setAttribute("a", "condition", "diesel");
+    peer.splitText("a", "Flush", "t");
+    peer.undoEdit(change);
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
+  }
 }

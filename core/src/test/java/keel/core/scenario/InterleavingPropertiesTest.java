@@ -140,11 +140,9 @@ class InterleavingPropertiesTest {
   }
 
   @Test
-  void runsAtADeeplyNestedKeyDoNotInterleave() { assertNestedRunsStayWhole(12); }
-
-static void assertNestedRunsStayWhole(int depth) {
+  void runsAtADeeplyNestedKeyDoNotInterleave() {
     List<Peer> peers = Scenario.createPeers("P(a b c)", 3);
-    
+    int depth = 12;
     for (int index = 1; index < depth; index++) {
       peers.getLast().insertNode("P", index, "left");
       peers.getLast().insertNode("P", index + 1, "right");

@@ -1,8 +1,8 @@
 package keel.core.scenario;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import keel.core.Id;
@@ -20,7 +20,9 @@ class KnownOrderLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a parent keeps only its latest departures", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a parent keeps only its latest departures",
+      withExceptions = AssertionError.class)
   void delayedWarningBeforeAStepThatLeftLongAgoIsListed() {
     assertDelayedWarningIsListed(20);
   }
@@ -36,18 +38,19 @@ class KnownOrderLimitsTest {
     for (int index = 0; index < laterMoveCount; index++) {
       peer.moveNode("n" + index, "T", 1);
     }
-    peer.apply(new Operation.Insert(peer.getId("S"), new Position.After(peer.getId("a")), NodeContent.of("warning", "", "Hot.")), new Operation.Base(version, Map.of()));
+    peer.apply(
+        new Operation.Insert(
+            peer.getId("S"),
+            new Position.After(peer.getId("a")),
+            NodeContent.of("warning", "", "Hot.")),
+        new Operation.Base(version, Map.of()));
     assertThat(peer.describeConflicts()).containsExactly("concurrent_split:b");
   }
 
   @Test
-  @ExpectedToFail(value = "a key of over 500 segments leaves the block of its device", withExceptions = AssertionError.class)
-  void runsAtAVeryDeeplyNestedKeyDoNotInterleave() {
-    InterleavingPropertiesTest.assertNestedRunsStayWhole(600);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the delete marker names only the present descendants", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the delete marker names only the present descendants",
+      withExceptions = AssertionError.class)
   void delayedDeletionCoversAStepWhoseUnseenDeletionIsUndone() {
     List<Peer> peers = Scenario.createPeers("R(S(a'Stop.' b'Drain.'))", 2);
     Peer peer = peers.getFirst();

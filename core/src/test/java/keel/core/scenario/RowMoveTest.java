@@ -75,7 +75,30 @@ class RowMoveTest {
     new Scenario(MergedCellTest::insertTable)
         .editOffline(peer -> peer.apply(createMove(peer, 3, 4)))
         .editOffline(peer -> typeInCell(peer, 1, 1, "55"))
-        .assertConflicts("edited_while_deleted:_");
+        .assertConflicts("concurrent_split:_");
+  }
+
+  @Test
+  void entryKeepsItsIdentityAndXmlId() {
+    Peer peer = MergedCellTest.createPeer();
+    Id entry = TableTest.getEntry(peer, 1, 1);
+    peer.apply(new Operation.SetAttribute(entry, "id", "torque"));
+    peer.apply(createMove(peer, 3, 4), new Operation.Splice(entry, 1, 1, "", null));
+    assertThat(renderGrid(peer)).isEqualTo("title _ _|bolt 5[2x1] x|nut y|pin _ _|stud 50 z");
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_split:_");
+    assertThat(peer.document.getNode(TableTest.getEntry(peer, 4, 1)).attributes())
+        .doesNotContainKey("id");
+    typeInCell(peer, 4, 1, "5");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void undoOfAMoveRevivesNoDeletedColumn() {
+    Peer peer = MergedCellTest.createPeer();
+    Id move = peer.apply(createMove(peer, 3, 4));
+    applyPlan(peer, planner -> planner.planDeleteColumn(1));
+    peer.undoEdit(move);
+    assertThat(renderGrid(peer)).isEqualTo("title _|bolt x|nut y|stud z|pin _");
   }
 
   @Test
@@ -131,20 +154,33 @@ class RowMoveTest {
     return values;
   }
 
-@Test
-void erasureDuringTheDeletionOfFirstRowsIsListed() {
-for (int deletionCount : new int[] {1, 2}) {
-new Scenario(MergedCellTest::insertTable)
-.editOffline(peer -> { for (int count = 0; count < deletionCount; count++) { applyPlan(peer, planner -> planner.planDeleteRow(1)); } })
-.editOffline(peer -> peer.apply(new Operation.Splice(TableTest.getEntry(peer, 1, 1), 1, 1, "", null)))
-.assertConflicts("concurrent_split:_");
-}}
+  @Test
+  void erasureDuringTheDeletionOfFirstRowsIsListed() {
+    for (int deletionCount : new int[] {1, 2}) {
+      new Scenario(MergedCellTest::insertTable)
+          .editOffline(
+              peer -> {
+                for (int count = 0; count < deletionCount; count++) {
+                  applyPlan(peer, planner -> planner.planDeleteRow(1));
+                }
+              })
+          .editOffline(
+              peer ->
+                  peer.apply(new Operation.Splice(TableTest.getEntry(peer, 1, 1), 1, 1, "", null)))
+          .assertConflicts("concurrent_split:_");
+    }
+  }
 
-@Test
-void copiesOfTwoDeletersInDifferentRowsAreListedIfTheyDiffer() {
-new Scenario(MergedCellTest::insertTable)
-.editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteRow(1)))
-.editOffline(peer -> { applyPlan(peer, planner -> planner.planInsertRow(2)); applyPlan(peer, planner -> planner.planDeleteRow(1)); typeInCell(peer, 1, 1, "55"); })
-.assertConflicts("concurrent_split:_");
-}
+  @Test
+  void copiesOfTwoDeletersInDifferentRowsAreListedIfTheyDiffer() {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteRow(1)))
+        .editOffline(
+            peer -> {
+              applyPlan(peer, planner -> planner.planInsertRow(2));
+              applyPlan(peer, planner -> planner.planDeleteRow(1));
+              typeInCell(peer, 1, 1, "55");
+            })
+        .assertConflicts("concurrent_split:_");
+  }
 }
