@@ -1,6 +1,6 @@
 # Open faults of structure and tables
 
-The intention checker and independent testers (models) found these. Each has an expected failure in `KnownTreeFaultsTest`, `KnownOrderLimitsTest` or `PageApiTest`.
+The intention checker and independent testers (models) found these. Each has an expected failure in `KnownTreeFaultsTest`, or in a test that names this file.
 [Earlier attempts](bug-steps-change-order-silently.md) concern an empty column, a redone insert and a redone move.
 
 | Fault | Attempt | Result |
@@ -13,5 +13,7 @@ The intention checker and independent testers (models) found these. Each has an 
 | The undo of an unseen deletion escapes a delayed deletion of the section, as a listed conflict. | None | |
 | Several overlapping indents and undos reorder steps (8441949 and others). | None for these seeds | [Other fixes of the order](bug-restored-order-is-wrong.md) did not close them. |
 | A reused row that is restored after a column command has the former columns. | None | Counting deleted references would refuse column commands for good. |
+| The copy in a moved row keeps a concurrently deleted column, marked as retained. | None | |
+| A joined paragraph that is separated misses a concurrent change of its host's attribute, with no conflict. | None | |
 
 Interleaving at deep nesting has no test: it did not show at 501 to 601 nested inserts, or after 100 splits. At 800 nested inserts, the insert is refused.

@@ -9,6 +9,7 @@ import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A part that lacks a concurrent change of an attribute, such as a condition, is listed. */
 class AttributeSplitTest {
@@ -135,5 +136,17 @@ class AttributeSplitTest {
     peer.splitText("a", "Flush", "t");
     peer.undoEdit(change);
     assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
+  }
+
+  /** See journal/bug-open-tree-faults.md. */
+  @Test
+  @ExpectedToFail(
+      value = "a separated paragraph has its own attributes",
+      withExceptions = AssertionError.class)
+  void changeDuringTheSeparationOfJoinedTextIsListed() {
+    createScenario(peer -> peer.joinText("b", "a"))
+        .editOffline(setCondition("a", "diesel"))
+        .editOffline(peer -> peer.restoreNode("b"))
+        .assertConflicts("concurrent_split:a");
   }
 }

@@ -19,6 +19,7 @@ import keel.core.table.Grid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move of rows changes no row's values. See {@link TableTest} for the notation. */
 class RowMoveTest {
@@ -182,5 +183,18 @@ class RowMoveTest {
               typeInCell(peer, 1, 1, "55");
             })
         .assertConflicts("concurrent_split:_");
+  }
+
+  /** See journal/bug-open-tree-faults.md. */
+  @Test
+  @ExpectedToFail(
+      value = "the copy counts as a new value, which retains the column",
+      withExceptions = AssertionError.class)
+  void copyRetainsNoConcurrentlyDeletedColumn() {
+    TableTest.assertGrid(
+        new Scenario(MergedCellTest::insertTable)
+            .editOffline(peer -> peer.apply(createMove(peer, 3, 4)))
+            .editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteColumn(1))),
+        "title _|bolt x|nut y|pin _|stud z");
   }
 }
