@@ -3,6 +3,8 @@
 - **Found by:** an independent tester of the core (a model).
 - **Symptom:** "Tighten to 1208 bolts", after a colleague appended 120 while the join waited.
 - **Cause:** A join used `base.version` only for children, and counted as having seen the present words.
-- **Fix:** It first adds a space if another computer has changed either word since that version. Its undo removes the space.
+- **Fix:** It first adds a space if the fused word differs from the one of that version. Its undo removes the space.
 - **Test:** `DelayedJoinTest`.
 - **Limit:** Changes on the same peer count as seen, because the editor can send a version that lacks its own last keys.
+- **Failed attempt:** Counting any unseen change that touched the word gave "12 5" for 125 after the word before it was deleted.
+  An independent tester of the fixes (a model) found that.

@@ -12,10 +12,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
-import keel.core.state.PackedIds;
-import keel.core.state.SiteTable;
 import keel.core.tree.ChildLists;
-import keel.core.tree.JoinedWords;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeText.Segment;
@@ -71,15 +68,9 @@ final class JoinOperations {
     edit.texts.openText(host);
     edit.texts.openText(node);
     NodeText text = NodeText.of(nodes, host);
-    return JoinedWords.listFusedChanges(text, NodeText.of(nodes, node), edit.sites)
-            .longStream()
-            .allMatch(
-                id ->
-                    PackedIds.getSiteIndex(id) == SiteTable.INITIAL_SITE
-                        || edit.isOwnSite(id)
-                        || version.containsId(id))
-        ? null
-        : text;
+    return new JoinJunction(edit, version).formsUnseenWord(text, NodeText.of(nodes, node))
+        ? text
+        : null;
   }
 
   private boolean hasUnseenTail(Node host) {

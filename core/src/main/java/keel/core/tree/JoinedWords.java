@@ -21,7 +21,7 @@ import keel.core.tree.TextConflict.Span;
  * The words that a later join has fused with the range of a side. They are in no stored side, and a
  * choice must keep them.
  */
-public record JoinedWords(NodeText text, String characters, List<Patch> patches, SiteTable sites) {
+record JoinedWords(NodeText text, String characters, List<Patch> patches, SiteTable sites) {
   /** No context covers it. */
   private static final long UNSTORED_MERGE_ID = Long.MAX_VALUE;
 
@@ -53,29 +53,6 @@ public record JoinedWords(NodeText text, String characters, List<Patch> patches,
     return !joined.isEmpty() && joined.stream().allMatch(each -> isJoinedAfter(each, ids))
         ? to - from
         : 0;
-  }
-
-  /** Returns the changes that have formed the word in which a join of two texts would meet. */
-  public static LongList listFusedChanges(NodeText first, NodeText second, SiteTable sites) {
-    List<Segment> segments = new ArrayList<>(first.segments());
-    segments.addAll(second.segments());
-    String characters = first.getCharacters() + second.getCharacters();
-    int offset = first.getCharacters().length();
-    LongList ids = new LongArrayList();
-    int from = Words.findStart(characters, offset);
-    int to = Words.findEnd(characters, offset);
-    if (from >= offset || to <= offset) {
-      return ids;
-    }
-    JoinedWords words = new JoinedWords(new NodeText(segments), characters, List.of(), sites);
-    int start = 0;
-    for (Segment segment : segments) {
-      if (start <= to && from <= start + segment.slice().length()) {
-        words.addChangeIds(segment.slice(), from - start, to - start, ids);
-      }
-      start += segment.slice().length();
-    }
-    return ids;
   }
 
   /** Adds the changes of the offsets {@code from} to {@code to}, which may exceed {@code slice}. */

@@ -20,6 +20,9 @@ class DelayedJoinTest {
     "Use 120 Nm., 8 bolts, a, 7, 4, '', Use 120 8 bolts",
     "'Use 120 ', 8 bolts, a, 7, 1, '', Use 120 8 bolts",
     "Use 120, ' the 8 bolts', b, 0, 5, '', Use 120 8 bolts",
+    "Use about 12, 5 Nm, a, 4, 6, '', Use 125 Nm",
+    "Use 12, 5 exactly Nm, b, 1, 8, '', Use 125 Nm",
+    "Use 12, 5 Nm, a, 4, 1, '', Use 2 5 Nm",
     "Use 1, 20 Nm, a, 4, 1, 2, Use 2 20 Nm",
     "Use 1, 20 Nm, a, 0, 3, Apply, Apply 120 Nm",
     "Use 1, 20 Nm now, b, 6, 3, later, Use 120 Nm later",
@@ -59,6 +62,18 @@ class DelayedJoinTest {
     joinText(peers.getLast(), readVersion(peers.getLast()));
 
     assertThat(peers.getLast().getText("a")).isEqualTo("Tighten to 120 Nm");
+  }
+
+  @Test
+  void undoneChangeDoesNotSeparateTheWord() {
+    List<Peer> peers = Scenario.createPeers("P(a'Use 12' b'5 Nm')", 2);
+    List<Id> version = readVersion(peers.getLast());
+    peers.getFirst().undoEdit(peers.getFirst().replaceText("a", "2", "3"));
+    Peer.synchronize(peers);
+
+    joinText(peers.getLast(), version);
+
+    assertThat(peers.getLast().getText("a")).isEqualTo("Use 125 Nm");
   }
 
   private static Id joinText(Peer peer, List<Id> version) {
