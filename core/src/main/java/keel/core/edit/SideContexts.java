@@ -67,6 +67,10 @@ record SideContexts(EditContext edit) {
     Revision text = Revision.of(NodeText.of(edit.nodes, host));
     Surroundings words = Surroundings.of(text, span.from(), span.to());
     List<HiddenSide> sides = reopened.content().sides();
+    String shown = text.subSequence(span.from(), span.to());
+    if (sides.stream().allMatch(side -> side.text().equals(shown))) {
+      return null; // The undo has left the chosen side shown.
+    }
     int start = recorded.sides().size() - CONTEXT_SIDE_COUNT;
     List<HiddenSide> prefix =
         selectChanged(sides, recorded.sides().get(start), words.before(), false);

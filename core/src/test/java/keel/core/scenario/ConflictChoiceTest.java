@@ -172,4 +172,17 @@ class ConflictChoiceTest {
 
     assertThat(first.describeConflicts()).isNotEmpty();
   }
+
+  @Test
+  void skippedUndoOfAChoiceListsNoConflictWithTheChosenSide() {
+    first.replaceText("u", "40", "61");
+    second.replaceText("u", "40", "62");
+    Peer.synchronize(peers);
+    Id choice = first.apply(new Operation.Resolve(getConflictId(first), 1));
+    first.replaceText("u", "Nm", "lbf");
+
+    assertThat(first.document.listSkippedNodes(first.undoEdit(choice))).hasSize(1);
+    assertThat(first.getText("u")).isEqualTo("Use 61 lbf here.");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
 }
