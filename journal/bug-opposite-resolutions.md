@@ -15,8 +15,8 @@
 - **Found by** an independent tester of merges (a model).
 - **Symptom.** A `dismiss` lost to a concurrent choice of the other side, with no conflict. The choice of a side that its author undid concurrently showed the value that both had replaced.
 - **Cause.** A dismissal wrote nothing that could compete, and a withdrawal also reverted a chosen side.
-- **Fix.** The dismissal of a text, label or attribute conflict chooses the shown side. A withdrawal lists a conflict with a confirmed side.
+- **Fix.** The dismissal of a text conflict chooses the shown side. A withdrawal lists a conflict with a confirmed side.
 - **Tests.** `ConflictChoiceTest` and `QuantityMergeTest`.
-- **Cost.** Such a dismissal writes the value again, so a concurrent removal of that attribute leaves it.
+- **Undone.** Writing a dismissed label or attribute again revived one that a colleague had removed or undone, with no conflict. An independent tester of the fix (a model) found that.
 - **Failed attempt.** Dismissing a `concurrent_move` by a choice of its shown side reordered siblings (`LocalEditPropertiesTest`) and conflicted with a deletion (`JoinTest`).
-- **Open.** That dismissal, and with no attempt that of a `changed_order`. `ConflictChoiceTest` has the expected failures.
+- **Open.** Dismissals of labels, attributes and moves, and with no attempt that of a `changed_order`. `ConflictChoiceTest` has the expected failures.

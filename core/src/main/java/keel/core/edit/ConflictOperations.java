@@ -49,11 +49,6 @@ record ConflictOperations(
       texts.resolveConflict(node, conflict, -1);
       return;
     }
-    if (conflict.kind() == Conflict.Kind.CONCURRENT_LABEL
-        || conflict.kind() == Conflict.Kind.CONCURRENT_ATTRIBUTE) {
-      resolveConflict(conflictId, 0); // A concurrent choice of another side then conflicts with it.
-      return;
-    }
     if (edit.nodes.getTextFamily(node).hasKind(EntryKind.WORD_CHANGE)) {
       edit.texts.openText(node); // Only this makes the dismissals of their conflicts obsolete.
     }
