@@ -130,7 +130,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.REPETITION)
         || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
         || SeparatedInserts.mayHaveUndoneMove(node)
-        || RowCopies.isVisibleCopy(node)
+        || RowCopies.isCopy(node)
         || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;

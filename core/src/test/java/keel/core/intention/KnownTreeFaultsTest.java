@@ -241,7 +241,9 @@ class KnownTreeFaultsTest {
         11149627,
         21076808,
         21079760,
-        30002640);
+        30002640,
+        60021831,
+        60024293);
   }
 
   @Test
@@ -296,6 +298,12 @@ class KnownTreeFaultsTest {
       withExceptions = AssertionError.class)
   void deletionOfAMergedCellKeepsItsColumns() {
     checkSeeds(WorkloadType.TABLES, 20000950, 20046744, 30025692);
+  }
+
+  /** See journal/bug-restored-copies-miss-conflict.md. */
+  @Test
+  void restoredCopiesAreInEveryListOfConflicts() {
+    checkSeeds(WorkloadType.SPANS, 60003121);
   }
 
   private static void checkSeeds(WorkloadType type, long... seeds) {
