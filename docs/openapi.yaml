@@ -617,7 +617,7 @@ paths:
 
         References are resolved through an index, and each result is checked against the current state. The index is
         built when a reference first needs it, in the background if the manual has over 30,000 nodes, and again after a
-        miss, for at most 2% of the time. `isIndexing` says that a later reply may resolve more.
+        miss or the use of a DITA key, for at most 2% of the time. `isIndexing` says that a later reply may resolve more.
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { name: focus, in: query, description: The node with the caret, schema: { type: string } }

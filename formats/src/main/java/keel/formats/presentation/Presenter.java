@@ -115,7 +115,10 @@ public final class Presenter {
             && Role.fromType(node.type()) == Role.OTHER);
   }
 
-  /** Returns whether a reference named something that the index lacks, so a newer one may help. */
+  /**
+   * Returns whether a reference named a DITA key or something that the index lacks, so a newer one
+   * may help.
+   */
   public boolean hasMissedTarget() {
     return targets.hasMissedKey();
   }

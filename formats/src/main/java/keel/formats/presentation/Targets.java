@@ -186,6 +186,8 @@ public final class Targets {
   /** Returns the definition of the DITA key in {@code attribute}, whose value is KEY or KEY/ID. */
   public @Nullable NodeView findKeyDefinition(Markup reference, String attribute) {
     String value = reference.findAttribute(attribute);
+    // An older index may lack a definition that now takes precedence.
+    base.hasMissedKey |= value != null;
     return value == null
         ? null
         : findIndexed(
