@@ -18,14 +18,15 @@ public record Replacement(String find, String replace, boolean matchesCase, bool
     implements NodePlanner {
   /**
    * What belongs to a number besides its digits, as in 1.5, 1/2, -.5, 1E-6, 10⁻⁶, 1 500, 1 1/2 and
-   * 1-1/2. Any dash can be a sign.
+   * 1-1/2. An en dash is a sign only at the start of a word.
    */
   private static final Pattern NUMBER_PUNCTUATION =
       Pattern.compile(
           "(?<=\\d)[.,/⁄'’](?=\\d)"
               + "|(?<=\\d[eE])[\\p{Pd}+−](?=\\d)|[⁺⁻₊₋](?=\\p{No})"
-              + "|(?<![\\p{L}\\p{N}])[\\p{Pd}−.](?=\\.?\\d|[¼-¾⅐-⅞])"
-              + "|(?<=\\d)\\p{Pd}(?=\\d+[/⁄]\\d|[¼-¾⅐-⅞])"
+              + "|(?<![\\p{L}\\p{N}])[-−.](?=\\.?\\d|[¼-¾⅐-⅞])"
+              + "|(?<![^\\s\\h\\p{Ps}\\p{Sm}/])[\\u2010-\\u2013](?=\\.?\\d|[¼-¾⅐-⅞])"
+              + "|(?<=\\d)(?<![/⁄]\\d{1,3})[-\\u2010-\\u2013](?=\\d+[/⁄]\\d|[¼-¾⅐-⅞])"
               + "|(?<=(?<![\\p{L}\\p{N}])\\d{1,3})\\h(?=\\d{3}(?!\\d)|\\d+[/⁄]\\d|[¼-¾⅐-⅞])");
 
   private static final Pattern INNER_SPACES = Pattern.compile("(?<=\\P{Zs})\\p{Zs}++(?=\\P{Zs})");

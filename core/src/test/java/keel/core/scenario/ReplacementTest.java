@@ -69,6 +69,17 @@ class ReplacementTest {
   }
 
   @Test
+  void wholeWordsIncludeANumberAfterADashThatSeparates() {
+    assertThat(
+            new Replacement("2", "3", true, true)
+                .listMatches("(dry)—2, —2, 1°–2°, 1 %–2 %")
+                .toIntArray())
+        .hasSize(4);
+    assertThat(new Replacement("1/2", "3/4", true, true).listMatches("1/4–1/2").toIntArray())
+        .containsExactly(4);
+  }
+
+  @Test
   void marksInsideAnOccurrenceStay() {
     peer.insertNode("M", 0, "p'5 x 106, see Annex C, 75'");
     peer.addMark("p", "6", "superscript");
