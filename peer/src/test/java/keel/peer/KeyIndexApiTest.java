@@ -31,9 +31,11 @@ class KeyIndexApiTest {
 
   private static String insertDefinition(PeerFixture peer, String map, String value)
       throws Exception {
-    String node =
-        "{'type':'keydef','attributes':{'keys':'torque'},'children':[{'type':'topicmeta','children':[{'type':'linktext','text':'%s'}]}]}";
-    return peer.insertNode(map, node.formatted(value)).getFirst();
+    return peer.insertNode(
+            map,
+            "{'type':'keydef','attributes':{'keys':'torque'},'children':[{'type':'topicmeta','children':[{'type':'linktext','text':'%s'}]}]}"
+                .formatted(value))
+        .getFirst();
   }
 
   private static String readIndexedPage(PeerFixture peer, String section) throws Exception {

@@ -95,7 +95,20 @@ public final class PastTree extends NodeSource {
   boolean hasCompletePath(long id) {
     return incompleteIds.isEmpty()
         || !isRead(id)
-        || resolvePath(id).stream().noneMatch(node -> incompleteIds.contains(node.id));
+        || resolvePath(id).stream().noneMatch(this::isIncomplete);
+  }
+
+  /** A part inherits entries from the earlier members of its family. */
+  private boolean isIncomplete(Node node) {
+    if (node.isPart()) {
+      Boundaries boundaries = Parts.getBoundaries(this, node);
+      for (int index = 0; index < Math.max(1, boundaries.findMember(node.id)); index++) {
+        if (incompleteIds.contains(boundaries.getMember(index))) {
+          return true;
+        }
+      }
+    }
+    return incompleteIds.contains(node.id);
   }
 
   /** Returns the node {@code id} and its ancestors, with the placements that were in effect. */

@@ -213,44 +213,50 @@ class ReviewPropertiesTest {
     int[] exactCount = {0};
     int[] checkedCount = {0};
     RandomHistory.forEachSeed(
-        50,
-        history -> {
-          history.runSteps(60);
-          history.synchronizeAll();
-          Replica replica = history.replicas.getFirst();
-          ReadMark read = replica.document.createSnapshot().createReadMark();
-          int gapEnd = 1 + history.random.nextInt(replica.log.size());
-          history.runSteps(30);
-          history.synchronizeAll();
-          DocumentSnapshot snapshot = replica.document.createSnapshot();
-          List<Edit> all = listEdits(replica);
-          assertThat(listReplayableNodes(snapshot, all))
-              .hasSameSizeAs(Dumps.listAllNodes(snapshot));
-
-          List<Edit> stored = new ArrayList<>(all);
-          stored.subList(Math.max(0, gapEnd - 10), gapEnd).clear();
-          List<Id> nodes = Dumps.listAllNodes(snapshot).stream().map(NodeView::id).toList();
-          ChangeHistory expected = snapshot.readChangeHistory(nodes, createReader(all), false);
-          ChangeHistory actual = snapshot.readChangeHistory(nodes, createReader(stored), true);
-          Set<Id> affected = new HashSet<>();
-          all.subList(Math.max(0, gapEnd - 10), gapEnd)
-              .forEach(edit -> affected.addAll(EditedNodes.list(edit)));
-          listReplayableNodes(snapshot, stored).forEach(affected::remove);
-          for (Id node : nodes) {
-            List<Change> changes = actual.listUnreadChanges(node, read, "reader");
-            List<Change> complete = expected.listUnreadChanges(node, read, "reader");
-            Change unknown = new Change(node, Change.Kind.UNKNOWN, null, "", "", null);
-            assertThat(complete).doesNotContain(unknown);
-            assertThat(changes).isIn(complete, List.of(unknown));
-            checkedCount[0] += changes.equals(complete) ? changes.size() : 0;
-            if (Collections.disjoint(affected, listRequiredNodes(snapshot, node, read, all))) {
-              assertThat(changes).isEqualTo(complete);
-              exactCount[0]++;
-            }
-          }
-        });
+        50, history -> checkChangesWithGap(history, exactCount, checkedCount));
     assertThat(checkedCount[0]).isGreaterThan(100);
     assertThat(exactCount[0]).isGreaterThan(50);
+  }
+
+  @Test
+  void historyGapHidesNoRestoreOfAPart() {
+    checkChangesWithGap(new RandomHistory(333, false), new int[1], new int[1]);
+  }
+
+  private static void checkChangesWithGap(
+      RandomHistory history, int[] exactCount, int[] checkedCount) {
+    history.runSteps(60);
+    history.synchronizeAll();
+    Replica replica = history.replicas.getFirst();
+    ReadMark read = replica.document.createSnapshot().createReadMark();
+    int gapEnd = 1 + history.random.nextInt(replica.log.size());
+    history.runSteps(30);
+    history.synchronizeAll();
+    DocumentSnapshot snapshot = replica.document.createSnapshot();
+    List<Edit> all = listEdits(replica);
+    assertThat(listReplayableNodes(snapshot, all)).hasSameSizeAs(Dumps.listAllNodes(snapshot));
+
+    List<Edit> stored = new ArrayList<>(all);
+    stored.subList(Math.max(0, gapEnd - 10), gapEnd).clear();
+    List<Id> nodes = Dumps.listAllNodes(snapshot).stream().map(NodeView::id).toList();
+    ChangeHistory expected = snapshot.readChangeHistory(nodes, createReader(all), false);
+    ChangeHistory actual = snapshot.readChangeHistory(nodes, createReader(stored), true);
+    Set<Id> affected = new HashSet<>();
+    all.subList(Math.max(0, gapEnd - 10), gapEnd)
+        .forEach(edit -> affected.addAll(EditedNodes.list(edit)));
+    listReplayableNodes(snapshot, stored).forEach(affected::remove);
+    for (Id node : nodes) {
+      List<Change> changes = actual.listUnreadChanges(node, read, "reader");
+      List<Change> complete = expected.listUnreadChanges(node, read, "reader");
+      Change unknown = new Change(node, Change.Kind.UNKNOWN, null, "", "", null);
+      assertThat(complete).doesNotContain(unknown);
+      assertThat(changes).isIn(complete, List.of(unknown));
+      checkedCount[0] += changes.equals(complete) ? changes.size() : 0;
+      if (Collections.disjoint(affected, listRequiredNodes(snapshot, node, read, all))) {
+        assertThat(changes).isEqualTo(complete);
+        exactCount[0]++;
+      }
+    }
   }
 
   /** Returns the component of {@code node}, and those of its ancestors that have an unread edit. */
