@@ -101,12 +101,7 @@ record MarkResizer(EditContext edit) {
    * {@code start} to {@code end}, from which its format has been removed.
    */
   private Markup excludeErasures(Node family, Markup range, Text text, int start, int end) {
-    List<Markup> erasures =
-        family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
-            .filter(each -> each.markup().type().equals(range.type()) && Markups.isErasure(each))
-            .map(Markups::getRemovedMarkup)
-            .toList();
-    BitSet erased = Markups.computeCoverage(erasures, range, text, edit.sites);
+    BitSet erased = Markups.computeCoverage(listErasures(family, range.type()), range, text, edit.sites);
     erased.andNot(
         Markups.computeCoverage(Markups.listPresentAndRemoved(family), range, text, edit.sites));
     int previous = erased.previousSetBit(start - 1);
@@ -118,6 +113,33 @@ record MarkResizer(EditContext edit) {
             previous < 0 ? range.first() : text.getKey(previous + 1),
             next < 0 ? range.last() : text.getKey(next - 1)),
         edit.sites);
+  }
+
+  private static List<Markup> listErasures(Node family, String type) {
+    return family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
+        .filter(each -> each.markup().type().equals(type) && Markups.isErasure(each))
+        .map(Markups::getRemovedMarkup)
+        .toList();
+  }
+
+  /**
+   * Extends each element over an adjacent character that was its first or last, if this edit has restored or unmarked it without an erasure. An undo or a merge moves an end regardless of the characters that return.
+   */
+  void markRestoredEnds(Node family, Text before, List<Markup> marksBefore) {
+    for (Markup record : MarkResizes.listRanges(family)) {
+      for (int[] key : List.of(record.first(), record.last())) {
+        Markup end = Markups.copyWithRange(record, key, key);
+        if ((countCharacters(end, before) == 0 || marksBefore.stream().anyMatch(other -> Markups.shareRange(other, end, edit.sites)))
+            && countCharacters(end, family.text) > 0
+            && !Character.isSurrogate(sliceText(family.text, end).charAt(0))
+            && Stream.concat(
+                    family.<Markup>getList(EntryKind.MARK).stream(),
+                    listErasures(family, end.type()).stream())
+                .noneMatch(other -> Markups.shareRange(other, end, edit.sites))) {
+          edit.runWithoutInverses(() -> { var _ = tryExtendElement(family, end); });
+        }
+      }
+    }
   }
 
   /** Returns the paragraph that currently shows {@code key}. */
@@ -197,15 +219,13 @@ record MarkResizer(EditContext edit) {
                 ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites)));
   }
 
-  /** Returns the marks at {@code range} that were removed with characters of {@code version}. */
+  /** Returns the marks at {@code range} that others have removed from characters of {@code version}. */
   private Stream<Markup> streamRemoved(Node family, Markup range, Text version) {
     return Markups.listPresentAndRemoved(family).stream()
         .filter(
             markup ->
                 Markups.shareRange(markup, range, edit.sites)
-                    && TextDifference.compute(sliceText(version, markup), family.text, edit.sites)
-                        .stream()
-                        .anyMatch(difference -> difference.deleteCount() > 0));
+&& countCharacters(markup, version) > 0);
   }
 
   /**

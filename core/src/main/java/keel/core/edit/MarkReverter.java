@@ -67,7 +67,10 @@ final class MarkReverter {
         overlapping.stream()
             .map(markup -> Markups.intersectRanges(markup, added, edit.sites))
             .toList();
-    overlapping.forEach(markup -> marks.cutMarkup(family, markup, added));
+    // The remainders of a needless cut would nest in the reverse order.
+    overlapping.stream()
+        .filter(markup -> Markups.countCharacters(markup, family.text, edit.sites) == 0 || Markups.countCharacters(added, family.text, edit.sites) > 0)
+        .forEach(markup -> marks.cutMarkup(family, markup, added));
     getList(removed, family).addAll(remains);
     getList(changed, family).add(new Changed(added, remains));
   }

@@ -36,6 +36,7 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
 
   /** Call it after the edit's last change of {@code family}. */
   void recordChanges(Node family) {
+    new MarkResizer(edit).markRestoredEnds(family, text, marks);
     if (!family.getList(EntryKind.MARK).equals(marks)) {
       recordChangedNumbers(family);
     }
@@ -44,19 +45,26 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     for (Markup markup : MarkChange.listDistinctMarks(changes)) {
       List<MarkChange> covering =
           changes.stream().filter(each -> each.coversMark(markup, edit.sites)).toList();
+      List<MarkChange> latest =
+          covering.stream().filter(each -> each.generation() == covering.getLast().generation()).toList();
       boolean isPresent =
           family.<Markup>getList(EntryKind.MARK).stream()
               .anyMatch(other -> Markups.shareRange(other, markup, edit.sites));
+      // Concurrent undos of equal additions record no removal, so a new number records its mark.
       if (Markups.countCharacters(markup, family.text, edit.sites) > 0
-          && covering.stream()
-              .anyMatch(
-                  each ->
-                      each.generation() == covering.getLast().generation()
-                          && each.isAddition() != isPresent)) {
+          && (latest.stream().anyMatch(each -> each.isAddition() != isPresent)
+              || (isPresent && latest.size() > 1 && hasChangedWord(family, markup.first())))) {
         insertChange(family, markup, isPresent);
       }
     }
     updateBackups(family);
+  }
+
+  private boolean hasChangedWord(Node family, int[] key) {
+    Text word = findWord(family, key, edit.sites);
+    int start = word.length() == 0 ? -1 : family.text.getRank(word.getKey(0), edit.sites);
+    return TextDifference.compute(text, family.text, edit.sites).stream()
+        .anyMatch(each -> each.newIndex() <= start + word.length() && start <= each.newIndex() + each.insertCount());
   }
 
   /** Only a site's first edit after another's can meet a mark that needs a backup. */

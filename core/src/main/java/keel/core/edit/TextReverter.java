@@ -169,6 +169,12 @@ final class TextReverter {
             SplicedRange range =
                 SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
             edit.reportSkipped(range.locateStart(edit.nodes).text().node());
+            if (redoneFamilies.contains(id)) {
+              // The redo has hidden a side for this splice, so that side is shown again.
+              Inverse.RevertSplice undone =
+                  new Inverse.RevertSplice(id, splice.inserted(), splice.removed(), null, null);
+              edit.runWithoutInverses(() -> sides.promoteSide(family, undone));
+            }
           }
         });
     revertedSplices.forEach(

@@ -227,13 +227,11 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undosOfTwoEqualExponentsInventNoNumber() {
     assertHistoriesPass(WorkloadType.EXPONENTS, 13016867);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfARedoAfterAChoiceShowsTheChosenSide() {
     assertHistoriesPass(WorkloadType.MARKS, 13008295);
   }

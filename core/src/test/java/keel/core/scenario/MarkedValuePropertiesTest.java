@@ -2,6 +2,7 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,25 +21,27 @@ class MarkedValuePropertiesTest {
   private static final int START = "To ".length();
   private static final int STEP_COUNT = 12;
 
+  /** See journal/bug-conflict-fragments-marked-value.md. */
+  private static final List<Integer> FAILING_SEEDS = List.of(1817, 3065, 6227, 12858, 13629);
+
   @Test
   void allDigitsStayInOneQuantity() {
-    checkSeeds(0, 1000);
+    IntStream.range(0, 20_000)
+        .filter(seed -> !FAILING_SEEDS.contains(seed))
+        .forEach(MarkedValuePropertiesTest::checkSeed);
   }
 
   @Test
   @ExpectedToFail(
-      value =
-          "a splice against an old revision can miss a resize, and a skipped redo can reverse the nesting",
+      value = "a merge after a choice can cut or double a mark, and a skipped redo can reverse the nesting",
       withExceptions = AssertionError.class)
   void allDigitsStayInOneQuantityInRareSchedules() {
-    checkSeeds(1000, 20_000);
+    FAILING_SEEDS.forEach(MarkedValuePropertiesTest::checkSeed);
   }
 
-  private static void checkSeeds(int from, int to) {
-    for (int seed = from; seed < to; seed++) {
-      StringBuilder trace = new StringBuilder("seed " + seed);
-      assertThat(runSteps(new Random(seed), trace)).as("%s", trace).isTrue();
-    }
+  private static void checkSeed(int seed) {
+    StringBuilder trace = new StringBuilder("seed " + seed);
+    assertThat(runSteps(new Random(seed), trace)).as("%s", trace).isTrue();
   }
 
   /** Returns false at the first state in which the marks are not exactly those of the digits. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two authors correct one marked value with the editor's requests, in all pairs of corrections. */
 class MarkedValueTest {
-  /** Types {@code keys} over a selection; {@code <} is Backspace. */
+  /** Types {@code keys} over a selection; {@code <} is Backspace. {@code !} is a space after a prefix, with which the editor inserts the prefix again, unmarked. */
   record Correction(int from, int to, String keys, boolean isMarked) {
     Correction(int from, int to, String keys) {
       this(from, to, keys, true);
@@ -37,6 +37,7 @@ class MarkedValueTest {
           new Correction(3, 6, "1 500"),
           new Correction(3, 5, "35"),
           new Correction(3, 3, "2"),
+          new Correction(3, 3, "2!"),
           new Correction(3, 4, "<"),
           new Correction(4, 5, "6"),
           new Correction(5, 6, "5"),
@@ -331,6 +332,11 @@ class MarkedValueTest {
       for (String key : correction.keys.split("", 0)) {
         String insert = key.equals("<") ? "" : key;
         from -= insert.isEmpty() && from == to ? 1 : 0;
+        if (key.equals("!")) {
+          insert = peer.getText("t").substring(correction.from, from) + " ";
+          from = correction.from;
+          enclosing.clear();
+        }
         List<Mark> marks = new ArrayList<>();
         // The editor marks a decimal point only with the next digit.
         for (Mark mark : insert.isEmpty() || key.equals(".") ? List.<Mark>of() : enclosing) {
