@@ -295,3 +295,17 @@ test("a lettered list with an exponent keeps both if it is pasted in a listing",
   });
   await expectPrinted(section, "Do: a. 2 m^3 b. Stop");
 });
+
+test("swapping the first two items of a reused range keeps both in the reuse", async ({
+  openImport,
+}) => {
+  const items = ["Stop", "Vent", "Open"].map((text) => `<li id="${text}">${text}</li>`).join("");
+  const section = await openImport(
+    createDita(`<ol>${items}</ol><p>Reuse</p><ol><li conref="#a/Stop" conrefend="#a/Open"/></ol>`),
+  );
+  await section.selectText("|Stop");
+  await pressKeys(section.page, "Alt+ArrowDown");
+  await expectPrinted(section, "1. Vent 2. Stop 3. Open Reuse");
+  test.fail(true, "the range starts at the moved item");
+  await expectPrinted(section, "Reuse 1. Vent 2. Stop 3. Open");
+});

@@ -225,6 +225,11 @@ test("a key and its marks are one edit", async ({ openImport }) => {
   await section.selectText("Use |50", "Use 50|");
   await pressKeys(section.page, ..."65");
   await expectPrinted(section, "To 10^12 Pa Use 65 Reuse 65;");
+  await section.selectText("Use |65");
+  await pressKeys(section.page, ..."2 ");
+  await expectPrinted(section, "Use 2 65 Reuse 65;");
+  await pressKeys(section.page, "Backspace");
+  await expectPrinted(section, "Use 265 Reuse 265;");
   expect(new Set(operations)).toEqual(new Set(["text"]));
 });
 

@@ -5,7 +5,7 @@ import { hasXmlId, type PageNode } from "../model/page-model";
 import { findMarkPresentation } from "../model/presentation";
 import { shiftMarks, type TextRange } from "../model/runs";
 import type { FieldRange } from "../model/selection";
-import { getFormat, hasMarkupOf, hasSameMarkup } from "../model/vocabulary";
+import { getFormat, hasMarkupOf } from "../model/vocabulary";
 import type { Draft } from "./draft";
 
 /** A value that the user is changing. Its marks outlive its last character here. */
@@ -24,7 +24,7 @@ export interface EditedValue {
   hasErasedDigit: boolean;
   /** Only a space and digits were typed after the value, which may be the start of other text. */
   isUnchanged?: boolean;
-  /** The state before `excludePrefix`, which is restored if the text typed since is deleted. */
+  /** The state before the prefix left the value, which is restored if the text typed since is deleted. */
   beforeExclusion?: EditedValue;
 }
 
@@ -47,8 +47,8 @@ export function replaceWithinValue(
   const isInsertion = range.from === range.to;
   const beforeExclusion = draft.editedValue?.beforeExclusion;
   if (beforeExclusion && !isInsertion && restoresValue(draft, range, beforeExclusion)) {
-    const start = draft.replaceText(range, "");
-    replaceMarks(draft, start.node, beforeExclusion.marks, beforeExclusion.marks);
+    const start = retypePrefix(draft, beforeExclusion, range, "");
+    draft.markInsertion(start.node, beforeExclusion.marks);
     draft.editedValue = beforeExclusion;
     return text === ""
       ? start
@@ -57,8 +57,8 @@ export function replaceWithinValue(
   const previous = findEditedValue(draft, range);
   const edited = previous?.isUnchanged ? undefined : previous;
   if (edited?.isPrefix && isInsertion && text !== "" && !NUMBER_PART.test(text)) {
-    excludePrefix(draft, edited);
-    const end = draft.replaceText(range, text, insertedMarks);
+    // The prefix has turned out to start other text.
+    const end = retypePrefix(draft, edited, range, text, insertedMarks);
     draft.editedValue = {
       ...edited,
       text: draft.getText(end),
@@ -123,25 +123,24 @@ function findEditedValue(draft: Draft, range: FieldRange): EditedValue | undefin
   return edited.text === draft.getText(range) && edited.offset === range.to ? edited : undefined;
 }
 
-/** Takes the typed prefix out of the value, as it has turned out to start other text. */
-function excludePrefix(draft: Draft, { node, offset, marks }: EditedValue): void {
-  const start = marks.at(-1)!.from;
-  const clipped = marks.map((mark) => (mark.from === start ? { ...mark, from: offset } : mark));
-  if (start < offset) replaceMarks(draft, node, marks, clipped);
-}
-
-/** `added` has the outermost mark first, because that order decides how equal ranges nest. */
-function replaceMarks(draft: Draft, node: NodeId, removed: Mark[], added: Mark[]): void {
-  // A removal goes by type, so it also takes a `ph` that is nested in the value's `ph`.
-  const nested = draft
-    .getNode(node)
-    .marks.filter(
-      (mark) =>
-        removed.some((outer) => outer.type === mark.type && containsRange(outer, mark)) &&
-        !removed.some((other) => hasSameMarkup(other, mark)),
-    );
-  for (const { from, to, type } of removed) draft.removeMarks(node, from, to, type);
-  for (const mark of [...added, ...nested]) draft.addMark(node, mark.from, mark.to, mark);
+/**
+ * Replaces `range` by `text`, and inserts the typed prefix of `value` again, outside its marks.
+ * Replacing the marks instead would make new elements of them, which a merge fragments.
+ */
+function retypePrefix(
+  draft: Draft,
+  value: EditedValue,
+  range: FieldRange,
+  text: string,
+  marks: readonly Mark[] = [],
+): Position {
+  const { from } = value.marks.at(-1)!;
+  const prefix = draft.getText(range).slice(from, range.from);
+  return draft.replaceText(
+    { ...range, from: range.from - prefix.length },
+    prefix + text,
+    shiftMarks(marks, prefix.length),
+  );
 }
 
 /** A pasted value with other markup, such as another unit, takes over only the ids of `valueMarks`. */
